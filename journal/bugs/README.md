@@ -140,6 +140,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One HTTP/1.1 GET with colliding header names aborted a cache in front of kube-apiserver](colliding_header_names_abort_cache.md)
 - [Suspected wrong answers and leaks in front of kube-apiserver](suspicions_about_the_gateway.md)
 - [An authority that a namesake had replaced still got in through the cache](replaced_authority_stays_trusted.md)
+- [A writer without the right to secrets could keep a secret from expiring](writer_renews_secrets_lease.md)
 
 ## Outage or memory
 
@@ -265,7 +266,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A removal that was refused stopped all writes for 10 s](refused_removal_stops_writes.md)
 - [A lagging follower refused a put for space after a confirmed delete](quota_refuses_after_delete.md)
 - [A snapshot that had failed was not tried again](failed_snapshot_not_retried.md)
-- [A large delete that is the last write stays in history](last_delete_stays_in_history.md) (**open**)
+- [A large delete that is the last write stays in history](last_delete_stays_in_history.md)
+- [Paused RangeStreams kept alive what the history had freed](paused_range_streams_pin_memory.md)
+- [Small faults of the operator's commands](small_operator_faults.md)
 - [SIGTERM cut the last bytes of a slow reader's list](stop_cuts_end_of_slow_list.md)
 - [A steady HTTP/2 reader had its lists reset as stalled](many_lists_on_one_connection.md)
 - [A steady WebSocket reader was cut off inside a large event](slow_websocket_is_dropped.md)

@@ -1,8 +1,6 @@
-# A large delete that is the last write stays in history
+# A large delete that was the last write stayed in history
 
-Status: open.
-
-If a large delete is the last write, the store keeps the deleted values in memory until the next write, beyond `--history-age` and `--history-bytes`.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -10,10 +8,10 @@ If a large delete is the last write, the store keeps the deleted values in memor
 
 **Cause.** As in etcd, a watch may start at the compacted revision, so that revision's events are kept. Nothing can be compacted past the head.
 
-**Fix.** None. The memory was live data a moment before, so the member does not grow, and any later write frees it.
+**Fix.** A new command frees the compacted revision's events too. The leader proposes it only for the last write, 3 s after its compaction, if it alone exceeds `--history-bytes`, or is too old and exceeds 16 MiB. A watch from that revision is then too old, as it would be after one more write. A watch from the next one goes on.
 
-**Test.** Only the script.
+**Test.** `a_large_delete_leaves_history_although_no_write_follows` in `crates/tidemark/tests/cluster/store/limits.rs`.
 
-**Cost.** None.
+**Cost.** A command in file format 4. It is not used while a member runs 0.4.0.
 
-**Tried and failed.** Two designs were weighed and not built. Trimming the head's events takes away the watch from the compacted revision, which the state machine's model test asserts. A write by the leader itself would show clients events that nobody made. An empty revision needs a new command and a new format, and breaks the rule that every later revision has an event.
+**Tried and failed.** Changing the existing trim would take the watch from the compacted revision away from every client's compaction. A write by the leader itself would show clients events that nobody made. An empty revision breaks the rule that every revision has an event.

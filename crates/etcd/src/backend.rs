@@ -207,10 +207,12 @@ pub trait Store: Send + Sync + 'static {
         request: pb::LeaseRevokeRequest,
         spares_secrets: bool,
     ) -> Result<pb::LeaseRevokeResponse, Status>;
-    /// One renewal. An unknown lease is answered with a TTL of 0, not an error.
+    /// One renewal. An unknown lease is answered with a TTL of 0, not an error. With
+    /// `spares_secrets`, it is refused if the lease holds a secret.
     async fn lease_keep_alive(
         &self,
         request: pb::LeaseKeepAliveRequest,
+        spares_secrets: bool,
     ) -> Result<pb::LeaseKeepAliveResponse, Status>;
     /// An unknown lease is answered with a TTL of -1, not an error.
     async fn lease_time_to_live(

@@ -7,14 +7,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_history::KeyRange;
 use tidemark_kv::Error;
+use tidemark_kv::secrets::SECRETS;
 use tidemark_proto::etcdserverpb::{
     LeaseGrantRequest, LeaseKeepAliveRequest, LeaseKeepAliveResponse, LeaseLeasesRequest,
-    LeaseRevokeRequest, LeaseTimeToLiveRequest,
+    LeaseRevokeRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
 };
 use tonic::Status;
 
 use crate::access;
-use crate::backend::{Authority, Backend};
+use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Reply, RequestReader, ResponseWriter};
@@ -104,6 +105,7 @@ pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn keep_alive<B: Backend>(mut call: Call<B>) -> Reply {
     access::require(call.peer.caller.may_write())?;
+    call.route.spares_secrets |= !call.peer.caller.may_read_secrets();
     let requests = call.requests();
     let (mut writer, response) = call.begin_response(RENEWAL_BYTES);
     tokio::spawn(async move {
@@ -187,16 +189,21 @@ async fn renew<B: Backend>(
 ) -> Result<LeaseKeepAliveResponse, Status> {
     match &call.front.authority {
         Authority::Local(store) => {
-            let mut answer = store.lease_keep_alive(request).await?;
+            let mut answer = store
+                .lease_keep_alive(request, call.route.spares_secrets)
+                .await?;
             call.front.complete_header(&mut answer.header);
             Ok(answer)
         }
         // A call for each renewal follows the cache from one upstream server to the next.
         Authority::Upstream(upstream) => {
+            if call.route.spares_secrets && !call.front.backend.names_history() {
+                require_no_secret(call, &**upstream, request.id).await?;
+            }
             // A renewal does no harm at a wrong server. But only the store may say that a lease has ended.
             if let Some(channel) = upstream.channel_for_renewals()
                 && let Ok(answer @ LeaseKeepAliveResponse { ttl: 1.., .. }) =
-                    call.ask_once(channel, request).await
+                    call.ask_once(channel, call.method.path, request).await
             {
                 return Ok(answer);
             }
@@ -204,4 +211,22 @@ async fn renew<B: Backend>(
                 .await
         }
     }
+}
+
+/// Our store checks a renewal's keys itself, and etcd does not.
+async fn require_no_secret<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    id: i64,
+) -> Result<(), Status> {
+    let request = LeaseTimeToLiveRequest { id, keys: true };
+    let answer: LeaseTimeToLiveResponse = if let Some(channel) = upstream.channel_for_renewals()
+        && let Ok(answer) = call.ask_once(channel, TIME_TO_LIVE, request).await
+    {
+        answer
+    } else {
+        call.ask_upstream(upstream, TIME_TO_LIVE, request).await?
+    };
+    let holds_secret = answer.keys.iter().any(|key| SECRETS.contains(key));
+    Ok(access::require(!holds_secret)?)
 }

@@ -61,12 +61,13 @@ impl<B: Backend> Call<B> {
     pub async fn ask_once<A: Message + Default>(
         &self,
         channel: Channel,
+        path: &'static str,
         request: impl Message,
     ) -> Result<A, Status> {
         let mut framed = Vec::new();
         grpc::put_message(&mut framed, &request)?;
         let body = RevocableBody::new(framed.into());
-        let answer = self.send_once(channel, self.method.path, body).await?;
+        let answer = self.send_once(channel, path, body).await?;
         decode(self.only_message(answer).await?)
     }
 

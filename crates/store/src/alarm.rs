@@ -6,10 +6,7 @@ use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tidemark_proto::etcdserverpb::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use tonic::Status;
 
-use crate::member::Member;
-
-/// The first version of a member that can read [`Command::ReadOnly`].
-pub(crate) const READ_ONLY_VERSION: u32 = 2;
+use crate::member::{Member, READ_ONLY_VERSION};
 
 /// Lists the alarm if it is active, or was until this request.
 pub(crate) async fn answer(

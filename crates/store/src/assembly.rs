@@ -15,8 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::interceptor::InterceptedService;
 use tonic::service::{Interceptor, Routes};
 
-use crate::alarm::READ_ONLY_VERSION;
-use crate::member::Member;
+use crate::member::{Member, VERSION};
 use crate::replica::Replica;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
@@ -46,7 +45,7 @@ pub fn assemble(
     dialer: Dialer,
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
-    config.version = READ_ONLY_VERSION;
+    config.version = VERSION;
     let replica = Replica::default();
     let published = replica.machine.published();
     let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());

@@ -14,7 +14,7 @@ use tidemark_net::threads;
 use tokio::time::{Instant, sleep};
 
 use crate::Limits;
-use crate::member::Member;
+use crate::member::{Member, TRIM_COMPACTED_VERSION};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Longer than a cache's feed may stall and still be expected to catch up from where it was.
@@ -24,6 +24,8 @@ const EVENTS_PER_TRIM: usize = 1024;
 /// How far history may pass its limit while it waits for [`TRIM_DELAY`]. That is reached at about
 /// 60 MB of overwrites a second. Anything beyond it is trimmed without that delay.
 const OVERDRAFT_BYTES: usize = 192 << 20;
+/// The events of the last write stay however old they are, unless they take more than this.
+const IDLE_HISTORY_BYTES: usize = 16 << 20;
 const LEAST_DEFAULT_HISTORY_BYTES: usize = 2 << 30;
 
 /// A restarted cache fetches its window from here, and by default that holds half the live data.
@@ -62,7 +64,7 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
     let view = || member.published.history().view();
     loop {
         sleep(TICK).await;
-        let (compact_at, trim_through) = {
+        let (compact_at, trim_through, large_head) = {
             let (view, now) = (view(), Instant::now());
             let too_old = written.advance(now, view.revision());
             let trim_through = compacted.advance(now, view.compacted) - 1;
@@ -82,9 +84,15 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             let allowed = history_bytes.saturating_add(OVERDRAFT_BYTES + deleted_bytes);
             let overdrawn_through =
                 beyond_floor(view.floor_to_fit(allowed)).filter(|&floor| floor < view.revision());
+            // No later write may come to take the last one's events out of history.
+            let head = view.revision();
+            let is_too_large = view.window_bytes > history_bytes
+                || (too_old == head && view.window_bytes > IDLE_HISTORY_BYTES);
+            let is_due = view.floor == head - 1 && trim_through == view.floor;
             (
                 compact_at,
                 trim_through.max(overdrawn_through.unwrap_or_default()),
+                (is_due && is_too_large).then_some(head),
             )
         };
         // Whatever a failed proposal leaves undone is found again at the next tick.
@@ -92,6 +100,11 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             _ = member.propose(Command::Compact(revision)).await;
         }
         trim(member, trim_through).await;
+        if let Some(head) = large_head
+            && member.status.borrow().lowest_version >= TRIM_COMPACTED_VERSION
+        {
+            _ = member.propose(Command::TrimCompacted(head)).await;
+        }
     }
 }
 

@@ -34,7 +34,7 @@ use tonic::{Request, Response, Status};
 
 use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
 use crate::expiry::Countdowns;
-use crate::member::Member;
+use crate::member::{GUARDED_REVOKE_VERSION, Member};
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 use crate::{alarm, backup, wrong_state};
@@ -43,8 +43,6 @@ use crate::{alarm, backup, wrong_state};
 /// remain may be so new that no cache knows of them yet.
 const TIME_FOR_CACHES_TO_LEARN: Duration = Duration::from_secs(2);
 
-/// The first version of a member that can read [`Command::GuardedRevoke`].
-const GUARDED_REVOKE_VERSION: u32 = 1;
 /// A write takes milliseconds. One that takes longer than this is waiting for a majority that is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL: Duration = Duration::from_millis(10);
@@ -239,7 +237,16 @@ impl Store for Requests {
     async fn lease_keep_alive(
         &self,
         request: pb::LeaseKeepAliveRequest,
+        spares_secrets: bool,
     ) -> Result<pb::LeaseKeepAliveResponse, Status> {
+        // This member's state is recent enough: a secret that it lacks gains one TTL at most.
+        let holds_secret = || {
+            let leases = &self.member.published.state().leases;
+            leases.holds_key_under(request.id, SECRETS_PREFIX.as_ref())
+        };
+        if spares_secrets && holds_secret() {
+            return Err(Error::PermissionDenied.into());
+        }
         let (header, ttl) = match self.propose(Command::Renew(request.id)).await? {
             Ok(outcome) => (header(outcome.revision()), ttl_seconds(&outcome)),
             Err(Error::LeaseNotFound) => (None, 0),

@@ -93,7 +93,10 @@ impl Model {
                 self.states.insert(self.compacted, before.head().clone());
             }
             Command::Trim(_) => {}
-            Command::Expire(_) | Command::GuardedRevoke(_) | Command::ReadOnly(_) => {
+            Command::Expire(_)
+            | Command::GuardedRevoke(_)
+            | Command::ReadOnly(_)
+            | Command::TrimCompacted(_) => {
                 unreachable!("tested apart")
             }
         }

@@ -1,5 +1,5 @@
 //! A writer without the right to secrets revokes a lease only where the store checks the lease's
-//! keys in the same step.
+//! keys in the same step. Nor does it renew a lease that holds a secret.
 
 use std::ops::ControlFlow::Continue;
 
@@ -64,5 +64,36 @@ async fn while_the_version_of_a_member_is_unknown_a_revoke_needs_the_right_to_se
     cluster.cli(&["member", "remove", &absent]).await.success();
     for node in cluster.nodes() {
         revoke(&cluster, node, &[Role::Writer]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn renewing_the_lease_of_a_secret_needs_the_right_to_secrets() {
+    let mut cluster = Cluster::builder().tls().start().await;
+    start_cache_behind(&mut cluster, &[], |request| {
+        match request.uri().path().starts_with("/tidemark.") {
+            true => refuse(Status::unimplemented("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let admin = cluster.stores[0].etcd();
+    let (plain, secret) = (admin.grant(600).await, admin.grant(600).await);
+    put_on_lease(&admin, "/own", plain).await;
+    put_on_lease(&admin, "/registry/secrets/default/a", secret).await;
+    for node in cluster.nodes() {
+        let renew = async |roles: &[Role], id| {
+            let security = cluster.credentials(&Subject::client("writer", roles));
+            let requests = futures::stream::iter([pb::LeaseKeepAliveRequest { id }]);
+            let mut client = Etcd::new(&security, &node.etcd_url).lease();
+            let mut answers = client.lease_keep_alive(requests).await?.into_inner();
+            Ok::<_, Status>(answers.message().await?.unwrap().ttl)
+        };
+        assert_eq!(renew(&[Role::Writer], plain).await.unwrap(), 600);
+        let refusal = renew(&[Role::Writer], secret).await.unwrap_err();
+        assert_eq!(refusal.code(), Code::PermissionDenied, "{}", node.name);
+        let trusted = [Role::Writer, Role::Secrets];
+        assert_eq!(renew(&trusted, secret).await.unwrap(), 600);
     }
 }

@@ -68,6 +68,44 @@ async fn old_history_is_compacted_without_cancelling_a_live_watch() {
 }
 
 #[tokio::test]
+async fn a_large_delete_leaves_history_although_no_write_follows() {
+    for limit in ["--history-bytes=1MiB", "--history-age=1s"] {
+        let builder = Cluster::builder().stores(3).caches(1);
+        let cluster = builder.store_args(&[limit]).start().await;
+        let (first, etcd) = (&cluster.stores[0], cluster.stores[0].etcd());
+        let value = noise(1 << 20);
+        for key in 0..20 {
+            etcd.put(&format!("/registry/bulk/{key}"), &value).await;
+        }
+        let delete = pb::DeleteRangeRequest {
+            key: "/".into(),
+            range_end: prefix_end("/"),
+            prev_kv: false,
+        };
+        etcd.kv().delete_range(delete).await.unwrap();
+        let deleted = etcd.revision().await;
+        let mut live = cluster.stores[1].etcd().watch("/", deleted + 1).await;
+        for store in &cluster.stores {
+            until("history to be freed", async || {
+                store.metric("tidemark_store_history_bytes").await == 0.0
+            })
+            .await;
+        }
+        first.restart().await;
+        cluster.ready().await;
+        assert_eq!(too_old(&first.etcd(), deleted).await, deleted + 1);
+        let mut resumed = first.etcd().watch("/", deleted + 1).await;
+        let cache = cluster.caches[0].etcd();
+        let mut cached = cache.watch("/registry/", deleted + 1).await;
+        first.etcd().put_eventually("/registry/next", "").await;
+        for watch in [&mut live, &mut resumed, &mut cached] {
+            let next = watch.events(1).await[0].kv.clone().unwrap();
+            assert_eq!(next.mod_revision, deleted + 1);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_full_store_refuses_growth_but_takes_updates_and_deletes() {
     let cluster = stores(1, &["--quota-bytes", "1MB", "--first-revision=1"]).await;
     let (etcd, value) = (cluster.stores[0].etcd(), noise(300_000));
