@@ -31,7 +31,7 @@ Tests that failed once at or after `a313cb3`, on a machine with a load of about 
 | `lists_and_bookmarks_of_an_idle_store…` | Its message was lost, and nine more runs did not show it again. The cache's write may have taken longer than the second that a list waits for it |
 | `TestCacheMovesBetweenEtcdMembersWithoutAGap/frozen` | Real etcd timed out the test's own write during an election |
 
-Another, `a_small_collection_is_compressed_once…`, showed that a block was forgotten 20 s after it was made even while it had readers. Now it stays. No test forces that case.
+Another, `a_small_collection_is_compressed_once…`, showed that a block was forgotten 20 s after it was made even while it had readers. Now it stays. [A test now forces that case](bugs/loosened_checks.md).
 
 The short audit then passed its six scenarios, but missed one planted fault, "the same after several events, on a cache that was further". The plant let a cache go one revision
 further, which the [mended check](independent-check.md#the-check-of-040) does not take for a resume point if that revision has several events too. The plant now goes ten further, and all 45 are caught in the same records.

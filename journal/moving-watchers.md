@@ -105,7 +105,7 @@ The model is in `handoff/surge/tests.rs`. These are single runs of 1,500 nodes o
 | Any of the first three, with 40 nodes or fewer | 0 | Left to the routine reconnects |
 
 The fast rolling restart is the price: a cache that is still filling has no usual number to return to. With 600 nodes, chance left one cache at 1.25.
-With 1,500 nodes and a random balancer, one seed of the first fault stays at 1.27 until the routine reconnects. Probably a cache that has ended its rounds still gets a share of another's.
+With 1,500 nodes and a random balancer, one seed of the first fault stays at 1.27 until the routine reconnects. Probably a cache that has ended its rounds still gets a share of another's. [That was it, and it is fixed](bugs/loosened_checks.md).
 
 What failed: asking for ten steady seconds left even the slower rolling restart at 1.5, so steadiness is now measured against the gain. Giving the slow round to every new
 cache emptied one that the others had just refilled, and took the fullest to 1.4.

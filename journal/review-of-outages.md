@@ -14,7 +14,7 @@ that carries many. The 24 scripts that had reproduced these outages all pass; th
 | A raw `<`, `>` or `"` in an HTTP/1.1 URL got 400 | Known | | The request line is escaped before hyper reads it. That cannot be done after a request with a body, since only hyper knows where that ends |
 
 Reading also showed that cancelled streams stayed in a connection's queue for room, four bytes each, for as long as the client gave none.
-They are now swept out. That has no test.
+They are now swept out. [Its test came later](bugs/loosened_checks.md).
 
 ## The HTTP/2 server and the scheduler
 

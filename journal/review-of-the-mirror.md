@@ -17,7 +17,7 @@
 Three of the five are of one kind: code that told histories apart by the identity, or not at all. The era lived beside the views, so
 comparing it took a second lookup, and could race with their publication. It is now in each view.
 
-One more change has no test of its own. The rest after a fetch of an old state was four times its whole duration, so five minutes without
+One more change [got its test only later](bugs/loosened_checks.md). The rest after a fetch of an old state was four times its whole duration, so five minutes without
 a leader would have cost twenty more; now only the time in calls to the store counts.
 
 The second round covered the first one's fixes, the mass delete, the throttle and the shared blocks. A third covered admission, rights and the

@@ -123,11 +123,17 @@ var Faults = []Fault{
 		})
 	})},
 	{"the same after several events, on a cache that was further", check.Bookmarks, func(r *Record) bool {
+		// The cache is only as far as the first resume point, so a checker that demands more misses this.
+		isOnePut := map[int64]bool{}
+		for _, w := range r.Writes {
+			if w.Outcome == Acknowledged && w.Succeeded && len(w.Then) == 1 && w.Then[0].Verb == Put {
+				isOnePut[w.Revision] = true
+			}
+		}
 		return first(r.Writes, func(w *Write) bool {
-			return w.Outcome == Acknowledged && w.Succeeded && len(w.Then) > 2 && w.Then[1].Verb == Put && Hot.Has(w.Then[0].From)
+			return w.Outcome == Acknowledged && w.Succeeded && len(w.Then) > 2 && w.Then[1].Verb == Put && Hot.Has(w.Then[0].From) && isOnePut[w.Revision+1]
 		}, func(w *Write) {
-			// The next revisions may have several events too, and a resume point lies only beyond them.
-			further := Watch{Exchange: Exchange{HTTP: true}, After: w.Revision, Messages: []Message{{Progress: w.Revision}, {At: w.Call, Progress: w.Revision + 10}}}
+			further := Watch{Exchange: Exchange{HTTP: true}, After: w.Revision, Messages: []Message{{Progress: w.Revision}, {At: w.Call, Progress: w.Revision + 1}}}
 			r.Watches = append(r.Watches, further, Watch{
 				Exchange: Exchange{HTTP: true}, Filter: Filter{Span: Pods}, After: w.Revision - 1, Clean: true,
 				Messages: []Message{{At: w.Return, Events: []Event{{Item: Item{Mod: w.Revision}}}}},

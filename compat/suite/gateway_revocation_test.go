@@ -170,10 +170,12 @@ func TestGatewayKeepsNoRightResumeOrPageAcrossARestoreOfEtcd(t *testing.T) {
 	z.APIServers[0].Crash()
 	restoreEtcd(t, etcd, backup)
 	z.APIServers[0].Launch().Await()
-	z.awaitOK(z.cache + maps)
-	z.awaitFromMemory(maps)
+	cache.AwaitOutput("starting over")
+	// The new history passes the old before any read has the cache look at its bindings.
 	create(120)
 	z.write("POST", maps, `{"metadata":{"name":"s"}}`)
+	z.awaitOK(z.cache + maps)
+	z.awaitFromMemory(maps)
 
 	assert.Equal(t, http.StatusForbidden, statusOf(ann, z.cache+maps))
 	assert.Equal(t, "410", z.outcomeOf(maps, z.open(resume)))

@@ -76,15 +76,21 @@ func comparableLines(contentType string, body []byte) []string {
 
 var presentRevision = regexp.MustCompile(`current: \d+`)
 
-func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer wireAnswer, isFromMemory bool) {
+// urgentPatience is how long a read of one name waits for memory before it is passed on.
+const urgentPatience = 500 * time.Millisecond
+
+// ask also returns how long the answer took to begin.
+func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer wireAnswer, isFromMemory bool, wait time.Duration) {
 	request, err := http.NewRequestWithContext(harness.Context(t), c.method, server, strings.NewReader(c.body))
 	require.NoError(t, err)
 	// Opaque keeps the target as it is written.
 	request.URL.Opaque, request.URL.RawQuery, _ = strings.Cut(c.target, "?")
 	maps.Copy(request.Header, c.headers)
+	began := time.Now()
 	response, err := client.Transport.RoundTrip(request)
+	wait = time.Since(began)
 	if err != nil {
-		return wireAnswer{Body: []string{err.Error()}}, false
+		return wireAnswer{Body: []string{err.Error()}}, false, wait
 	}
 	defer response.Body.Close()
 	reader := response.Body
@@ -102,7 +108,7 @@ func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer 
 	for _, name := range []string{fromMemoryHeader, "X-Kubernetes-Pf-Flowschema-Uid", "X-Kubernetes-Pf-Prioritylevel-Uid", "Content-Length", "Content-Encoding", "Vary"} {
 		headers.Del(name)
 	}
-	return wireAnswer{response.StatusCode, headers, comparableLines(headers.Get("Content-Type"), body)}, isFromMemory
+	return wireAnswer{response.StatusCode, headers, comparableLines(headers.Get("Content-Type"), body)}, isFromMemory, wait
 }
 
 const wireMaps = "/api/v1/namespaces/wire/configmaps"
@@ -222,12 +228,20 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 				turns <- true
 				comparisons.Go(func() {
 					defer func() { <-turns }()
-					theirs, _ := c.ask(t, client, plane.URL())
-					ours, isFromMemory := c.ask(t, client, cache.HTTP)
-					if difference := gocmp.Diff(theirs, ours); difference != "" {
-						t.Errorf("%s over %s (-kube-apiserver +cache)\n%.900s", c, protocol, cmp.Or(changedLines(difference), difference))
+					theirs, _, _ := c.ask(t, client, plane.URL())
+					for deadline := time.Now().Add(harness.Patience); ; {
+						ours, isFromMemory, wait := c.ask(t, client, cache.HTTP)
+						if difference := gocmp.Diff(theirs, ours); difference != "" {
+							t.Errorf("%s over %s (-kube-apiserver +cache)\n%.900s", c, protocol, cmp.Or(changedLines(difference), difference))
+						}
+						if isFromMemory || !c.fromMemory {
+							return
+						}
+						// A read is rightly passed on once memory is late with it, as on a busy machine. Then it is made again.
+						if !assert.True(t, wait >= urgentPatience && time.Now().Before(deadline), "%s was passed on", c) {
+							return
+						}
 					}
-					assert.True(t, isFromMemory || !c.fromMemory, "%s was passed on", c)
 				})
 			}
 		}

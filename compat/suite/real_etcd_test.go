@@ -239,3 +239,37 @@ func TestCacheVouchesForNothingThatAWipedEtcdLost(t *testing.T) {
 	store.put("default/new", "node-1", "one")
 	requireFresh(t, cache, store)
 }
+
+// With TLS, etcd serves gRPC through Go's HTTP server, which ends streams and refuses unknown calls in other ways.
+func TestCacheResumesAndKeepsItsWatchesInFrontOfAnEtcdWithTLS(t *testing.T) {
+	t.Parallel()
+	members, trust := harness.StartEtcdWithTLS(t, 3)
+	store, cache := podWriter{t, harness.EtcdClient(t, trust, trust.Endpoints()...)}, harness.NewCache(t, trust.Endpoints()...)
+	cache.Argv = append(cache.Argv, "--upstream-ca", trust.CA, "--upstream-cert", trust.Cert, "--upstream-key", trust.Key)
+	held := store.put("default/held", "node-1", "one")
+	store.put("default/missed", "node-1", "one")
+	cache.Launch().Await()
+	resume := fmt.Sprint(cache.HTTP, "/api/v1/pods?watch=true&resourceVersion=", held)
+	watches := []*harness.Server{curl(t, resume), curl(t, resume+"&fieldSelector=spec.nodeName=node-1")}
+	for _, watch := range watches {
+		watch.AwaitOutput(`"missed"`)
+	}
+	// This key lies outside the cache's prefix, so its watch is passed on.
+	passedOn := harness.PlainEtcdClient(t, cache.Etcd).Watch(harness.Context(t), "/elsewhere", clientv3.WithCreatedNotify())
+	require.True(t, (<-passedOn).Created)
+
+	for i, member := range members {
+		member.Stop(syscall.SIGTERM)
+		member.Launch().Await()
+		name := fmt.Sprint("p", i)
+		store.putOnce("default/"+name, "one", 0)
+		requireFresh(t, cache, store)
+		for _, watch := range watches {
+			watch.AwaitOutput(`"` + name + `"`)
+		}
+	}
+	harness.Eventually(t, func() error { _, err := store.Put(harness.Context(t), "/elsewhere", ""); return err })
+	change := <-passedOn
+	require.NoError(t, change.Err())
+	assert.NotEmpty(t, change.Events)
+}

@@ -306,3 +306,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Tests
 
 - [Eight tests failed now and then](tests_that_failed_now_and_then.md)
+- [Checks that had been loosened, and fixes that no test forced](loosened_checks.md)

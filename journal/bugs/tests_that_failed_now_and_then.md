@@ -11,8 +11,11 @@ Status: fixed in part.
 | `lists_and_bookmarks_of_an_idle_store…` | A list waits one second for the cache's own write, and is then answered without it. A busy disk takes longer | That round is made again, but only if the answer took that second, and the write then arrives or is logged as failed |
 | `TestCacheMovesBetweenEtcdMembersWithoutAGap` | etcd timed out the test's own write in a further election | The write is guarded by the key's version, and sent until its outcome is known. The watch must still show each write once |
 | `a_caller_that_gives_up_during_a_slow_write…` | It gave a cancellation 150 ms to arrive. A later one leaves the key, as the manual says. This cause is likely and not proven | It waits until the member has counted the call's end |
-| `stalled_watchers_cost_little_memory…`, `lists_that_wait_their_turn…` | Their client hung up on a late ping | [Changed in 0.4.0](../review-of-outages.md). What delays the ping is [burst_of_requests_delays_ping](burst_of_requests_delays_ping.md) |
+| `stalled_watchers_cost_little_memory…`, `lists_that_wait_their_turn…` | Their client hung up on a late ping | [Changed in 0.4.0](../review-of-outages.md), and [since changed back](loosened_checks.md). What delays the ping is [burst_of_requests_delays_ping](burst_of_requests_delays_ping.md) |
 | `a_mass_delete_is_not_fetched…` | The feed kept leaving its member | Fixed in 0.4.0 (802fa0f) |
+
+`TestGatewayIsInvisibleOnTheWire` demanded that many reads come from memory at the first try. But a read of one name is rightly passed on once memory is 0.5 s late. With three runs sharing
+two cores, 7 of 12 failed, all in that way. Such a read is now made again, but only if its answer took that long to begin, and every answer is still compared. Then 12 of 12 passed.
 
 A model that wrote none of these changes read the first four. It found two a little looser: nothing showed that the workload dials like Go, and a write that
 the cache never made could pass for a slow one. Both checks were added then. A second model still found that nothing shows the extra dials on real processes, and that a slow write which comes only now and then would pass.

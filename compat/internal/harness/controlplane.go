@@ -32,6 +32,12 @@ func (s Store) Start(t T, members int) cluster.Description {
 	if s == OnTidemark {
 		return UpWith(t, TidemarkProgram(), 0, "--stores", strconv.Itoa(members), "--tls").Description
 	}
+	_, store := StartEtcdWithTLS(t, members)
+	return store
+}
+
+// StartEtcdWithTLS returns the members, and how a client reaches them.
+func StartEtcdWithTLS(t T, members int) ([]*Server, cluster.Description) {
 	authority := pki.NewAuthority("etcd-ca")
 	file := func(pem []byte) string { return WriteFile(t, string(pem)) }
 	client, server := authority.Client("kube-apiserver-etcd-client"), authority.Server("etcd", "127.0.0.1")
@@ -44,8 +50,7 @@ func (s Store) Start(t T, members int) cluster.Description {
 			"--client-cert-auth", "--trusted-ca-file="+store.CA, "--cert-file="+file(server.Cert), "--key-file="+file(server.Key))
 		store.Stores = append(store.Stores, member.Node)
 	}
-	StartAll(servers)
-	return store
+	return StartAll(servers), store
 }
 
 // tlsFlags gives the store's three files to the three flags, if it has TLS.

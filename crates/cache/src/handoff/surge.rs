@@ -75,6 +75,8 @@ enum State {
     Surge {
         began: Instant,
         usual: usize,
+        /// `None` while it is back at its usual number. Other caches' rounds may fill it again.
+        moving_since: Option<Instant>,
     },
 }
 
@@ -104,18 +106,41 @@ impl Surges {
                     false => State::Calm,
                 }
             }
-            State::Calm | State::Returned(_) if let Some(usual) = self.usual_before(watchers) => {
-                State::Surge { began: now, usual }
-            }
+            State::Calm
+            | State::Returned(_)
+            | State::Surge {
+                moving_since: None, ..
+            } if let Some(usual) = self.usual_before(watchers) => State::Surge {
+                began: now,
+                usual,
+                moving_since: Some(now),
+            },
             State::Returned(began) if now - began > SURGE_SPAN + 2 * ROUND_AFTER_STARTUP => {
                 State::Calm
             }
-            State::Surge { began, usual }
-                if watchers <= usual + usual / 16
-                    || watchers > MAX_GROWTH * usual
-                    || now - began > LONGEST_SURGE =>
+            State::Surge { began, usual, .. }
+                if watchers > MAX_GROWTH * usual || now - began > LONGEST_SURGE =>
             {
                 State::Calm
+            }
+            // A short one may be a step of a rolling restart, in which no cache knows its usual number well.
+            State::Surge { began, usual, .. }
+                if watchers <= usual + usual / 16 && now - began < 2 * SHORTEST_REBALANCE_ROUND =>
+            {
+                State::Calm
+            }
+            State::Surge {
+                began,
+                usual,
+                moving_since,
+            } => {
+                let slack = usual / if moving_since.is_some() { 16 } else { 8 };
+                let moving_since = (watchers > usual + slack).then(|| moving_since.unwrap_or(now));
+                State::Surge {
+                    began,
+                    usual,
+                    moving_since,
+                }
             }
             unchanged => unchanged,
         };
@@ -123,8 +148,12 @@ impl Surges {
 
     pub fn round(&self, now: Instant) -> Option<Round> {
         match self.state {
-            State::Surge { began, .. } => Some(Round {
+            State::Surge {
                 began,
+                moving_since,
+                ..
+            } => Some(Round {
+                began: moving_since?,
                 length: SHORTEST_REBALANCE_ROUND.max((now - began) / 2),
                 until: None,
             }),

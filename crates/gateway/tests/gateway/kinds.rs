@@ -271,3 +271,14 @@ async fn a_survey_leaves_a_server_that_has_frozen_under_it() {
     let surveyed = eventually("the kinds are known", || gateway.check_ready().is_ok());
     timeout(Duration::from_secs(20), surveyed).await.unwrap();
 }
+
+/// Definitions of custom kinds are looked up in the same way.
+#[tokio::test]
+async fn a_copy_that_lags_is_still_checked_for_a_change_that_no_survey_has_seen() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    world.memory.0.lock().lags_with_news = true;
+    let answer = get(&gateway, &ann, "/api/v1/namespaces/a/pods/p1", &[]).await;
+    assert_eq!(source(&answer), world.servers[0].url);
+}

@@ -23,6 +23,8 @@ pub struct Contents {
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
+    /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
+    pub lags_with_news: bool,
     pub pods: Vec<Value>,
     /// A read with the option `slow=1` sets this, and waits until it is cleared.
     pub has_slow_read: bool,
@@ -107,12 +109,12 @@ impl Memory for FakeMemory {
     async fn finish(&self, _: &KindName) {}
 
     fn state(&self) -> Option<Box<dyn State>> {
-        let contents = self.0.lock().clone();
-        (!contents.is_filling).then(|| Box::new(contents) as _)
+        self.last_state().filter(|_| !self.0.lock().lags_with_news)
     }
 
     fn last_state(&self) -> Option<Box<dyn State>> {
-        self.state()
+        let contents = self.0.lock().clone();
+        (!contents.is_filling).then(|| Box::new(contents) as _)
     }
 
     async fn prove_fresh(&self) -> anyhow::Result<()> {
@@ -154,6 +156,9 @@ impl State for Contents {
     }
 
     fn revision_of(&self, key: &str) -> Option<i64> {
+        if self.lags_with_news && key.contains("/apiservices/") {
+            return Some(REVISION + 1);
+        }
         let revision = 7 + i64::from(self.has_other_prefix);
         (key == "namespaces/default" || key.starts_with("pods/")).then_some(revision)
     }

@@ -70,17 +70,7 @@ pub(crate) async fn serve(
     respond: Respond,
     limits: &Limits,
 ) -> anyhow::Result<()> {
-    let liveness = (!limits.allows_pauses).then(|| Liveness::new(Instant::now()));
-    let mut driver = Box::new(Driver {
-        io,
-        socket_waker: peer.connection.socket_waker(),
-        session: Session::new(peer, respond, limits.head_bytes),
-        may_read: true,
-        earliest: liveness.as_ref().map(|it| it.next_check),
-        liveness,
-        stuck_since: None,
-        has_seen: Default::default(),
-    });
+    let mut driver = Box::new(Driver::new(io, peer, respond, limits));
     let Some(outcome) = poll_fn(|cx| driver.poll(cx)).await? else {
         return Ok(());
     };
@@ -108,6 +98,20 @@ pub(crate) async fn serve(
 type Ending = Option<Result<(), Reason>>;
 
 impl Driver {
+    fn new(io: Box<dyn Io>, peer: Peer, respond: Respond, limits: &Limits) -> Self {
+        let liveness = (!limits.allows_pauses).then(|| Liveness::new(Instant::now()));
+        Self {
+            io,
+            socket_waker: peer.connection.socket_waker(),
+            session: Session::new(peer, respond, limits.head_bytes),
+            may_read: true,
+            earliest: liveness.as_ref().map(|it| it.next_check),
+            liveness,
+            stuck_since: None,
+            has_seen: Default::default(),
+        }
+    }
+
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Ending>> {
         for turn in 1.. {
             self.hear();
@@ -330,5 +334,40 @@ impl Driver {
             Pause::Finished => self.session.reset(id, Reason::NO_ERROR),
             Pause::Failed(reason) => self.session.reset(id, reason),
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_are_cancelled_while_they_wait_for_room_leave_the_queue() {
+    use self::frame::{END_HEADERS, END_STREAM, HEADERS, RST_STREAM, SETTINGS};
+
+    let (mut client, server) = tokio::io::duplex(1 << 20);
+    // The first answer uses up the connection's window, which the client never widens.
+    let large = |_| Box::pin(async { Ok(http::Response::new(vec![0u8; 100_000].into())) }) as _;
+    let peer = Peer::detached(crate::Caller::anonymous());
+    let mut driver = Driver::new(Box::new(server), peer, Box::new(large), &Limits::OWN);
+    let mut waiting_after = async |kind, flags, stream: u32, payload: &[u8]| {
+        let head = [0, 0, payload.len() as u8, kind, flags];
+        let frame = [&head[..], &stream.to_be_bytes(), payload].concat();
+        client.write_all(&frame).await.unwrap();
+        let serving = timeout(Duration::from_millis(1), poll_fn(|cx| driver.poll(cx)));
+        assert!(serving.await.is_err(), "the connection has ended");
+        driver.session.sender.waiting.len()
+    };
+    waiting_after(SETTINGS, 0, 0, &[]).await;
+    for stream in (1..200).step_by(2) {
+        let get = b"\x82\x86\x84\x01\x01x";
+        let waiting = waiting_after(HEADERS, END_HEADERS | END_STREAM, stream, get).await;
+        assert!(
+            waiting <= 2 && (waiting > 0 || stream == 1),
+            "{waiting} wait"
+        );
+        waiting_after(
+            RST_STREAM,
+            0,
+            stream,
+            &u32::from(Reason::CANCEL).to_be_bytes(),
+        )
+        .await;
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures::FutureExt;
 use serde_json::Value;
@@ -567,4 +568,34 @@ async fn in_front_of_etcd_a_quiet_key_resumes_from_exactly_the_floor() {
     let mut watch = cache.etcd().watch("/registry/lock/", floor).await;
     store.delete("/registry/lock/a").await;
     assert_eq!(watch.events(1).await.len(), 1);
+}
+
+/// The rest after a fetch is a multiple of the store's work, of which an outage is no part.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_page_that_waited_through_an_outage_does_not_hold_up_the_next() {
+    const OUTAGE: Duration = Duration::from_secs(6);
+    let mut cluster = Cluster::start(3, 0).await;
+    start_cache(&mut cluster, None, &["--window-age=1s"]).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put_pod("a", "n1").await;
+    let mut pages = Vec::new();
+    for name in ["b", "c"] {
+        store.put_pod(name, "n1").await;
+        pages.push(second_page(cache, "/api/v1/pods?").await);
+    }
+    outlast(&store, cache, pages[1].1).await;
+    let fetch = async |path: &str| {
+        until("the page", async || {
+            cache.http().get(path).await.status == 200
+        })
+        .await;
+    };
+    // The member that is left takes the connection, and no probe can vouch for it.
+    cluster.stores[1..].iter().for_each(Node::pause);
+    tokio::join!(fetch(&pages[0].0), async {
+        tokio::time::sleep(OUTAGE).await;
+        cluster.stores[1..].iter().for_each(Node::resume);
+    });
+    let next = tokio::time::timeout(2 * OUTAGE, fetch(&pages[1].0)).await;
+    next.expect("the cache rests for the outage too");
 }

@@ -4,10 +4,14 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use futures::FutureExt;
-use futures::future::{join_all, pending};
+use bytes::Bytes;
+use futures::future::{join_all, pending, ready};
+use futures::{FutureExt, StreamExt};
+use http_body_util::{BodyStream, StreamBody};
+use hyper::body::Frame;
 use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 use tonic::Status;
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -162,6 +166,56 @@ async fn a_mass_delete_is_not_fetched_with_all_that_it_deleted() {
     let store = cluster.stores[0].etcd();
     put_large_pods(&store, 1600).await;
     start_for_good(&mut cluster).await;
+    delete_all_pods_unfetched(&cluster).await;
+}
+
+/// The member first falls silent, and then breaks off each time before the revision counts as slow or as too large.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mass_delete_is_given_up_although_the_feed_begins_it_again_and_again() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    put_large_pods(&store, 512).await;
+    let has_stalled = Arc::new(AtomicBool::new(false));
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.uri().path().rsplit('/').next() {
+            Some("Scan") => return refuse(Status::unavailable("")),
+            Some("Watch") => {}
+            _ => return Continue(request),
+        }
+        let (answer, has_stalled) = (store.channel.clone().oneshot(request), has_stalled.clone());
+        let mut bytes = 0;
+        let faulty = move |frame: Result<Frame<Bytes>, Status>| {
+            bytes += frame
+                .iter()
+                .flat_map(Frame::data_ref)
+                .map(Bytes::len)
+                .sum::<usize>();
+            if bytes > MIB && !has_stalled.swap(true, SeqCst) {
+                return pending().left_future();
+            }
+            ready(if bytes > 16 * MIB {
+                Err(Status::unavailable(""))
+            } else {
+                frame
+            })
+            .right_future()
+        };
+        let through_faults =
+            |body| tonic::body::Body::new(StreamBody::new(BodyStream::new(body).then(faulty)));
+        Break(
+            answer
+                .map(|answer| answer.unwrap().map(through_faults))
+                .boxed(),
+        )
+    })
+    .await;
+    cluster.caches[0].listening().await;
+    delete_all_pods_unfetched(&cluster).await;
+}
+
+/// The starting cache must get past that revision without taking its events.
+async fn delete_all_pods_unfetched(cluster: &Cluster) {
+    let store = cluster.stores[0].etcd();
     let (cache, path) = (&cluster.caches[0], "/api/v1/configmaps");
     cache.http().json(path).await;
     let request = DeleteRangeRequest {

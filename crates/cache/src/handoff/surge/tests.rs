@@ -145,18 +145,15 @@ fn a_fleet_of_any_size_comes_to_rest() {
 #[test]
 fn a_cache_that_returns_has_its_share_within_two_minutes() {
     check(&[600, 1500], &ONE_OUTAGE, |outcome| {
-        outcome.fullest[1] > 1.4 && outcome.fullest[3..].iter().all(|&it| it < 1.3)
+        outcome.fullest[1] > 1.4 && outcome.fullest[3..].iter().all(|&it| it < 1.25)
     });
 }
 
 #[test]
 fn a_fleet_that_returns_is_left_to_recover_and_then_evened_out() {
-    // Chance weighs more in the smaller fleet.
-    for (nodes, bound) in [(600, 1.3), (1500, 1.25)] {
-        check(&[nodes], &ALL_RESTART, |outcome| {
-            moves(outcome, 0..2) == 0.0 && outcome.fullest[4] < bound
-        });
-    }
+    check(&[600, 1500], &ALL_RESTART, |outcome| {
+        moves(outcome, 0..2) == 0.0 && outcome.fullest[4] < 1.25
+    });
 }
 
 #[test]

@@ -121,3 +121,23 @@ impl<B> Kept<B> {
         self.blocks.remove(&made.name);
     }
 }
+
+#[test]
+fn a_block_stays_for_as_long_as_it_is_read_and_goes_once_it_is_not() {
+    let name = || Name {
+        collection: CollectionId(1),
+        format: Format {
+            shape: tidemark_kube::Shape::Object,
+            encoding: tidemark_kube::Encoding::Json,
+        },
+        parts: Vec::new(),
+    };
+    let mut kept = Kept::default();
+    kept.insert(name(), &[], (), usize::MAX);
+    for round in 1..=5 {
+        kept.tick(round * KEPT_FOR);
+        assert!(kept.read(&name()).is_some(), "round {round}");
+    }
+    kept.tick(8 * KEPT_FOR);
+    assert!(kept.read(&name()).is_none());
+}

@@ -164,7 +164,7 @@ async fn stalled_watchers_cost_little_memory_and_are_dropped() {
     let mut stalled = Vec::new();
     let mut healthy = Vec::new();
     for node in cluster.nodes() {
-        let connection = node.patient_etcd();
+        let connection = node.etcd();
         for _ in 0..STALLED {
             stalled.push(connection.watch("/registry/big", 0).await);
         }
@@ -183,10 +183,6 @@ async fn stalled_watchers_cost_little_memory_and_are_dropped() {
     for watch in healthy {
         assert_eq!(watch.await.unwrap(), written);
     }
-    // A busy machine may freeze a server for this long.
-    cluster.caches[0].pause();
-    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
-    cluster.caches[0].resume();
     for node in cluster.nodes() {
         until("the stalled watchers to be dropped", async || {
             node.metric("tidemark_etcd_stalled_readers_total").await > 0.0

@@ -99,7 +99,7 @@ async fn lists_that_wait_their_turn_hold_no_copy_of_their_keys() {
     load_tiny_pods(&cluster.stores[0].etcd(), 180_000).await;
     cache.ready().await;
     let before = cache.peak_memory_bytes();
-    let channel = cache.patient_client(&cache.url).channel;
+    let channel = Etcd::new(&Security::default(), &cache.url).channel;
     // Nobody reads the answers. A copy of each one's 20,000 keys would come to 3.2 GB.
     let list = |_| {
         let request = http::Request::get("/api/v1/pods?fieldSelector=spec.nodeName=n1")

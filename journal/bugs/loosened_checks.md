@@ -1,0 +1,40 @@
+# Checks that had been loosened, and fixes that no test forced
+
+Status: fixed in part.
+
+**Found by** a model that read the history of the tests. Nobody else has checked the changes below yet.
+
+## Loosened after a failing run
+
+| Check | Now |
+| --- | --- |
+| The model of rebalancing allowed 1.3 times a fair share | It allows 1.25 again. That showed the bug below |
+| The audit's plant of a missing bookmark put the cache ten revisions further (464b16b) | One further again. It picks a revision whose successor is a single put, so that is exactly the first resume point |
+| Two tests' clients waited for late pings (3303de9, e3ffb8a) | Both use the usual client again, now that [pings go first](burst_of_requests_delays_ping.md) |
+| The audit's `wentPast` (956f891) | Kept. The old form demanded a bookmark from a cache whose only later revision had several events too, and the audit forbids a bookmark there. The plant above now shows that it excuses no more |
+| The audit takes no slice's past as proof that the feed has moved (2af331d) | Kept. That past comes straight from the store, so [the old form failed a correct run](../independent-check.md#what-failed) |
+| The simulation stops a slow reader's clock while its window is full (f490038) | Kept, and still [less strict in two ways](../independent-check.md#the-rule-behind-seed-29261). The old form failed runs that no server could pass. No rule was found that has neither fault |
+
+**The bug in rebalancing.** A cache ended its rounds once it was back at its usual number, while another's went on. A third of those clients then came to it, and stayed.
+Now a cache whose surge lasted over 40 s takes up its rounds again if it gains an eighth, within the same 10 minutes.
+
+| One cache is down for a minute; 200 runs of the model | Runs at 1.25 or more | The worst | Moves for each node |
+| --- | --- | --- | --- |
+| 600 nodes, before; after | 21; 2 | 1.46; 1.27 | 3.37; 3.39 |
+| 1,500 nodes, before; after | 4; 0 | 1.29; 1.21 | 3.37; 3.38 |
+
+Doing so after short surges too made a rolling restart worse: 16 of 400 runs ended at 1.4 or more, against 5. A cache that has just started takes too low a number for its usual one.
+
+## Fixes that now have a test
+
+Each test failed with its fix taken out.
+
+| Fix | Test |
+| --- | --- |
+| A shared block stays while it is read (c21051c) | `a_block_stays_for_as_long_as_it_is_read_and_goes_once_it_is_not` in `crates/cache` |
+| A mass delete is given up although the feed leaves its member (802fa0f) | `a_mass_delete_is_given_up_although_the_feed_begins_it_again_and_again` in `crates/tidemark` |
+| Cancelled HTTP/2 streams leave the queue for room | `streams_that_are_cancelled_while_they_wait_for_room_leave_the_queue` in `crates/net` |
+| The rest after a fetch of an old state leaves out an outage | `a_late_page_that_waited_through_an_outage_does_not_hold_up_the_next` in `crates/tidemark` |
+| A binding that a restore has lost grants nothing (d3306f9) | `TestGatewayKeepsNoRightResumeOrPageAcrossARestoreOfEtcd` in `compat/suite` |
+
+`TestCacheResumesAndKeepsItsWatchesInFrontOfAnEtcdWithTLS` puts a cache on its own in front of an etcd with TLS. It fails on 0.4.0.
