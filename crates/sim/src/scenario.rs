@@ -57,7 +57,13 @@ pub enum Emphasis {
     BadValues,
     /// Clients are on other machines and take gzip, and enough watch all pods to be a crowd.
     Crowds,
+    /// Before the run, all members went back to older disks behind the caches' backs. Only consistent
+    /// reads promise anything then, until the operator restarts the caches at the end of the faults.
+    Rollback,
 }
+
+/// The time before the run in which a rollback's lost writes are made.
+pub const PROLOGUE: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Membership {
@@ -163,7 +169,23 @@ impl Scenario {
         if matches!(emphasis, Emphasis::Edges | Emphasis::BadValues) {
             scenario.add_edges(random);
         }
+        if emphasis == Emphasis::Rollback {
+            scenario.follow_a_rollback(random);
+        }
         scenario
+    }
+
+    fn follow_a_rollback(&mut self, random: &mut StdRng) {
+        self.membership = Membership::Fixed;
+        self.fault_time = self.fault_time.start + PROLOGUE..self.fault_time.end + PROLOGUE;
+        if random.random() {
+            self.add_edges(random);
+        }
+    }
+
+    /// Whether clients also watch, and read at a revision of their choice or at any.
+    pub fn has_unproven_reads(&self) -> bool {
+        self.emphasis != Emphasis::Rollback
     }
 
     fn add_edges(&mut self, random: &mut StdRng) {

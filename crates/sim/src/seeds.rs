@@ -20,6 +20,7 @@ const STARTING_SEEDS: Range<u64> = 1000..1200;
 const EDGE_SEEDS: Range<u64> = 2000..2200;
 const BAD_VALUE_SEEDS: Range<u64> = 4000..4100;
 const CROWD_SEEDS: Range<u64> = 5000..5040;
+const ROLLBACK_SEEDS: Range<u64> = 6000..6060;
 const REPLAYED_SEEDS: Range<u64> = 0..48;
 
 #[test]
@@ -48,6 +49,12 @@ fn the_promises_hold_beside_bad_values() {
 fn the_promises_hold_for_remote_crowds() {
     let test = "the_promises_hold_for_remote_crowds";
     check_seeds(test, Emphasis::Crowds, CROWD_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_after_a_rollback() {
+    let test = "the_promises_hold_after_a_rollback";
+    check_seeds(test, Emphasis::Rollback, ROLLBACK_SEEDS);
 }
 
 fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {
@@ -80,7 +87,7 @@ fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {
             failures.len()
         );
     }
-    if count >= DEFAULT_SEEDS.end {
+    if count >= DEFAULT_SEEDS.end && emphasis != Emphasis::Rollback {
         let unused = tally.never_seen();
         assert!(
             unused.is_empty(),

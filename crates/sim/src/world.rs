@@ -11,10 +11,10 @@ use tokio::sync::oneshot;
 use crate::check::{self, Log, Recovery, Tally};
 use crate::clients::{self, Stage};
 use crate::faults::Faults;
-use crate::machine::Machine;
+use crate::machine::{Ending, Machine};
 use crate::network::Network;
 use crate::process::{Process, now, set_now, take_panic};
-use crate::scenario::{Emphasis, Scenario};
+use crate::scenario::{Emphasis, PROLOGUE, Scenario, spread};
 
 /// Every write has been applied or dropped long before this.
 const SETTLING_LIMIT: Duration = Duration::from_secs(30);
@@ -53,6 +53,9 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
         scenario: scenario.clone(),
         network: network.clone(),
     };
+    if emphasis == Emphasis::Rollback {
+        world.roll_back(&mut random)?;
+    }
     let log = Log::default();
     let stage = Stage {
         scenario: scenario.clone(),
@@ -72,6 +75,9 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     tracing::info!("the faults end");
     let healed = now();
     network.heal();
+    if emphasis == Emphasis::Rollback {
+        (scenario.caches.clone()).for_each(|host| world.machines[host].end(Ending::Kill, now()));
+    }
     world.machines.iter_mut().for_each(Machine::heal);
     log.lock().heal();
     let mut recovery = Recovery::default();
@@ -105,6 +111,41 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
 }
 
 impl World {
+    /// Lets clients write whom nobody judges, and then puts back every member's disk from before.
+    fn roll_back(&mut self, random: &mut StdRng) -> anyhow::Result<()> {
+        let stores = self.scenario.stores.clone();
+        self.step_until(PROLOGUE / 3)?;
+        let copies = Vec::from_iter(stores.clone().map(|host| self.machines[host].disk.copy()));
+        let stage = Stage {
+            scenario: self.scenario.clone(),
+            network: self.network.clone(),
+            log: Log::default(),
+        };
+        self.clients.spawn(clients::run(stage, random.random()));
+        self.step_until(now() + spread(random, 100..1600))?;
+        self.clients = Process::new("clients", random.random());
+        // None of their writes is still on its way after this.
+        self.step_until(PROLOGUE)?;
+        for (machine, copy) in self.machines[stores].iter_mut().zip(copies) {
+            machine.end(Ending::PowerLoss, now() + spread(random, 10..640));
+            machine.replace_disk(copy);
+        }
+        // A cache that sleeps meets a store that has passed its revision again.
+        for cache in &mut self.machines[self.scenario.caches.clone()] {
+            if random.random() {
+                cache.freeze(now() + spread(random, 1600..6400), true);
+            }
+        }
+        Ok(())
+    }
+
+    fn step_until(&mut self, time: Duration) -> anyhow::Result<()> {
+        while now() < time {
+            self.step()?;
+        }
+        Ok(())
+    }
+
     /// Within a tick processes cannot hear each other, so the order of their steps hides nothing.
     fn step(&mut self) -> anyhow::Result<()> {
         self.network.deliver();

@@ -238,6 +238,13 @@ async fn run_two_processes(seed: u64) {
             run.cluster.set_frozen(other, true);
             sleep(seconds(5)).await;
             run.cluster.set_frozen(other, false);
+            if run.below(2) == 0 {
+                // Each process now has just enough members to itself for a majority.
+                let callers = 1..size / 2 + 1;
+                run.cluster.network.redirect(callers.clone(), 0, other);
+                run.cluster.split(&Vec::from_iter(callers.chain([other])));
+                sleep(seconds(6)).await;
+            }
         }
     }
     run.heal();

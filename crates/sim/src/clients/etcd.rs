@@ -40,6 +40,7 @@ impl Actor {
             let start = self.log.start();
             let mut demand = Demand::AtLeast(start.floor);
             match self.random.random_range(0..8) {
+                _ if !self.scenario.has_unproven_reads() => {}
                 0 => (request.serializable, demand) = (true, Self::ANY),
                 1 => {
                     request.revision = self.recent_revision();

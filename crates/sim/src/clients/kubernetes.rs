@@ -34,6 +34,9 @@ impl Actor {
             let start = self.log.start();
             let recent = self.recent_revision();
             let (version, demand) = match self.random.random_range(0..10) {
+                _ if !self.scenario.has_unproven_reads() => {
+                    (String::new(), Demand::AtLeast(start.floor))
+                }
                 0 => ("&resourceVersion=0".to_owned(), Self::ANY),
                 1 => (
                     format!("&resourceVersion={recent}&resourceVersionMatch=NotOlderThan"),

@@ -100,6 +100,9 @@ pub async fn run(stage: Stage, seed: u64) {
     for cache in scenario.caches.clone() {
         tokio::spawn(actor("HTTP reader").read_http(cache));
     }
+    if !scenario.has_unproven_reads() {
+        return;
+    }
     // Each cache needs 32 watchers of the same to have a crowd.
     let crowds = usize::from(scenario.emphasis == Emphasis::Crowds) * 45 * scenario.caches.len();
     for _ in 0..HTTP_WATCHERS + crowds {
