@@ -132,7 +132,7 @@ a later list was committed, a member that is not forgetful holds it, and so repo
 A sole voter has nobody to ask, so it waits for its learners, whom it may since have promoted. One case
 is **not provable**: a disk from the time when the cluster had one member and no learner (or an empty
 disk with a command line that lists one member), started while all later members are unreachable. It
-waits five ticks for them to dial it, then goes on alone. Listing the new members in `--members`
+waits until they [must have dialled it](bugs/former_sole_voter_serves_alone.md), then goes on alone. Listing the new members in `--members`
 closes the empty-disk half of that. The same goes for any disk from before the end of a time as sole
 voter, if all that it reaches are former members and learners that missed what came next. With two or
 more voters, every change leaves a witness among the previous ones. With one, that chain breaks.
@@ -289,19 +289,29 @@ Its peers now give a stream only to the process that also answers at the member'
 
 ## Seeded tests of these rules
 
-`random_operators.rs` runs two machines as one member while each peer dials now one and now the other, and it overrules and empties disks
-at any moment, also during a refill and in the middle of an overrule. Each history is judged by itself. With one rule switched off at a time,
-this many of its 40 seeds failed:
+`random_operators.rs` has three kinds of run, and judges each history by itself.
 
-| Switched off | Seeds |
-|---|---|
-| Generations | 1 |
-| A member that has written since an overrule stops | 9 |
-| A disk is blank until it is refilled | 33 |
-| An unfinished overrule ends nothing | 25 |
+1. Two machines run as one member, while each peer dials now one and now the other.
+2. The operator overrules and empties disks at any moment, also during a refill and in the middle of an overrule.
+3. The operator moves members to other URLs, puts back old or empty disks one at a time, and abandons overrules. The first history must survive with no overrule.
 
-With all rules on, 240 seeds of the first kind and 200 of the second passed. Under random faults alone, 40 seeds found neither of the last two;
-they needed steps that strike as a member's phase changes.
+The patches in `crates/sim/sabotage/consensus` plant old bugs. This many of 40 seeds failed:
+
+| Planted bug | Kind of run | Seeds |
+|---|---|---|
+| `woken-process-counts` | 1 | 34. It was 1 until a step gave each process a majority of its own |
+| `overrule-takes-later-writes` | 2 | 13 |
+| `refilling-disk-counts-as-whole` | 2 | 35 |
+| `abandoned-overrule-goes-on` | 3 | 38 |
+| `moved-member-is-not-followed` | 3 | 31 |
+| `old-disk-is-trusted` | 3 | 40 |
+| The code from before an overrule was one record | 3 | 19 |
+
+With no bug planted, seeds 0 to 239 of each kind passed, those above 39 before that step was added. Random faults alone found few of these bugs; they needed steps that strike as a member's phase changes.
+The second kind fails any overrule that took effect without an answer, so a wide range can meet a kill within the record's own syncs, which is no bug.
+
+Seed 47 of `random_faults.rs` was once seen not to replay. We could not repeat that: 16 seeds of three of these tests each gave the same log three times, and 8 did so while their process was
+paused again and again. The one unseeded choice that we found by reading was the order in which tokio wakes a `watch`'s receivers. It is seeded now, and the test of replays includes seed 47.
 
 ## A member that was once alone
 
@@ -333,3 +343,10 @@ but 150 of its seeds did not find the fault, so the scripted tests are what guar
 
 What is left is a member whose command line is old, and whose disk is old or empty, while no peer can reach it
 ([why](bugs/former_sole_voter_serves_alone.md)). A cache that copied its writes keeps them until it is restarted.
+
+## Two leads that are no bugs
+
+- **A member of 0.1.0 takes passed-on writes from another history.** The receiver makes that check, and every release since 0.3.0 makes it in full (`is_for_another_history`). A release runs only beside the
+  one before it, so no process of 0.1.0 answers at a member's URL. One that is left running there all the same is beyond what a sender can mend: the write has arrived before any answer shows whose it is.
+- **A member with TLS dials a plain peer beyond loopback.** By reading, it does not. Each of its connections comes from `Dialer`, whose `Security::target` refuses such a URL before any socket is made, unless
+  `--insecure` is given. The member starts, logs that refusal as the reason why it cannot hear the peer, and waits for it. `member add` refuses such a URL in the same way.

@@ -136,3 +136,11 @@ Each planted bug was tried on seeds 0 to 59 of both tests, which is 120 runs:
 | `own-past-misses-a-departure` | 10 |
 
 The other fifteen planted bugs were caught too, the rarest by two runs.
+
+## A rollback
+
+`the_promises_hold_after_a_rollback` lets unjudged clients write, and then puts every member back on its disk from before, while the caches keep running or sleep. The
+judged clients start only then, so the checker still knows one history. They only write and read consistently, since nothing else is promised of a cache that
+holds lost writes. The planted bug `older-disk-passes` is caught by 2 of its 60 seeds.
+
+Overrules, members that move and replaced processes are simulated [without caches](recovery.md#seeded-tests-of-these-rules). With caches, only tests of real processes cover them.

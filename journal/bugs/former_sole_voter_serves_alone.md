@@ -8,12 +8,28 @@ A store that grew from one member can lose writes if that member starts from an 
 
 **How it showed.** The store grew from one member, whose `--members` still names only itself. It came back with an old or an empty disk while the others were paused, and confirmed a write that the cluster never got. With the empty disk it went on alone for good.
 
-**Cause.** Two runs look the same to that member. In one, a lone store restarts or boots for the first time. In the other it has grown since, and the others cannot be heard. Disk, flags and silence are equal, and the first run must serve.
+**Cause.** Two runs look the same to member `a`, whose command line names only itself.
 
-**Fix.** Only the part that can be told apart. A member that founded a cluster alone now stops, and keeps its data, once a cluster that lists it reaches it. One with an old disk already stopped. The cases `old-paused` and `empty-paused` of the script still lose the write.
+| | Lawful | Faulty |
+|---|---|---|
+| Old disk | `a` writes, is stopped, and starts on that disk | The same, but the disk is copied while it is stopped. The store grows to three. `a` starts on the copy, with the others cut off |
+| Empty disk | `a` boots for the first time | The store has grown to three. `a` starts on an empty disk, with the others cut off |
 
-**Test.** `forks::a_member_that_founded_a_cluster_of_its_own_stops_when_its_cluster_reaches_it` in `crates/consensus/tests/cluster` failed without the change. The script is `bugs/scripts/former_sole_voter_serves_alone.py`.
+In each row `a` has the same bytes on its disk and the same flags, and hears nobody. Its clock tells it nothing, since a lawful store may have been stopped for any time. It knows no
+address to ask. The lawful run must serve after some wait, and the cut can outlast any wait.
 
-**Cost.** None.
+**Fix.** Every part in which the others can be heard, or are known.
+
+- If `--members` or its disk names anybody else, it waits for them.
+- It waits until members that run and can reach it must have dialled. That was 0.3 s, which is enough only if their dials are refused. A dial whose packets vanished while the
+  machine was down is repeated only after three election timeouts. So beyond loopback it now waits that much longer.
+- Once they reach it later, it stops and keeps its data.
+
+The cases `old-paused` and `empty-paused` of the script are the table's faulty runs, and still lose the write.
+
+**Test.** `forks::a_member_that_founded_a_cluster_of_its_own_stops_when_its_cluster_reaches_it` and `forks::a_former_sole_voter_waits_until_members_that_run_have_dialled_again` in
+`crates/consensus/tests/cluster` failed without their changes. The script is `bugs/scripts/former_sole_voter_serves_alone.py`.
+
+**Cost.** A store of one member whose URL is not on loopback serves 2.5 s later at each start.
 
 **Tried and failed.** Nothing was built. Refusing `member add` until the sole voter's `--members` names the newcomer would pass the script, but a member that is started with its first command line, as there, would fork all the same. It would also make every lone store restart before it can grow.

@@ -9,6 +9,8 @@ use crate::Fatal;
 
 /// The election timeout, in ticks.
 pub(crate) const ELECTION_TICKS: u64 = 14;
+/// [`Config::silence_limit`], in ticks.
+pub(crate) const SILENCE_TICKS: u64 = 3 * ELECTION_TICKS;
 
 /// The largest command that can be proposed.
 pub const MAX_COMMAND_BYTES: usize = 32 << 20;
@@ -73,7 +75,7 @@ impl Config {
 
     /// How long a peer may stay silent before its connection is given up.
     pub(crate) fn silence_limit(&self) -> Duration {
-        self.election_timeout * 3
+        self.tick() * SILENCE_TICKS as u32
     }
 
     /// The size at which the log goes on in a new file.

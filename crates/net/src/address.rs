@@ -16,6 +16,11 @@ pub fn parse_url(url: &str) -> anyhow::Result<String> {
     Ok(target.to_string())
 }
 
+/// Whether only this machine can reach `url`.
+pub fn is_loopback_url(url: &str) -> bool {
+    Target::parse(url).is_ok_and(|target| target.is_loopback())
+}
+
 /// Checks an address to dial. As in etcdctl, one without a scheme uses TLS if there are certificates.
 pub fn parse_endpoint(endpoint: &str) -> anyhow::Result<String> {
     Ok(Target::parse(endpoint)?.to_string())

@@ -44,7 +44,7 @@ mod verifier;
 mod wire;
 
 pub use accept::Listener;
-pub use address::{parse_endpoint, parse_url};
+pub use address::{is_loopback_url, parse_endpoint, parse_url};
 pub use arrivals::Arrivals;
 pub use caller::{Caller, Role};
 pub use capacity::{Descriptor, raise_open_file_limit};

@@ -231,6 +231,8 @@ impl Faults {
                 let ending = pick(random, &[Ending::Kill, Ending::PowerLoss]);
                 let back = now() + spread(random, 10..640);
                 self.end(machines, member, ending, back);
+                // It serves only once its cluster has had the time to dial it.
+                let until = until + Duration::from_millis(2_500);
                 machines[member].stray(until);
                 self.impair(Impairment {
                     from: vec![scenario.client_host()],

@@ -9,10 +9,6 @@ use crate::config::ELECTION_TICKS;
 use crate::recovery::{Poll, Trust};
 use crate::wire::{Position, Promises, frame};
 
-/// A cluster's only member waits this long before it serves. If its disk is old and the cluster has
-/// grown, the other members dial it once a tick, and so get the chance to tell it.
-const SOLE_VOTER_GRACE_TICKS: u64 = 5;
-
 /// If a round took no longer than this, few writes arrived during it, and the member may serve.
 const LAST_ROUND_TICKS: u64 = 2;
 /// After this many rounds the member serves anyway, because a slow member is more use than none.
@@ -78,9 +74,7 @@ impl<R: Send + 'static> Engine<R> {
             self.trust = Trust::Waiting(objection);
             return;
         }
-        let is_early_for_sole_voter =
-            self.membership.members.len() == 1 && self.now < SOLE_VOTER_GRACE_TICKS;
-        if self.trust.is_trusted() || is_early_for_sole_voter || self.is_left_behind {
+        if self.trust.is_trusted() || self.may_yet_be_dialled() || self.is_left_behind {
             return;
         }
         // Once it has taken a term or an entry, only that mark shows that the disk was empty.

@@ -10,8 +10,12 @@ use std::collections::BTreeMap;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Engine, Event, Exit};
+use crate::config::SILENCE_TICKS;
 use crate::discovery::describe;
 use crate::wire::{MemberRecord, Membership, Report};
+
+/// A member whose dial is refused tries again at every tick.
+const REDIAL_TICKS: u64 = 5;
 
 /// The members on the command line that the membership lacks, by name.
 #[derive(Default)]
@@ -30,6 +34,17 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn may_lead_alone(&self) -> bool {
         let is_sole_voter = |membership: &Membership| self.is_sole_voter(membership);
         is_sole_voter(&self.membership) || self.proposed_memberships().iter().any(is_sole_voter)
+    }
+
+    /// Whether a cluster's only member must still wait. If its disk is old and the cluster has grown,
+    /// only a dial of the others tells it so. Beyond loopback, their last may have vanished while this
+    /// machine was down, and the next comes only when they give that one up.
+    pub(super) fn may_yet_be_dialled(&self) -> bool {
+        let config = &self.shared.config;
+        let is_local = || tidemark_net::is_loopback_url(&config.members[&config.name]);
+        self.membership.members.len() == 1
+            && self.now < SILENCE_TICKS + REDIAL_TICKS
+            && (self.now < REDIAL_TICKS || !is_local())
     }
 
     /// Fails, with the reason, while this member might lead alone and someone on its command line

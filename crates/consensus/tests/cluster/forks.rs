@@ -1,6 +1,8 @@
 //! A former sole voter leads from an old or empty disk, and others follow it.
 
-use tidemark_consensus::{Fatal, MemoryDisk};
+use std::time::Duration;
+
+use tidemark_consensus::{Error, Fatal, MemoryDisk};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
@@ -102,4 +104,22 @@ async fn a_member_that_founded_a_cluster_of_its_own_stops_when_its_cluster_reach
     let reason = cluster.assert_waits(0).await;
     assert!(reason.contains("founded a cluster of its own"), "{reason}");
     cluster.write(1, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_sole_voter_waits_until_members_that_run_have_dialled_again() {
+    for is_empty in [false, true] {
+        let mut cluster = lone_member().await;
+        let disk = match is_empty {
+            true => MemoryDisk::default(),
+            false => cluster.members[0].disk.copy(),
+        };
+        grow_and_fork(&mut cluster, disk).await;
+        // A dial whose packets were lost is given up only after three election timeouts.
+        sleep(Duration::from_millis(2_500)).await;
+        let written = cluster.node(0).propose(command(1000, 8)).await;
+        assert_eq!(written, Err(Error::Recovering));
+        cluster.network.heal();
+        cluster.assert_holds_all_writes().await;
+    }
 }
