@@ -346,7 +346,7 @@ What is left is a member whose command line is old, and whose disk is old or emp
 
 ## Two leads that are no bugs
 
-- **A member of 0.1.0 takes passed-on writes from another history.** The receiver makes that check, and every release since 0.3.0 makes it in full (`is_for_another_history`). A release runs only beside the
+- **A member of 0.1.0 takes passed-on writes from another history.** The receiver makes that check, and 0.4.0 and later make it in full (`is_for_another_history`). A release runs only beside the
   one before it, so no process of 0.1.0 answers at a member's URL. One that is left running there all the same is beyond what a sender can mend: the write has arrived before any answer shows whose it is.
 - **A member with TLS dials a plain peer beyond loopback.** By reading, it does not. Each of its connections comes from `Dialer`, whose `Security::target` refuses such a URL before any socket is made, unless
   `--insecure` is given. The member starts, logs that refusal as the reason why it cannot hear the peer, and waits for it. `member add` refuses such a URL in the same way.
