@@ -26,9 +26,14 @@ impl From<Status> for Setback {
 }
 
 impl Actor {
+    /// As with etcd's own client, an answer may have any size.
+    pub fn kv_client(&mut self) -> KvClient<Channel> {
+        KvClient::new(self.channel(None)).max_decoding_message_size(usize::MAX)
+    }
+
     pub(super) async fn read_etcd(mut self, server: Host) {
         self.log.server = server;
-        let mut client = KvClient::new(self.channel(None));
+        let mut client = self.kv_client();
         loop {
             self.rest(20..640).await;
             let query = self.etcd_query();
@@ -54,7 +59,7 @@ impl Actor {
                 Ok(_) => {}
                 Err(setback) => {
                     self.suffer(&setback).await;
-                    client = KvClient::new(self.channel(None));
+                    client = self.kv_client();
                 }
             }
         }

@@ -2,7 +2,6 @@
 
 use futures::channel::mpsc;
 use rand::RngExt;
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
@@ -68,7 +67,7 @@ impl Actor {
                 Some(position) => position,
                 None => {
                     let demand = Demand::AtLeast(self.log.start().floor);
-                    let mut client = KvClient::new(self.channel(None));
+                    let mut client = self.kv_client();
                     self.range(&mut client, &watch.query, range_of(&watch.query), demand)
                         .await?
                 }
