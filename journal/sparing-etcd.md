@@ -19,7 +19,7 @@ After 50,000 deletions, lists were refused for minutes.
 | 50,000 | 1.6 s | 0.8 s |
 | 400,000 | 11.0 s | 5.4 s |
 
-The factor of two is left. While etcd builds a response it is silent, so the feed leaves it and asks again with twice the patience: three times in the second row.
+The factor of two [had a cause of its own](bugs/leads_about_the_feed.md), found later. While etcd builds a response it is silent, so the feed leaves it and asks again with twice the patience: three times in the second row.
 A deletion of over 256 MiB, about two million keys, would still be fragmented slowly. The feed then gives up and the cache refills. That case has not been run.
 
 The limit on what one revision replaces used to apply to every watch, and ended a backfill at any deletion of over 64 MiB with a needless 410.

@@ -75,7 +75,7 @@ pub fn feed<'a>(
                     yield Ok(batch);
                 }
                 Ok(Err(compacted)) => yield Err(compacted),
-                Err(end) if end.is::<CaughtUp>() => {}
+                Err(end) if end.is::<Superseded>() => {}
                 Err(failure) => feed.move_on(&failure).await,
             }
         }
@@ -99,10 +99,10 @@ struct Feed<'a> {
     failures: Failures,
 }
 
-/// A catch-up has ended, which is no fault of its member.
+/// A link has done its part, and the same connection should carry a watch from here on.
 #[derive(Debug, thiserror::Error)]
-#[error("one watch can go on from here")]
-struct CaughtUp;
+#[error("another watch goes on from here")]
+struct Superseded;
 
 /// The feed's stream from one member.
 enum Link {
@@ -137,7 +137,7 @@ impl Link {
     ) -> anyhow::Result<Option<Result<Batch, Compacted>>> {
         let (update, with_previous) = match self {
             Self::Watch(watch) => (watch.next().await?, watch.options.with_previous),
-            Self::CatchUp(updates) => (updates.next().await.ok_or(CaughtUp)??, false),
+            Self::CatchUp(updates) => (updates.next().await.ok_or(Superseded)??, false),
             Self::Slices(stream) => return Ok(stream.next().await?.map(Ok)),
         };
         let (events, through) = match update {
@@ -256,6 +256,7 @@ impl Feed<'_> {
         let members = &self.upstream.members;
         self.lag.round_trip = members.round_trip();
         let began = Instant::now();
+        let with_previous = matches!(link, Link::Watch(it) if it.options.with_previous);
         let mut activity = link.activity();
         // Every wait ends with the revision that was unfinished at its start.
         let mut unfinished_since = None;
@@ -276,10 +277,7 @@ impl Feed<'_> {
                 }
             }
             // A member that is sending slices, or the fragments of a huge revision, is not silent.
-            // Nor is etcd while it builds a whole response, which a new watch would make it do again.
-            let is_building = matches!(link, Link::Watch(it) if it.is_etcd_sending_whole())
-                && members.is_answering(self.member);
-            if std::mem::replace(&mut activity, link.activity()) != activity || is_building {
+            if std::mem::replace(&mut activity, link.activity()) != activity {
                 self.lag.listen(Instant::now());
             }
             let heard = self.opening.arrivals.latest(began);
@@ -329,6 +327,10 @@ impl Feed<'_> {
                     return Ok(outcome);
                 },
                 () = pause => {}
+                // Previous versions would make etcd several times as slow, should a mass delete come next.
+                _ = self.upstream.history.wait_until(|view| view.has_state), if with_previous => {
+                    bail!(Superseded);
+                }
                 // An edge's readers wait for this member even while it owes no revision.
                 () = members.has_frozen(self.member), if self.upstream.settings.edge => {
                     ensure!(self.opening.arrivals.latest(heard) > heard, "it has fallen silent");

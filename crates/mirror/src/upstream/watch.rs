@@ -201,11 +201,6 @@ impl Watch {
         self.options.is_etcd && self.allows_fragments
     }
 
-    /// Whether etcd sends nothing of a response until it has built all of it.
-    pub fn is_etcd_sending_whole(&self) -> bool {
-        self.options.is_etcd && !self.allows_fragments
-    }
-
     /// Like [`Watch::next`], but keeps asking for progress. On a quiet range, only that shows that
     /// no more events are coming.
     pub async fn next_or_progress(&mut self) -> anyhow::Result<Update> {

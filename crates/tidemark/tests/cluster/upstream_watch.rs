@@ -2,12 +2,12 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
-use http_body_util::{BodyStream, StreamBody};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Frame;
+use prost::Message;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion::CreateRequest;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
@@ -130,14 +130,12 @@ async fn a_feed_that_is_far_behind_etcd_catches_up_with_several_watches_and_skip
     assert!(revisions.eq(first + 1..=last));
 }
 
-/// After a mass delete, a new watch would make etcd build the same response again.
+/// etcd would look up each one, which makes a mass delete several times as slow.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_etcd_that_answers_probes_is_not_left_while_it_builds_a_response() {
-    const PROGRESS_BYTES: usize = 100;
+async fn a_filled_cache_stops_asking_for_previous_versions_before_the_next_write() {
     let mut cluster = Cluster::start(1, 0).await;
-    let store = cluster.stores[0].etcd();
-    store.put_pod("a", "n1").await;
-    let channel = store.channel.clone();
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let (asks, mut asked) = watch::channel(true);
     start_cache_behind(&mut cluster, &[], move |request| {
         let path = request.uri().path();
         if path.starts_with("/tidemark.") {
@@ -145,28 +143,21 @@ async fn an_etcd_that_answers_probes_is_not_left_while_it_builds_a_response() {
         } else if !path.ends_with("/Watch") {
             return Continue(request);
         }
-        let slowly = async |frame: Result<Frame<Bytes>, Status>| {
-            let data = frame.as_ref().ok().and_then(Frame::data_ref);
-            if data.is_some_and(|it| it.len() > PROGRESS_BYTES) {
-                tokio::time::sleep(Duration::from_millis(700)).await;
+        let asks = asks.clone();
+        let note = move |frame: Frame<Bytes>| {
+            let message = frame.data_ref().and_then(|data| data.get(5..));
+            if let Some(Ok(request)) = message.map(WatchRequest::decode)
+                && let Some(CreateRequest(create)) = request.request_union
+                && create.start_revision > 0
+            {
+                asks.send_replace(create.prev_kv);
             }
             frame
         };
-        let answer = channel.clone().oneshot(request).map(move |response| {
-            let frames = |body| StreamBody::new(BodyStream::new(body).then(slowly));
-            response.unwrap().map(frames).map(Body::new)
-        });
-        Break(answer.boxed())
+        Continue(request.map(|body| Body::new(body.map_frame(note))))
     })
     .await;
     cluster.ready().await;
-    let cache = &cluster.caches[0];
-    // A busy machine may add so much that the member is rightly left.
-    until("a write that moves no feed", async || {
-        let moves = async || cache.metric("tidemark_cache_feed_moves_total").await;
-        let before = moves().await;
-        store.put_pod("a", "n1").await;
-        cache.http().get("/api/v1/pods").await.status == 200 && moves().await == before
-    })
-    .await;
+    let plain = asked.wait_for(|asks_for_previous| !asks_for_previous);
+    patiently("a watch without them", plain).await.unwrap();
 }
