@@ -20,7 +20,7 @@ struct Fixture {
     lease: i64,
 }
 
-const FIXTURES: [Fixture; 3] = [
+const FIXTURES: [Fixture; 4] = [
     Fixture {
         directory: "store-v1",
         lease: 0x27135e08e4d0d92f,
@@ -34,6 +34,11 @@ const FIXTURES: [Fixture; 3] = [
     Fixture {
         directory: "store-0.3.0",
         lease: 0x592c4c165927ae83,
+    },
+    // Format 3.
+    Fixture {
+        directory: "store-0.4.0",
+        lease: 0x160edb4ee31198f4,
     },
 ];
 
@@ -108,7 +113,7 @@ async fn a_backup_of_each_release_restores() {
     }
 }
 
-/// The releases that wrote formats 1 and 2 refuse any later one, and name the file.
+/// The releases that wrote formats 1 to 3 refuse any later one, and name the file.
 #[tokio::test]
 async fn nothing_is_added_to_a_file_that_an_earlier_release_would_open() {
     const KEY: &str = "/written-by-this-build";
@@ -125,6 +130,6 @@ async fn nothing_is_added_to_a_file_that_an_earlier_release_would_open() {
             .filter(|bytes| bytes.windows(KEY.len()).any(|it| it == KEY.as_bytes()))
             .map(|bytes| u32::from_le_bytes(bytes[8..12].try_into().unwrap()))
             .collect();
-        assert!(versions.iter().min() > Some(&2), "{versions:?}");
+        assert!(versions.iter().min() > Some(&3), "{versions:?}");
     }
 }
