@@ -161,6 +161,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A new member on a thin link never finished its copy](member_never_joins_on_thin_link.md)
 - [On a link of a few Mbit/s, one large write takes an edge out for a minute](edge_stuck_on_thin_link.md)
 - [A slice that grew after it was fetched filled an edge](growing_slice_fills_edge.md)
+- [A cache that had followed etcd to new addresses stayed down after an assumed restore](assumed_restore_strands_moved_cache.md)
 - [Leads about the feed, resumes and slow readers](leads_about_the_feed.md)
 - [An edge that was slower than its feed grew without limit](slow_edge_hoards_events.md)
 - [A cache that had lost etcd kept every event of kube-apiserver](cut_off_cache_hoards_events.md)

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** None known.
 
-**The lead itself is no bug.** The lower cache repeats a call that gets no answer, but the upper one goes on fetching between the calls, and answers once it has the events or has given up. So the calls go on only while the upper cache cannot reach its store. A reader waits for at most 15 s of that, and gets 429.
+**The lead itself is no bug.** The lower cache repeats a call that gets no answer, but the upper one goes on fetching between the calls, and answers once it has the events or has given up. So the calls go on only while the upper cache cannot reach its store. A reader waits for at most 15 s of that, and gets 429. A block that cannot be parsed would also be asked for again and again. [Its one known source](stale_previous_after_skipped_revision.md) is fixed.

@@ -85,11 +85,18 @@ impl Election<'_> {
         match self.roster {
             // An address that was only learned may have been given to another cluster since.
             Some(roster) => {
-                self.addresses.contains(&&*vote.url)
+                (self.addresses.contains(&&*vote.url) || self.is_by_known_member(roster, vote))
                     && 2 * self.seats_taken(roster, vote) > roster.voters.len()
             }
             None => self.has_most_addresses(vote),
         }
+    }
+
+    /// Whether `vote` has the ids of the mirror's own cluster, and of its member at that address. That
+    /// is etcd after a restore, or after an outage that leaves nothing to compare.
+    fn is_by_known_member(&self, own: &Roster, vote: &Vote) -> bool {
+        (self.held.as_ref()).is_some_and(|held| held.identity == vote.lineage.identity)
+            && (own.seat_of(vote.member_id)).is_some_and(|seat| seat.is_at(&vote.url))
     }
 
     /// How many of the voters in `own` are known to have made way for the history of `vote`.
@@ -266,6 +273,17 @@ mod tests {
         assert_eq!(count(1, &[3], &[proxied.clone()]), None);
         proxied.displaced = roster(&[3]).voters.pop();
         assert_eq!(count(1, &[3], &[proxied]), Some(0));
+    }
+
+    #[test]
+    fn members_that_have_moved_count_at_learned_addresses_only_under_their_own_ids() {
+        let count = |votes: &[_]| count(3, Some(lineage(1, &[])), Some(&[3, 4, 5]), votes);
+        let same = |members| member(4, lineage(1, &[]), members);
+        assert_eq!(count(&[same(&[3, 4, 5])]), Some(0));
+        assert_eq!(count(&[same(&[4])]), None);
+        let mut stranger = same(&[3, 4, 5]);
+        stranger.member_id = 9;
+        assert_eq!(count(&[stranger]), None);
     }
 
     #[test]
