@@ -344,9 +344,11 @@ but 150 of its seeds did not find the fault, so the scripted tests are what guar
 What is left is a member whose command line is old, and whose disk is old or empty, while no peer can reach it
 ([why](bugs/former_sole_voter_serves_alone.md)). A cache that copied its writes keeps them until it is restarted.
 
-## Two leads that are no bugs
+## Leads that are no bugs
 
 - **A member of 0.1.0 takes passed-on writes from another history.** The receiver makes that check, and 0.4.0 and later make it in full (`is_for_another_history`). A release runs only beside the
   one before it, so no process of 0.1.0 answers at a member's URL. One that is left running there all the same is beyond what a sender can mend: the write has arrived before any answer shows whose it is.
 - **A member with TLS dials a plain peer beyond loopback.** By reading, it does not. Each of its connections comes from `Dialer`, whose `Security::target` refuses such a URL before any socket is made, unless
   `--insecure` is given. The member starts, logs that refusal as the reason why it cannot hear the peer, and waits for it. `member add` refuses such a URL in the same way.
+- **A founder exits as removed when a cluster of one answers at another founder's URL during the first boot** (seed 516 of the simulation). It has no history yet. The same report would come from
+  the real cluster, had that been founded and shrunk while this member was away. So it stops, and the simulation now takes that exit from a member that was never ready.
