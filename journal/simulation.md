@@ -144,3 +144,9 @@ judged clients start only then, so the checker still knows one history. They onl
 holds lost writes. The planted bug `older-disk-passes` is caught by 2 of its 60 seeds.
 
 Overrules, members that move and replaced processes are simulated [without caches](recovery.md#seeded-tests-of-these-rules). With caches, only tests of real processes cover them.
+
+## An operator who lost time
+
+Once a lone member [waited 2.5 s longer](bugs/former_sole_voter_serves_alone.md) at its start, seed 564 failed. That member restarted as the faults ended, and the operator had 7 s left to grow the
+cluster to five. It chose a random machine for each step, most of which were no members yet, and was late by a fraction of a second. After the faults it now stays with a member that has answered. The limit, the goal and
+all that it does during the faults are as before.

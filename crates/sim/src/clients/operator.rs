@@ -17,12 +17,15 @@ impl Actor {
     /// Adds whichever store is no member. Once all vote, it moves the leader or removes one.
     pub(super) async fn operate(mut self) {
         // A removal that timed out may still happen, so no other is asked for until it has.
-        let mut leaving = None;
+        let (mut leaving, mut has_answered) = (None, false);
         loop {
             self.rest(50..800).await;
-            self.choose_server(self.scenario.stores.clone());
+            // Time spent asking machines that are no members yet would count against the servers.
+            if !(has_answered && self.log.faults_have_ended()) {
+                self.choose_server(self.scenario.stores.clone());
+            }
             // Many changes are refused, and rightly, while members are down.
-            _ = patiently(self.change_members(&mut leaving)).await;
+            has_answered = patiently(self.change_members(&mut leaving)).await.is_ok();
         }
     }
 
