@@ -231,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [A cache that had followed a restore cancelled every etcd watch from a future revision](future_watch_cancelled_after_restore.md)
 - [One stale client made every informer of its kind list again](one_old_resume_expires_all.md)
 - [One controller's old resume made all agents list again](one_old_resume_fails_the_agents.md)
 - [A restarted cache reached back only half as far](restart_halves_the_window.md)

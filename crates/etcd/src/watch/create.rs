@@ -54,7 +54,11 @@ impl<B: Backend> WatchStream<B> {
     }
 
     fn seems_replaced(&self, after: Revision, head: Revision) -> bool {
-        after > head + MAX_AHEAD || (after > head && self.call.front.backend.era() > 1)
+        let backend = &self.call.front.backend;
+        // Our store starts a new history above the old, unless it is told otherwise. A restored etcd
+        // starts below, and nobody knows how far the lost history went.
+        let may_be_below = !backend.names_history() || backend.is_reissued(head);
+        after > head + MAX_AHEAD || (after > head && backend.era() > 1 && may_be_below)
     }
 
     /// A cache that follows this one has a history of its own to go by.

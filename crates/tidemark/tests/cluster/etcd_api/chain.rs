@@ -240,6 +240,14 @@ async fn a_restore_ends_watches_at_every_level() {
             "{response:?}"
         );
     }
+    // The lost history never came near this revision, so the watch is meant to wait.
+    for cache in &cluster.caches {
+        let start = store.etcd().put("/registry/d", "x").await + 2;
+        let mut ahead = cache.etcd().watch("/registry/", start).await;
+        store.etcd().put("/registry/d", "x").await;
+        store.etcd().put("/registry/d", "x").await;
+        assert_eq!(super::revisions(&ahead.next().await.events), [start]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
