@@ -43,6 +43,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An export missed a lease that ran out in the copy during the comparison](export_misses_lease_that_runs_out.md)
 - [The source of a move went on confirming writes](move_misses_later_write.md)
 - [An import copied a stray etcd against a healthy majority](import_takes_stray_etcd.md)
+- [An import ended the leases that a lagging member did not list](import_trusts_lagging_lease_list.md)
 - [An overrule could undo a confirmed removal](overrule_undoes_removal.md)
 
 ## Wrong answer
@@ -271,6 +272,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A snapshot that had failed was not tried again](failed_snapshot_not_retried.md)
 - [A large delete that is the last write stays in history](last_delete_stays_in_history.md)
 - [Paused RangeStreams kept alive what the history had freed](paused_range_streams_pin_memory.md)
+- [A put with `ignore_value` made a damaged value's past unknown](kept_damaged_value_loses_its_past.md)
 - [Small faults of the operator's commands](small_operator_faults.md)
 - [SIGTERM cut the last bytes of a slow reader's list](stop_cuts_end_of_slow_list.md)
 - [A steady HTTP/2 reader had its lists reset as stalled](many_lists_on_one_connection.md)

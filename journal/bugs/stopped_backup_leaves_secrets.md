@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The command died of the signal, before its temporary file was removed.
 
-**Fix.** It handles SIGINT and SIGTERM, removes the file and fails. What SIGKILL leaves has the visible name `unfinished-backup-*`.
+**Fix.** It handles SIGINT and SIGTERM, removes the file and fails. A later tester saw that SIGHUP, as from a closed terminal, still left the file. That is handled too, unless `nohup` has it ignored. What SIGKILL leaves has the visible name `unfinished-backup-*`.
 
 **Test.** `a_backup_that_is_stopped_leaves_no_file` in `crates/tidemark/tests/cluster/store/backups.rs`.
 

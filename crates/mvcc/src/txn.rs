@@ -121,7 +121,7 @@ impl Machine {
             Some(old) => Record {
                 key: old.key.clone(),
                 value: if put.ignore_value {
-                    old.value.clone()
+                    kept_value(old)
                 } else {
                     noting_replaced(value, old)
                 },
@@ -191,6 +191,14 @@ impl Machine {
 fn noting_replaced(value: Value, old: &Record) -> Value {
     let note = note_beside(&value.read(), old);
     value.replacing(note)
+}
+
+/// A first version keeps no note, since its number says that it replaced nothing. The second must.
+fn kept_value(old: &Record) -> Value {
+    match old.version {
+        1 => noting_replaced(old.value.clone(), old),
+        _ => old.value.clone(),
+    }
 }
 
 fn note_beside(value: &[u8], old: &Record) -> Option<Arc<[u8]>> {

@@ -90,7 +90,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
         Command::Cache(options) => tidemark_cache::run(*options, on_server_signal()?).await,
         Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
-        Command::Backup(options) => operate::backup(options, on_signal()?).await,
+        Command::Backup(options) => operate::backup(options, on_signal_or_hangup()?).await,
         Command::Restore(options) => operate::restore(options).await,
         Command::Import(options) => migrate::import(options).await,
         Command::Export(options) => migrate::export(options).await,
@@ -108,14 +108,31 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
 /// A token that SIGINT or SIGTERM cancels. Commands that never ask for one just die of the signal.
 fn on_signal() -> anyhow::Result<CancellationToken> {
     let shutdown = CancellationToken::new();
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
-        tokio::spawn(async move {
-            signals.recv().await;
-            shutdown.cancel();
-        });
+    cancel_on(SignalKind::interrupt(), shutdown.clone())?;
+    cancel_on(SignalKind::terminate(), shutdown.clone())?;
+    Ok(shutdown)
+}
+
+/// As [`on_signal`], and also when the terminal closes, unless `nohup` has that ignored.
+fn on_signal_or_hangup() -> anyhow::Result<CancellationToken> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let ignored = ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    let shutdown = on_signal()?;
+    // SIGHUP is the first signal, and so the mask's lowest bit.
+    if ignored.is_some_and(|mask| mask & 1 == 0) {
+        cancel_on(SignalKind::hangup(), shutdown.clone())?;
     }
     Ok(shutdown)
+}
+
+fn cancel_on(kind: SignalKind, shutdown: CancellationToken) -> std::io::Result<()> {
+    let mut signals = signal(kind)?;
+    tokio::spawn(async move {
+        signals.recv().await;
+        shutdown.cancel();
+    });
+    Ok(())
 }
 
 /// As [`on_signal`], and survives SIGHUP. Operators and log rotation send that to ask for a reload,

@@ -309,3 +309,21 @@ fn a_read_only_state_refuses_every_write_also_after_a_snapshot() {
     apply(&mut machine, [logged, expiry]);
     assert_eq!(keys(&machine), 0);
 }
+
+/// Without a note, a cache cannot tell whose pod it was, and fails the reads of every node.
+#[test]
+fn a_value_that_was_created_damaged_replaces_nothing_after_a_put_that_keeps_it() {
+    const KEY: &str = "/registry/pods/default/a";
+    let keep = Command::Txn(txn(Request::RequestPut(pb::PutRequest {
+        key: KEY.into(),
+        ignore_value: true,
+        ..Default::default()
+    })));
+    let mut machine = Machine::default();
+    apply(&mut machine, [put(KEY, "{damaged", 0)]);
+    for _ in 0..2 {
+        apply(&mut machine, [keep.clone()]);
+        let value = &machine.head().get(KEY.as_bytes()).unwrap().value;
+        assert_eq!(value.replaced().map(|note| note.len()), Some(0));
+    }
+}

@@ -48,7 +48,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     );
     ensure_above(target, source.revision)?;
 
-    let leases = store.leases().await?;
+    let leases = store.live_leases(store.lease_ids().await?).await?;
     grant(&etcd, &leases).await?;
     copy(&store, source, &etcd).await?;
 

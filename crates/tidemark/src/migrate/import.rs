@@ -92,7 +92,14 @@ async fn copy(etcd: &Remote) -> anyhow::Result<(State, Leases)> {
         records.is_sorted_by(|one, next| one.key < next.key),
         "it sent its keys out of order"
     );
-    let leases = etcd.leases().await?;
+    let mut ids = etcd.lease_ids().await?;
+    ids.extend(
+        records
+            .iter()
+            .map(|record| record.lease)
+            .filter(|&id| id != 0),
+    );
+    let leases = etcd.live_leases(ids).await?;
     let mut ttls = BTreeMap::from_iter(leases.iter().map(|(&id, lease)| (id, lease.granted_ttl)));
     // A lease that has ended since the keys were read gets the shortest TTL, and so ends here too.
     for record in records.iter().filter(|record| record.lease != 0) {

@@ -204,15 +204,16 @@ impl Remote {
         Ok(events)
     }
 
+    /// etcd answers from one member's own state, which behind a balancer may lag.
     pub async fn lease_ids(&self) -> anyhow::Result<BTreeSet<i64>> {
         let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
         let leases = listed.map_err(explain)?.into_inner().leases;
         Ok(leases.iter().map(|lease| lease.id).collect())
     }
 
-    /// The live leases, by id.
-    pub async fn leases(&self) -> anyhow::Result<Leases> {
-        stream::iter(self.lease_ids().await?)
+    /// Those of `ids` that are live, by the leader's word.
+    pub async fn live_leases(&self, ids: BTreeSet<i64>) -> anyhow::Result<Leases> {
+        stream::iter(ids)
             .map(async |id| Ok(self.live_lease(id).await?.map(|lease| (id, lease))))
             .buffer_unordered(CALLS_AT_ONCE)
             .try_filter_map(async |live| Ok(live))

@@ -1,7 +1,7 @@
 //! Compares a finished copy with what its source holds now.
 
 use std::cmp::Ordering;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::future::ready;
 use std::time::{Duration, Instant};
 
@@ -91,11 +91,13 @@ impl<'a> Verifier<'a> {
 
     /// Checks the leases that have no keys, and so no events. Call it after [`Self::check_since`].
     pub async fn check_leases(&mut self) -> anyhow::Result<()> {
-        let live = self.source.lease_ids().await?;
-        if let Some(id) = live.iter().find(|id| !self.leases.contains_key(id)) {
+        let (listed, copied) = (self.source.lease_ids().await?, self.leases.keys().copied());
+        let in_doubt = &listed ^ &BTreeSet::from_iter(copied);
+        let live = self.source.live_leases(in_doubt.clone()).await?;
+        if let Some(id) = live.keys().find(|id| !self.leases.contains_key(id)) {
             bail!("the lease {id:x} was granted during the copy: {ADVICE}");
         }
-        let ended = self.leases.keys().filter(|id| !live.contains(id));
+        let ended = in_doubt.iter().filter(|id| !live.contains_key(id));
         self.expired.extend(ended);
         Ok(())
     }

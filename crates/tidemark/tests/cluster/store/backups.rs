@@ -57,11 +57,26 @@ async fn a_backup_that_is_stopped_leaves_no_file() {
     .await;
     let folder = tempfile::tempdir().unwrap();
     let files = || std::fs::read_dir(folder.path()).unwrap().count();
-    let mut command = Process::command(["backup", "--endpoints", &url]);
-    command.arg(folder.path().join("daily"));
-    let mut backup = Process::unread(command);
-    until("the download to begin", async || files() == 1).await;
-    backup.signal(Signal::TERM);
-    assert!(!backup.exited().await.success());
-    assert_eq!(files(), 0);
+    let start = async |launcher: &[&str]| {
+        let mut command = Process::command_under(launcher, ["backup", "--endpoints", &url]);
+        command.arg(folder.path().join("daily"));
+        let backup = Process::unread(command);
+        until("the download to begin", async || files() == 1).await;
+        backup
+    };
+    for signal in [Signal::TERM, Signal::HUP] {
+        let mut backup = start(&["env", "--default-signal=HUP"]).await;
+        backup.signal(signal);
+        assert!(!backup.exited().await.success());
+        assert_eq!(files(), 0);
+    }
+
+    // Under `nohup`, the signal stays ignored.
+    let backup = start(&["nohup"]).await;
+    let status = std::fs::read_to_string(format!("/proc/{}/status", backup.pid())).unwrap();
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    assert_eq!(
+        u64::from_str_radix(ignored.unwrap().trim(), 16).unwrap() & 1,
+        1
+    );
 }

@@ -171,3 +171,44 @@ async fn an_exported_store_refuses_writes_at_every_member_and_its_backup_does_no
     super::new_history::restore(&target, &file).await;
     target.stores[0].etcd().put("/late", "").await;
 }
+
+/// etcd lists leases from the member's own state. Behind a balancer, that member may lag.
+#[tokio::test]
+async fn an_import_keeps_a_lease_that_a_lagging_member_does_not_list() {
+    for first_lagging_list in [0, 1] {
+        let (source, target) = (stores(1, &[]).await, stores(1, &[]).await);
+        let (etcd, lagging) = (source.stores[0].etcd(), target.stores[0].etcd());
+        let lease = etcd.grant(1000).await;
+        put_on_lease(&etcd, "/held", lease).await;
+        let lists = Arc::new(AtomicUsize::new(0));
+        let url = go_between(&source, move |request| {
+            let is_list = request.uri().path().ends_with("/LeaseLeases");
+            if !is_list || lists.fetch_add(1, SeqCst) < first_lagging_list {
+                return Continue(request);
+            }
+            Break(
+                lagging
+                    .channel
+                    .clone()
+                    .oneshot(request)
+                    .map(Result::unwrap)
+                    .boxed(),
+            )
+        })
+        .await;
+        let store = &target.stores[0];
+        let directory = tempfile::tempdir().unwrap();
+        tidemark([
+            "import".into(),
+            format!("--etcd-servers={url}"),
+            format!("--data-dir={}", directory.path().display()),
+            format!("--members={}={}", store.name, store.proxied_url),
+        ])
+        .await
+        .success();
+        store.restore_disk(&directory);
+        store.restart().await;
+        let copied = time_to_live(&store.etcd(), lease).await;
+        assert_eq!((copied.granted_ttl, copied.keys.len()), (1000, 1));
+    }
+}
