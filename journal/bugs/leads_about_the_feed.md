@@ -32,4 +32,4 @@ With 60% of objects large and nine readers in ten slow, 24 of 200 seeds stopped 
 | --- | --- |
 | 243, 262 | The history held 16 KiB, less than one object. The simulated client ends a whole stream when one of its watches is too old, so a neighbour on that stream never moved on |
 | 404 | Its initial state came through a window of 8 KiB, and ended only after 30 s |
-| 307, 330, 386 | Streams between servers moved 16 KiB in each round trip, with megabytes to copy. In 307 the caches filled only after 30 s. The other two were not traced further |
+| 307, 330, 386 | Streams between servers moved 16 KiB in each round trip. In 307 the caches filled only after 30 s. In the other two the feed never stood still, but its backlog had transactions of over 1 MiB, which the store sends uncompressed. In 330 each took nearly a second |
