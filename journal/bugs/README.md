@@ -6,6 +6,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
+- [An upgraded member could give up writes that 0.4.0 had logged after an overrule](upgrade_hides_writes_since_overrule.md)
+- [An overrule took a member that refused its certificate for gone](overrule_takes_refusal_for_silence.md)
 - [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)
 - [An overrule took a loading member for gone](overrule_while_survivor_loads.md)
 - [An overrule skipped its checks just after a start](overrule_right_after_start.md)
@@ -147,6 +149,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
 - [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
+- [The overruled member never rejoined after it lost its log](founder_without_log_never_rejoins.md)
 - [One slow follower that fetched a snapshot set the pace of all writes](slow_fetch_throttles_writes.md)
 - [A restored member took neither a removal nor an overrule](restore_stuck_after_member_remove.md)
 - [A leader that woke after an overrule never rejoined](woken_leader_claims_writes.md)

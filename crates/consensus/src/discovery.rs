@@ -1,6 +1,7 @@
 //! How a member with an empty disk learns who it is.
 
 use futures::future::join_all;
+use tonic::Status;
 
 use crate::node::Shared;
 use crate::wire::{DescribeRequest, Description, Identity, Membership};
@@ -33,18 +34,17 @@ pub async fn discover(shared: &Shared) -> Identity {
     }
 }
 
-pub async fn describe(shared: &Shared, url: &str) -> Result<Description, String> {
+pub async fn describe(shared: &Shared, url: &str) -> Result<Description, Status> {
     let call = async { shared.dial(url)?.describe(DescribeRequest {}).await };
     match tokio::time::timeout(shared.config.silence_limit(), call).await {
-        Ok(Ok(description)) => Ok(description.into_inner()),
-        Ok(Err(status)) => Err(status.message().to_owned()),
-        Err(_) => Err("no answer".to_owned()),
+        Ok(answer) => answer.map(tonic::Response::into_inner),
+        Err(_) => Err(Status::deadline_exceeded("no answer")),
     }
 }
 
 fn decide(
     config: &Config,
-    answers: &[(&str, Result<Description, String>)],
+    answers: &[(&str, Result<Description, Status>)],
 ) -> Result<Identity, String> {
     let descriptions = answers.iter().filter_map(|(name, answer)| {
         let description = answer.as_ref().ok()?;
@@ -136,10 +136,10 @@ fn choose<'a>(
 fn check_founder(
     config: &Config,
     name: &str,
-    answer: &Result<Description, String>,
+    answer: &Result<Description, Status>,
 ) -> Result<(), String> {
     let problem = match answer {
-        Err(error) => error.clone(),
+        Err(error) => error.message().to_owned(),
         Ok(description) if description.name != name => {
             format!("its URL leads to {}", description.name)
         }

@@ -153,3 +153,11 @@ async fn an_overrule_of_which_no_voter_has_a_record_is_joined() {
     }
     assert!(engine.replacement.is_fetching);
 }
+
+#[tokio::test]
+async fn writes_that_were_logged_without_their_time_are_not_given_up() {
+    let mut engine = engine_of("c", old_membership()).await;
+    engine.handle_report(report_of("a", new_membership()));
+    assert!(!engine.replacement.is_fetching);
+    assert!(engine.objection().is_some());
+}

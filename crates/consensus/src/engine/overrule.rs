@@ -3,11 +3,14 @@
 //! Only a member that gives no answer at all is taken for gone. `journal/recovery.md` has the argument.
 
 use std::collections::BTreeMap;
+use std::error::Error;
+use std::io;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Status};
 
 use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::discovery::describe;
@@ -17,7 +20,7 @@ use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Report};
 use crate::{ChangeError, Phase};
 
 /// Each member's name, or else its URL, and its answer.
-pub type Answers = Vec<(String, Result<Description, String>)>;
+pub type Answers = Vec<(String, Result<Description, Status>)>;
 
 /// An overrule that waits for the other members' answers.
 pub struct Inquiry {
@@ -174,12 +177,22 @@ impl<R: Send + 'static> Engine<R> {
         for (name, answer) in answers {
             let description = match answer {
                 Ok(description) => description,
-                Err(error) if error == Phase::Loading.to_string() => {
+                Err(error) if error.message() == Phase::Loading.to_string() => {
                     return Err(format!(
                         "{name} is loading its data, and may hold more than this member; try again"
                     ));
                 }
-                Err(_) => continue,
+                Err(error) => match refusal_in(&error) {
+                    // Anything may have taken a removed member's address.
+                    Some(why) if self.has_member_named(&name) => {
+                        return Err(format!(
+                            "{name} answers, but the two do not accept each other ({why}); mend the \
+                             certificates, or stop it; if something else has its address, give it \
+                             another in --members"
+                        ));
+                    }
+                    _ => continue,
+                },
             };
             // A URL that is out of date may lead to this very process.
             if (description.report.as_ref()).is_some_and(|it| it.incarnation == self.incarnation) {
@@ -221,6 +234,11 @@ impl<R: Send + 'static> Engine<R> {
         Ok(reports)
     }
 
+    fn has_member_named(&self, name: &str) -> bool {
+        let mut members = self.membership.members.iter();
+        members.any(|it| self.membership.names([it.id]) == name)
+    }
+
     fn check_report(&self, report: &Report) -> Result<(), String> {
         let (name, last) = (&report.name, report.last.unwrap_or_default());
         let Some(theirs) = report
@@ -246,4 +264,16 @@ impl<R: Send + 'static> Engine<R> {
             Ok(())
         }
     }
+}
+
+/// Why a call failed, if that was for a certificate or for rights, and so shows that something runs there.
+fn refusal_in(failure: &Status) -> Option<String> {
+    if failure.code() == Code::PermissionDenied {
+        return Some(failure.message().to_owned());
+    }
+    let causes = std::iter::successors(failure.source(), |&cause| cause.source());
+    let mut errors = causes.filter_map(|cause| cause.downcast_ref::<io::Error>());
+    // That is how a failure of TLS arrives.
+    let refusal = errors.find(|error| error.kind() == io::ErrorKind::InvalidData);
+    refusal.map(ToString::to_string)
 }

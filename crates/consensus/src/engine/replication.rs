@@ -113,7 +113,11 @@ impl Writes {
             synced_vote: vote,
             entries: Vec::new(),
             restart_after: loaded.restart_after,
-            logged_at: loaded.log.logged_at,
+            logged_at: match loaded.log.logged_at {
+                // Releases before 0.5.0 noted no time, so it may have been at any until now.
+                0 if loaded.log.summary.last_index > 0 => shared.clock(),
+                at => at,
+            },
             led_term: 0,
             uncommitted: VecDeque::new(),
             announced_commit: 0,
