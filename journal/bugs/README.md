@@ -118,6 +118,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
+- [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
+- [An informer keeps the old IP families of a very old headless service](new_ip_families_are_missed.md) (**open**)
 
 ## Security
 
@@ -144,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Suspected wrong answers and leaks in front of kube-apiserver](suspicions_about_the_gateway.md)
 - [An authority that a namesake had replaced still got in through the cache](replaced_authority_stays_trusted.md)
 - [A writer without the right to secrets could keep a secret from expiring](writer_renews_secrets_lease.md)
+- [A replaced authority stays trusted if a wrong `--ca` is written again](rewritten_ca_keeps_replaced_authority.md) (**open**)
 
 ## Outage or memory
 
@@ -261,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)
 - [Tiny writes to one key pushed out all history](tiny_writes_empty_history.md)
 - [In front of kube-apiserver, a state that was read slowly could never be followed](slow_state_never_follows_gateway.md)
+- [In front of kube-apiserver, watches with nothing to read got 410 when other writes overflowed the window](quiet_watch_falls_out_at_gateway.md)
 
 ## Smaller
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The cache [passed such a resume on](noticed_restore_resumes_old_revision.md), since kube-apiserver might have sent the list. But kube-apiserver knows nothing of the restore.
 
-**Fix.** It gets 410, as from a cache on its own. Nor is it left to kube-apiserver when memory is late: it then gets 429. A later page from such a revision is never passed on. What is always passed on, such as a watch of events, is still kube-apiserver's to judge, since the cache does not see its list.
+**Fix.** It gets 410, as from a cache on its own. A later page from such a revision is never passed on. Watches that are passed on for any cause [have a rule of their own](passed_on_resume_crosses_restore.md).
 
 **Test.** `TestGatewayKeepsNoRightResumeOrPageAcrossARestoreOfEtcd` in `compat/suite` and `no_resume_or_page_is_left_to_kube_apiserver…` in `crates/gateway` failed without the fix. The script is `bugs/scripts/gateway_resumes_across_noticed_restore.py`.
 

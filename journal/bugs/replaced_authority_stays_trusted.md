@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** A file cannot speak against a key that came after it was written. So a namesake that was published later than the last change of `--ca` now counts as a rival too. With more rivals than the handshakes name, the old key's clients get 429 and `/readyz` fails, until `--ca` is written again. A cache that did not see the key arrive goes by the start of its validity.
 
-Two pairs of runs still look alike, and in both the cache follows `--ca`. A wrong `--ca` may be written anew after the replacement, as after giving the new key up. And `--ca` may keep only the new key after kube-apiserver has gone back to the old one, as after a finished rotation.
+Two pairs of runs [still look alike](rewritten_ca_keeps_replaced_authority.md), and in both the cache follows `--ca`. A wrong `--ca` may be written anew after the replacement, as after giving the new key up. And `--ca` may keep only the new key after kube-apiserver has gone back to the old one, as after a finished rotation.
 
 **Test.** `processes::an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody` in `crates/gateway` failed without the fix. The script is `bugs/scripts/replaced_authority_stays_trusted.py`.
 

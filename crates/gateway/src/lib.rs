@@ -23,6 +23,7 @@ pub mod protobuf;
 mod redirects;
 mod refusal;
 mod replay;
+mod restore;
 mod rights;
 mod showing;
 mod turns;

@@ -125,6 +125,9 @@ pub trait Memory: Send + Sync + 'static {
     /// The store's revision at some moment during this call. It does not wait for a fill.
     async fn store_revision(&self) -> anyhow::Result<i64>;
 
+    /// How often the cache has seen the store's history replaced.
+    fn restores(&self) -> u64;
+
     /// Whether the store was restored, and has used this revision in both histories.
     fn is_reissued(&self, revision: i64) -> bool;
 

@@ -16,6 +16,8 @@ pub enum Refusal {
     Forbidden,
     /// The list was begun by a cache, and cannot go on as it began.
     ContinueExpired,
+    /// The watch may be from before a restore of the store.
+    ResumeExpired,
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),
     /// kube-apiserver gave no review in time. A read is then left to it, as the caller.
@@ -54,6 +56,9 @@ impl fmt::Display for Refusal {
             ),
             Self::ContinueExpired => formatter
                 .write_str("the continue token can no longer be used; start a new list without it"),
+            Self::ResumeExpired => formatter.write_str(
+                "too old resource version: the store was restored, and has used it twice; list and watch on one connection",
+            ),
             Self::BrokenBody => formatter.write_str("the body of the request ended early"),
             Self::Loop => formatter.write_str(
                 "--kubeconfig or --apiservers names a Tidemark cache, and must name kube-apiserver",
@@ -81,7 +86,7 @@ impl From<Refusal> for Response<Body> {
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
             Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized"),
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),
-            Refusal::ContinueExpired => (StatusCode::GONE, "Expired"),
+            Refusal::ContinueExpired | Refusal::ResumeExpired => (StatusCode::GONE, "Expired"),
             Refusal::OutcomeUnknown(_) => (StatusCode::BAD_GATEWAY, "InternalError"),
             Refusal::BrokenBody => (StatusCode::BAD_REQUEST, "BadRequest"),
             Refusal::Loop => (StatusCode::LOOP_DETECTED, "InternalError"),

@@ -27,9 +27,6 @@ const MAX_UNPUBLISHED_EVENTS: usize = 512;
 /// Few enough that the changes among them do not move the others far.
 const LOCATED_TOGETHER: usize = 32;
 
-/// While it waits for idle watchers, the window may hold twice its limit, and this much more.
-const GRACE_BYTES: usize = 256 << 20;
-
 /// Keeps `history` in step with upstream's for good, starting over whenever it must.
 pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Error {
     let proof = &mirror.upstream.proof;
@@ -410,21 +407,12 @@ impl<'a> Ingest<'a> {
     /// The floor at which the window fits its limit, unless that would take recent events from a
     /// watcher that is only waiting for its turn. They may well not concern it.
     fn floor_by_size(&self, now: Instant) -> Revision {
-        let view = self.history.draft();
-        let limit = self.upstream.window_limit(view);
-        let floor = view.floor_to_fit(limit);
+        let limit = self.upstream.window_limit(self.history.draft());
         let old = (self.ages).partition_point(|(at, _)| now - *at >= IDLE_WATCHER_GRACE);
         let old = old
             .checked_sub(1)
             .map_or(self.aged, |last| self.ages[last].1);
-        if floor <= old.max(view.floor) {
-            return floor;
-        }
-        let Some(awaited) = self.history.first_awaited() else {
-            return floor;
-        };
-        let most = limit.saturating_mul(2).saturating_add(GRACE_BYTES);
-        (awaited - 1).clamp(old, floor).max(view.floor_to_fit(most))
+        crate::floor_by_size(self.history, limit, old)
     }
 
     fn prepend(&mut self, past: Past) {

@@ -7,6 +7,7 @@
 mod barrier;
 mod change;
 mod era;
+mod grace;
 mod holds;
 mod index;
 mod ingest;
@@ -32,6 +33,7 @@ mod watch;
 
 pub use barrier::Unproven;
 pub use era::Era;
+pub use grace::floor_by_size;
 pub use holds::{Hold, Holds};
 pub use index::{Event, Index, IndexPart, Record, Snapshot, View, foreign_topic, malformed_topic};
 pub use metrics::Metrics;
@@ -39,4 +41,5 @@ pub use mirror::Mirror;
 pub use need::Need;
 pub use report::Report;
 pub use settings::Settings;
+pub use timing::IDLE_WATCHER_GRACE;
 pub use watch::Watch;

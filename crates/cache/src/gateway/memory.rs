@@ -218,6 +218,14 @@ impl Memory for GatewayMemory {
             .0)
     }
 
+    fn restores(&self) -> u64 {
+        self.cache
+            .mirror
+            .era()
+            .0
+            .saturating_sub(tidemark_mirror::Era::FIRST.0)
+    }
+
     fn is_reissued(&self, revision: i64) -> bool {
         self.cache.mirror.is_reissued(Revision(revision))
     }

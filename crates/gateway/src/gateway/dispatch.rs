@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::body::Body;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
-use http::{Response, StatusCode};
+use http::{Method, Response, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -91,6 +91,7 @@ impl Gateway {
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());
         }
+        self.note_list_since_restore(visit);
         let outcome = match visit.read {
             Some(read) if let Some(why) = form::obstacle(request, read) => Outcome::pass_on(why),
             Some(read) if self.is_store_down.load(Relaxed) => {
@@ -130,12 +131,8 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
-        // kube-apiserver does not know of a restore, so only memory can judge such a resume.
-        let is_resume = (visit.read).is_some_and(|it| verb == Verb::Watch && !it.lists_objects);
-        let revision = || option(request, "resourceVersion")?.parse().ok();
-        if turn.is_some() && is_resume && revision().is_some_and(|it| self.memory.is_reissued(it)) {
-            let why = "the store was restored, and the cache cannot judge this resume yet";
-            return Err(Refusal::RetryLater(why.into()));
+        if !matches!(why, "not authenticated" | "not allowed") {
+            self.rule_out_resume_across_restore(visit)?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -197,6 +194,34 @@ impl Gateway {
                 _held: (stream, turn),
             })
         }))
+    }
+
+    fn note_list_since_restore(&self, visit: &Visit<'_>) {
+        let (restores, request) = (self.memory.restores(), visit.request);
+        // Of a read that memory would not understand, only a watch can be told from a list.
+        let may_list = || match visit.read {
+            Some(read) => read.lists_objects,
+            None => PassedWatch::of(request)
+                .map_or(request.method == Method::GET, |it| it.begins_with_state),
+        };
+        if restores > 0 && may_list() && continue_token(request).is_none() {
+            self.lists_since_restore.note(restores, visit.peer, request);
+        }
+    }
+
+    fn rule_out_resume_across_restore(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
+        let (restores, request) = (self.memory.restores(), visit.request);
+        let revision = || option(request, "resourceVersion")?.parse().ok();
+        let may_cross = restores > 0
+            && PassedWatch::of(request).is_some_and(|watch| !watch.begins_with_state)
+            && revision().is_some_and(|it| self.memory.is_reissued(it))
+            && !(visit.read).is_some_and(|read| self.routes.is_in_other_store(read))
+            && !(self.lists_since_restore).has_list_for(restores, visit.peer, request);
+        if may_cross {
+            Err(Refusal::ResumeExpired)
+        } else {
+            Ok(())
+        }
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.

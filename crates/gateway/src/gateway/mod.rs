@@ -29,6 +29,7 @@ use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::redirects::Redirects;
 use crate::refusal::Refusal;
+use crate::restore::ListsSinceRestore;
 use crate::rights::Rights;
 use crate::visit::Visit;
 use crate::{Memory, Options};
@@ -48,6 +49,7 @@ pub struct Gateway {
     fallback: Fallback,
     cancellations: Cancellations,
     redirects: Redirects,
+    lists_since_restore: ListsSinceRestore,
     audit: AuditLog,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
@@ -119,6 +121,7 @@ impl Gateway {
             fallback: Fallback::default(),
             cancellations: Cancellations::default(),
             redirects: Redirects::default(),
+            lists_since_restore: ListsSinceRestore::default(),
             audit,
             is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,

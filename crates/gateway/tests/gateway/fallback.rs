@@ -306,7 +306,7 @@ async fn no_resume_or_page_is_left_to_kube_apiserver_at_a_revision_that_was_used
     assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
     world.script.lock().reviews_fail = true;
     for (options, refusal) in [
-        ("watch=1&resourceVersion=7", "429"),
+        ("watch=1&resourceVersion=7", "410"),
         ("continue=ours-at-pods/a/p1", "410"),
     ] {
         for (was_restored, expected) in [(false, &*world.servers[0].url), (true, refusal)] {
@@ -315,4 +315,25 @@ async fn no_resume_or_page_is_left_to_kube_apiserver_at_a_revision_that_was_used
             assert_eq!(source(&answer), expected, "{options}");
         }
     }
+}
+
+#[tokio::test]
+async fn after_a_restore_a_watch_is_passed_on_only_if_its_connection_has_listed_its_objects_since()
+{
+    const EVENTS: &str = "/api/v1/events?labelSelector=a";
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let resume = format!("{EVENTS}&watch=1&resourceVersion=7");
+    get(&gateway, &ann, EVENTS, &[]).await;
+    world.memory.0.lock().was_restored = true;
+    get(&gateway, &ann, "/api/v1/events?labelSelector=b", &[]).await;
+    get(&gateway, &ann, &format!("{EVENTS}&continue=theirs"), &[]).await;
+    assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "410");
+    get(&gateway, &ann, EVENTS, &[]).await;
+    assert_eq!(
+        source(&get(&gateway, &ann, &resume, &[]).await),
+        world.servers[0].url
+    );
+    let other = world.certified("ann");
+    assert_eq!(source(&get(&gateway, &other, &resume, &[]).await), "410");
 }

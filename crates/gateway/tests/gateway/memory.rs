@@ -127,6 +127,10 @@ impl Memory for FakeMemory {
         Ok(REVISION)
     }
 
+    fn restores(&self) -> u64 {
+        self.0.lock().was_restored.into()
+    }
+
     fn is_reissued(&self, _: i64) -> bool {
         self.0.lock().was_restored
     }

@@ -13,7 +13,7 @@ use tidemark_gateway::{
     Archive, Ending, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,
 };
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
-use tidemark_mirror::{Era, Index, Need, Settings};
+use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -416,7 +416,12 @@ impl Follower {
         let held = (self.shown.holds).lowest(view.floor, self.settings.window_age);
         // A watch that resumes at a revision needs that revision's own events too.
         let aged = held.map_or(self.aged, |held| self.aged.min(held - 1));
-        let floor = view.floor_to_fit(limit).max(aged);
+        let old = self
+            .ages
+            .iter()
+            .rfind(|(at, _)| now - *at >= IDLE_WATCHER_GRACE);
+        let old = old.map_or(self.aged, |(_, revision)| *revision);
+        let floor = self.matcher.floor_by_size(limit, old).max(aged);
         self.ages.push_back((now, view.revision()));
         self.matcher.trim(floor);
     }

@@ -591,6 +591,11 @@ impl Matcher {
         }
     }
 
+    /// See [`tidemark_mirror::floor_by_size`].
+    pub fn floor_by_size(&self, limit: usize, old: Revision) -> Revision {
+        tidemark_mirror::floor_by_size(&self.history, limit, old)
+    }
+
     /// Drops the window's events up to `floor`, but none that a list will have to be brought past.
     pub fn trim(&mut self, floor: Revision) {
         let view = self.history.draft();

@@ -649,3 +649,29 @@ fn whatever_comes_in_whatever_order_the_history_is_exact_and_catches_up() {
         cluster.check(&matcher);
     }
 }
+
+#[tokio::test]
+async fn the_trim_by_size_spares_recent_events_until_an_idle_watcher_has_had_its_turn() {
+    let mut cluster = Cluster::new();
+    let index = Index::assemble(cluster.admitter.catalog.clone(), Vec::new());
+    let history = History::without_state(HistoryId(0), Revision(0), index);
+    let (reader, start) = (history.reader(), cluster.head());
+    cluster.named = start;
+    let admitter = cluster.admitter.clone();
+    let mut matcher = Matcher::new(history, admitter, cluster.store.draft(), start);
+    let pods =
+        tidemark_history::Topic::of_range(&tidemark_history::KeyRange::prefix(PREFIX.as_bytes()));
+    let mut cursor = reader.watch_in_group(None, pods, start, |_| true);
+    cursor
+        .read_through(start, |_| tidemark_history::Flow::More)
+        .unwrap();
+    assert!(futures::poll!(std::pin::pin!(cursor.ready())).is_pending());
+
+    let written = cluster.put("a");
+    matcher.take_event(cluster.event(written).unwrap());
+    assert_eq!(cluster.step(&mut matcher), Ok(written.0));
+    assert_eq!(matcher.floor_by_size(0, start), start);
+    assert_eq!(matcher.floor_by_size(0, written), written);
+    drop(cursor);
+    assert_eq!(matcher.floor_by_size(0, start), written);
+}
