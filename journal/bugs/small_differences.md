@@ -1,19 +1,17 @@
 # Four small differences from kube-apiserver's answers
 
-Status: open.
-
-In front of kube-apiserver, an empty list of metadata has `[]` where kube-apiserver writes `null`, and on 1.34 a resource slice without devices lacks `"devices":null`.
+Status: fixed.
 
 **Found by** a model tester of the cache in front of Kubernetes.
 
 **How it showed.** A daemon set's metadata had one more annotation. A page that selects on the namespace had `remainingItemCount`. An empty list of metadata had `[]` for `null`. On 1.34 a resource slice lacked `"devices":null`.
 
-**Cause.** kube-apiserver makes that annotation only for the whole object, and the count depends on its release. The other two are how Go writes an empty slice. The cache's schema is that of 1.37.
+**Cause.** kube-apiserver makes that annotation only for the whole object, and the count depends on its release. The other two are how Go writes an empty slice. The cache's schema is that of 1.37, and `devices` has been optional since 1.35. Among the stable types of 1.34 to 1.37, only a controller revision's `data` has changed its tag too, and Go always writes that.
 
-**Fix.** The first two reads are passed on. The other two differences remain, and the manual lists them.
+**Fix.** The first two reads are passed on. In front of kube-apiserver, an empty list of metadata has `null`. When the cache begins to follow resource slices it asks for kube-apiserver's release, and writes `devices` as that does. The script passes against 1.34 and 1.37.
 
-**Test.** `TestGatewayGivesKubeAPIServersMetadataOfADaemonSet` in `compat/suite` and `kinds::a_page_that_selects_on_the_namespace_gets_kube_apiservers_own_count` in `crates/gateway` failed without the fix. `bugs/scripts/small_differences.py` still shows the rest.
+**Test.** `TestGatewayGivesKubeAPIServersMetadataOfADaemonSet` in `compat/suite` and `kinds::a_page_that_selects_on_the_namespace_gets_kube_apiservers_own_count` in `crates/gateway` failed without the fix. `a_slice_without_devices_is_written_as_the_release_that_showed_it_does` and `only_behind_a_gateway_an_empty_list_of_metadata_has_null_for_its_items` in `crates/kube/tests/protocol/spellings.rs` use what the fix adds, so for those only the script was run without it.
 
-**Cost.** kube-apiserver answers those two reads.
+**Cost.** kube-apiserver answers those two reads. In front of 1.34 the cache holds resource slices twice, because an object keeps its JSON, and the mirror's would outlive an upgrade. While two releases run, the cache follows one of them.
 
-**Tried and failed.** Nothing was built for the rest. One schema cannot match both releases. An object's JSON is made once and kept with the object, which outlives an upgrade of kube-apiserver, so a schema for each release would not be enough either. And `null` could break a program that iterates over the `[]` of 0.4.0.
+**Tried and failed.** Nothing.

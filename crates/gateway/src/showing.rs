@@ -100,6 +100,11 @@ pub trait Archive: Send + Sync {
     /// Whether objects may have had another form at `revision`, for a cause that leaves no sign in
     /// the store. `None` if kube-apiserver does not say at present.
     async fn may_have_differed_at(&self, revision: i64) -> Option<bool>;
+
+    /// The 34 of a kube-apiserver 1.34, if one says. A kind is followed anew when that changes.
+    async fn minor_release(&self) -> Option<u32> {
+        None
+    }
 }
 
 /// All that the cache needs to follow a kind.

@@ -118,8 +118,7 @@ pub(crate) fn convert(
         }
         Layout::Protobuf(layout) => {
             layout.write(&mut source, collection, stored, is_whole);
-            // Behind a gateway, the kube-apiserver that showed the object still has all its fields.
-            let json = protobuf::to_json(message, &source, !collection.is_behind_gateway)?;
+            let json = protobuf::to_json(collection, message, &source)?;
             let twin = json::decode(collection, None, &json)?;
             (twin.replacement().map_or(json, <[u8]>::to_vec), twin.layout)
         }

@@ -75,6 +75,9 @@ pub struct Definition {
     /// to us. No file can say this.
     #[serde(skip)]
     pub is_behind_gateway: bool,
+    /// The minor release of that kube-apiserver, for a kind whose [JSON depends on it](Self::differs_by_release).
+    #[serde(skip)]
+    pub minor_release: Option<u32>,
 }
 
 impl Definition {
@@ -104,6 +107,11 @@ impl Definition {
     /// The one of those with this group and plural.
     pub fn built_in(group: &str, plural: &str) -> Option<&'static Self> {
         BUILT_IN.iter().find(|it| it.resource() == (group, plural))
+    }
+
+    /// Whether some release writes the same object otherwise in JSON than the schema's does.
+    pub fn differs_by_release(&self) -> bool {
+        self.resource() == ("resource.k8s.io", "resourceslices")
     }
 
     pub(crate) fn resource(&self) -> (&str, &str) {
@@ -261,6 +269,7 @@ impl Definition {
             shared: self.shared,
             is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
             is_behind_gateway: self.is_behind_gateway,
+            has_null_devices: self.minor_release.is_some_and(|minor| minor < 35),
             inherits_labels: (api_version.as_str(), self.kind.as_str()) == ("batch/v1", "Job"),
             api_version,
             equivalent_api_versions,

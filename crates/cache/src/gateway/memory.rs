@@ -165,7 +165,11 @@ impl Memory for GatewayMemory {
         if let Some(definition) = &mut supply.definition {
             definition.key.insert_str(0, &self.root);
         }
-        let catalog = match catalog_of(&self.root, [definition_of(kind)].into_iter()) {
+        let mut definition = definition_of(kind);
+        if definition.differs_by_release() {
+            definition.minor_release = supply.archive.minor_release().await;
+        }
+        let catalog = match catalog_of(&self.root, [definition].into_iter()) {
             Ok(catalog) => catalog,
             Err(why) => return Ending::Unsupported(why.to_string()),
         };

@@ -112,12 +112,14 @@ fn at_once(
     let mut body = Vec::with_capacity(256 + lengths.sum::<usize>());
     let mut renderer = call.read.renderer();
     meta.item_bytes = prepare::few(records, &mut renderer)?;
-    renderer.list_head(&mut body, &meta);
-    let mut framing = Framing::FirstItem;
-    for record in records {
-        std::mem::replace(&mut framing, Framing::Item).write(&mut body, &mut renderer, record);
+    if let [first, rest @ ..] = records {
+        renderer.list_head(&mut body, &meta);
+        Framing::FirstItem.write(&mut body, &mut renderer, first);
+        (rest.iter()).for_each(|record| Framing::Item.write(&mut body, &mut renderer, record));
+        body.extend_from_slice(renderer.list_tail());
+    } else {
+        renderer.empty_list(&mut body, &meta);
     }
-    body.extend_from_slice(renderer.list_tail());
     call.api.metrics.tallies.count_sent(body.len());
     Ok(response(renderer.format().encoding.content_type(), body))
 }
@@ -147,6 +149,9 @@ async fn in_turn(
     }
 
     let mut renderer = call.read.renderer();
+    if renderer.marks_empty_list() && objects.selection.clone().take_one().await.is_none() {
+        return at_once(call, meta, &[]);
+    }
     meta.item_bytes = prepare::all(&objects.selection, &mut renderer).await?;
     let content_type = renderer.format().encoding.content_type();
     let mut head = Vec::new();

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::wire::{Event, Page, Wire};
 use crate::Kind;
-use crate::apiservers::{ApiServers, Connection, Pinned, Query};
+use crate::apiservers::{ApiServers, Connection, JSON, Pinned, Query};
 use crate::showing::{Archive, Replayed, Unfetched, Version};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -146,5 +146,17 @@ impl Archive for KindArchive {
             }
         };
         timeout(FETCH_TIMEOUT, asking).await.ok()?
+    }
+
+    async fn minor_release(&self) -> Option<u32> {
+        let asking = self.servers.ask(Query::get("/version", JSON));
+        let answer = timeout(FETCH_TIMEOUT, asking).await.ok()?.ok()?;
+        let version: serde_json::Value = answer.json().ok()?;
+        version["gitVersion"]
+            .as_str()?
+            .split('.')
+            .nth(1)?
+            .parse()
+            .ok()
     }
 }

@@ -7,18 +7,25 @@ use time::OffsetDateTime;
 use super::Mismatch;
 use super::schema::{Count, Field, Form, Message, MessageId, Type};
 use super::wire::{self, Payload, Reader};
+use crate::collection::Collection;
 use crate::json;
 
 type Outcome<T = ()> = Result<T, Mismatch>;
 
 /// The JSON of `object`, without `kind` and `apiVersion`. It must have passed the check of its
-/// message, which bounds how deep it nests. With `drops_retired`, it leaves out the fields that
-/// Kubernetes has removed, as a newer kube-apiserver does. Otherwise one that holds anything fails it.
-pub(crate) fn to_json(message: MessageId, object: &[u8], drops_retired: bool) -> Outcome<Vec<u8>> {
+/// message, which bounds how deep it nests. It leaves out the fields that Kubernetes has removed, as
+/// a newer kube-apiserver does. Behind a gateway, the kube-apiserver that showed the object still has
+/// all its fields, so there one that holds anything fails it.
+pub(crate) fn to_json(
+    collection: &Collection,
+    message: MessageId,
+    object: &[u8],
+) -> Outcome<Vec<u8>> {
     let mut writer = Writer {
         out: Vec::with_capacity(object.len() * 2 + 64),
         found: Vec::with_capacity(256),
-        drops_retired,
+        drops_retired: !collection.is_behind_gateway,
+        has_null_devices: collection.has_null_devices,
         drops_anything: false,
     };
     writer.object(message.get(), object)?;
@@ -31,6 +38,7 @@ pub(super) fn to_json_as_far_as_possible(message: MessageId, object: &[u8]) -> V
         out: Vec::with_capacity(object.len() * 2 + 64),
         found: Vec::with_capacity(256),
         drops_retired: true,
+        has_null_devices: false,
         drops_anything: true,
     };
     // The check has been through all that could still fail it.
@@ -44,6 +52,7 @@ struct Writer<'a> {
     /// fields in another order than protobuf, so a message's are all found before any is written.
     found: Vec<Option<Found<'a>>>,
     drops_retired: bool,
+    has_null_devices: bool,
     drops_anything: bool,
 }
 
@@ -135,7 +144,7 @@ impl<'a> Writer<'a> {
             Count::Value => payload.is_zero(),
             _ => found.is_none(),
         };
-        if field.is_optional && is_empty {
+        if field.is_optional && is_empty && !(self.has_null_devices && field.name == "devices") {
             return Ok(());
         }
         self.out.push(b'"');

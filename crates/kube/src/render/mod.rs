@@ -177,6 +177,23 @@ impl Renderer {
         })
     }
 
+    /// Whether a list with no items is more than a head and a tail.
+    pub fn marks_empty_list(&self) -> bool {
+        let Format { shape, encoding } = self.format;
+        self.collection.is_behind_gateway && (shape, encoding) == (Shape::Metadata, Encoding::Json)
+    }
+
+    /// A whole list with no items. kube-apiserver gives one of metadata `null` for them.
+    pub fn empty_list(&self, out: &mut Vec<u8>, meta: &ListMeta) {
+        self.list_head(out, meta);
+        if self.marks_empty_list() {
+            out.pop();
+            out.extend_from_slice(b"null}\n");
+        } else {
+            out.extend_from_slice(self.list_tail());
+        }
+    }
+
     /// What follows a list's last item.
     pub fn list_tail(&self) -> &'static [u8] {
         match self.format.encoding {

@@ -88,3 +88,46 @@ fn a_removed_field_is_left_out_unless_a_running_release_has_shown_it() {
     }
     assert_eq!(in_json(false, &field(120, b"from a newer release")), None);
 }
+
+#[test]
+fn a_slice_without_devices_is_written_as_the_release_that_showed_it_does() {
+    let kind = [field(1, b"resource.k8s.io/v1"), field(2, b"ResourceSlice")];
+    let spec = field(2, &field(1, b"driver"));
+    let value = [b"k8s\0".to_vec(), field(1, &kind.concat()), field(2, &spec)].concat();
+    let slices = Definition::built_in("resource.k8s.io", "resourceslices").unwrap();
+    assert!(slices.differs_by_release());
+    for (minor, devices) in [(34, Some(&Value::Null)), (35, None)] {
+        let definition = Definition {
+            is_behind_gateway: true,
+            minor_release: Some(minor),
+            ..slices.clone()
+        };
+        let catalog = Catalog::of("/registry/", [definition]).unwrap();
+        let read = crate::read_from(&catalog, "/apis/resource.k8s.io/v1/resourceslices/s", "");
+        let slice = crate::get(&read, &value, 0).unwrap();
+        assert_eq!(slice["spec"].get("devices"), devices);
+    }
+}
+
+#[test]
+fn only_behind_a_gateway_an_empty_list_of_metadata_has_null_for_its_items() {
+    let accept = "application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1";
+    for (is_behind_gateway, accept, is_null) in [
+        (true, accept, true),
+        (true, "", false),
+        (false, accept, false),
+    ] {
+        let definition = Definition {
+            is_behind_gateway,
+            ..Definition::built_in("", "pods").unwrap().clone()
+        };
+        let catalog = Catalog::of("/registry/", [definition]).unwrap();
+        let (read, mut list) = (
+            crate::read_from(&catalog, "/api/v1/pods", accept),
+            Vec::new(),
+        );
+        read.renderer().empty_list(&mut list, &Default::default());
+        let list: Value = serde_json::from_slice(&list).unwrap();
+        assert_eq!(list.get("items").unwrap().is_null(), is_null);
+    }
+}

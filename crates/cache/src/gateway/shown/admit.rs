@@ -94,7 +94,7 @@ impl Admitter {
     /// The record of the version that is stored as `stored`, and was shown as `object`.
     pub fn record(&self, stored: &Arc<Record>, object: &[u8]) -> Arc<Record> {
         let value = self.collection().as_stored(object);
-        match self.is_served_as(stored, &value) {
+        match !self.collection().has_null_devices && self.is_served_as(stored, &value) {
             true => stored.clone(),
             false => self.own_record(stored.key.clone(), stored.mod_revision, &value),
         }
