@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** After a freeze or an outage of over 3 s, the first answer waits for one more round trip. The record is read on the probes' connection, and again every half second while there is no answer, so that it fails only when they do. Each write of a watcher reads the clock once more. The lease needs a clock that runs while the cache is frozen, which that of a suspended machine may not.
 
-**Tried and failed.** I set aside ending the new cache's watches when the dispute returns. The old cache may die before it has told anybody.
+**Tried and failed.** At first a watch that could not go on ended cleanly, but with no bookmark, which a check of recorded requests caught. It now ends with a 429. I set aside ending the new cache's watches when the dispute returns. The old cache may die before it has told anybody.

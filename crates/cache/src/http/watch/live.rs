@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use tidemark_history::Revision;
+use tidemark_kube::Status;
 use tidemark_net::{Class, State};
 use tokio::time::Instant;
 
@@ -39,7 +40,7 @@ pub struct Watcher {
     withdrawal: Option<BoxFuture<'static, ()>>,
     is_withdrawn: bool,
     /// What it has rendered waits for this, which says whether it may be sent after all.
-    clearance: Option<BoxFuture<'static, bool>>,
+    clearance: Option<BoxFuture<'static, Result<(), Status>>>,
     /// Its last read left events unread.
     is_behind: bool,
     owes_yield: bool,
@@ -155,18 +156,18 @@ impl Watcher {
     }
 
     /// Holds back what has been rendered while other caches may have dropped this one's definitions.
-    fn poll_clearance(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+    fn poll_clearance(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Status>> {
         let (call, revision) = (&self.follower.output.call, self.follower.revision());
         if self.clearance.is_none() && call.is_covered(revision) {
-            return Poll::Ready(true);
+            return Poll::Ready(Ok(()));
         }
         let clearance = self.clearance.get_or_insert_with(|| {
             let call = call.clone();
-            async move { call.wait_until_covered(revision).await.is_ok() }.boxed()
+            async move { call.wait_until_covered(revision).await }.boxed()
         });
-        let is_cleared = ready!(clearance.poll_unpin(cx));
+        let outcome = ready!(clearance.poll_unpin(cx));
         self.clearance = None;
-        Poll::Ready(is_cleared)
+        Poll::Ready(outcome)
     }
 
     /// `None` if the watch has failed, and has written its error.
@@ -292,11 +293,14 @@ impl Stream for Watcher {
         let now = Instant::now();
         loop {
             if !this.follower.output.is_empty() {
-                if !ready!(this.poll_clearance(cx)) {
+                if let Err(refusal) = ready!(this.poll_clearance(cx)) {
                     this.follower.output.take_back(Mark::default());
+                    this.call().api.metrics.count_refusal(&refusal);
+                    this.follower.output.error(&refusal);
                     this.call().transfer.connection.close_gracefully();
                     this.next = Next::Done;
-                } else if let Some(piece) = this.follower.output.take(&mut this.unsent) {
+                }
+                if let Some(piece) = this.follower.output.take(&mut this.unsent) {
                     return Poll::Ready(Some(piece));
                 }
             }

@@ -215,8 +215,12 @@ async fn a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision()
     new.ready().await;
     let key = "/registry/example.com/tasks/a/late";
     cluster.stores[0].etcd().put(key, r#"{"host":"n1"}"#).await;
-    let (listed, event) = tokio::join!(http.get(&on_n1), watch.try_next());
-    assert_eq!((listed.status, event.unwrap()), (429, None));
+    let (listed, event) = tokio::join!(http.get(&on_n1), watch.next());
+    assert_eq!(
+        (listed.status, &event["object"]["code"]),
+        (429, &json!(429))
+    );
+    assert_eq!(watch.try_next().await.unwrap(), None);
 
     // It serves again only once the other cache knows of it.
     is_kept.store(false, SeqCst);
