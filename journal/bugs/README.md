@@ -278,6 +278,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A lagging follower refused a put for space after a confirmed delete](quota_refuses_after_delete.md)
 - [A snapshot that had failed was not tried again](failed_snapshot_not_retried.md)
 - [A large delete that is the last write stays in history](last_delete_stays_in_history.md)
+- [A second large delete in a row stayed in history](second_large_delete_stays.md)
+- [Freeing the last write cancelled watches from the current revision](trimmed_head_cancels_watch.md)
 - [Paused RangeStreams kept alive what the history had freed](paused_range_streams_pin_memory.md)
 - [A put with `ignore_value` made a damaged value's past unknown](kept_damaged_value_loses_its_past.md)
 - [Small faults of the operator's commands](small_operator_faults.md)

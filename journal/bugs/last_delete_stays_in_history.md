@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** As in etcd, a watch may start at the compacted revision, so that revision's events are kept. Nothing can be compacted past the head.
 
-**Fix.** A new command frees the compacted revision's events too. The leader proposes it only for the last write, 3 s after its compaction, if it alone exceeds `--history-bytes`, or is too old and exceeds 16 MiB. A watch from that revision is then too old, as it would be after one more write. A watch from the next one goes on.
+**Fix.** If the last write's events exceed 16 MiB and a limit, the leader writes `tidemark_advance_key`, as caches do when they need a revision, and compacts at that write.
 
 **Test.** `a_large_delete_leaves_history_although_no_write_follows` in `crates/tidemark/tests/cluster/store/limits.rs`.
 
-**Cost.** A command in file format 4. It is not used while a member runs 0.4.0.
+**Cost.** A client that watches or lists all keys sees that key, also on a store with no caches. Up to 16 MiB can stay beyond a smaller `--history-bytes`.
 
-**Tried and failed.** Changing the existing trim would take the watch from the compacted revision away from every client's compaction. A write by the leader itself would show clients events that nobody made. An empty revision breaks the rule that every revision has an event.
+**Tried and failed.** A command that freed the compacted revision's events too. It [cancelled watches from the current revision](trimmed_head_cancels_watch.md) and [missed a second large delete](second_large_delete_stays.md). An empty revision breaks the rule that every revision has an event.

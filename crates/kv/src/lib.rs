@@ -20,3 +20,6 @@ pub use cost::Cost;
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
 pub use packing::{Packer, directory_of, keep_packed, keep_packed_by};
+
+/// The key that a cache or the store writes when it needs one more revision. It holds no data.
+pub const ADVANCE_KEY: bytes::Bytes = bytes::Bytes::from_static(b"tidemark_advance_key");

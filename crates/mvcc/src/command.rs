@@ -28,7 +28,6 @@ const EXPIRE: u8 = 7;
 const RAISE: u8 = 8;
 const GUARDED_REVOKE: u8 = 9;
 const READ_ONLY: u8 = 10;
-const TRIM_COMPACTED: u8 = 11;
 
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,9 +38,6 @@ pub enum Command {
     Compact(Revision),
     /// Frees the events up to this revision, as far as compaction allows.
     Trim(Revision),
-    /// The same, but also the events of the compacted revision, at which a watch could otherwise
-    /// start. Members before version 2 cannot read it.
-    TrimCompacted(Revision),
     /// Creates a lease. Its id is already chosen.
     Grant(LeaseGrantRequest),
     /// Restarts a lease's countdown.
@@ -100,7 +96,6 @@ impl Command {
             Self::Txn(request) => frame(TXN, request),
             Self::Compact(revision) => frame(COMPACT, &revision.0),
             Self::Trim(revision) => frame(TRIM, &revision.0),
-            Self::TrimCompacted(revision) => frame(TRIM_COMPACTED, &revision.0),
             Self::Grant(request) => frame(GRANT, request),
             Self::Renew(id) => frame(RENEW, id),
             Self::Revoke(id) => frame(REVOKE, id),
@@ -121,7 +116,6 @@ impl Command {
             | Self::Expire(_) => true,
             Self::Compact(_)
             | Self::Trim(_)
-            | Self::TrimCompacted(_)
             | Self::Renew(_)
             | Self::Raise(_)
             | Self::ReadOnly(_) => false,
@@ -172,7 +166,6 @@ impl Command {
             }
             COMPACT => Self::Compact(Revision(Message::decode(message)?)),
             TRIM => Self::Trim(Revision(Message::decode(message)?)),
-            TRIM_COMPACTED => Self::TrimCompacted(Revision(Message::decode(message)?)),
             GRANT => Self::Grant(Message::decode(message)?),
             RENEW => Self::Renew(Message::decode(message)?),
             REVOKE => Self::Revoke(Message::decode(message)?),

@@ -73,7 +73,7 @@ pub struct Machine {
     outgoing: Option<History>,
     pub(crate) leases: Leases,
     /// The compacted revision. Once anything is compacted it is above the window's floor, because a
-    /// watch may still start at it. Only [`Command::TrimCompacted`] makes it the floor itself.
+    /// watch may still start at it.
     pub(crate) compacted: Revision,
     is_read_only: bool,
     published: Published,
@@ -151,7 +151,6 @@ impl Machine {
             Command::Expire(expiry) => self.expire(expiry, term)?,
             Command::Compact(at) => self.compact(at)?,
             Command::Trim(through) => self.history.trim(through.min(self.compacted - 1)),
-            Command::TrimCompacted(through) => self.history.trim(through.min(self.compacted)),
             Command::Raise(to) => self.raise(to.max(revision + 1))?,
             Command::ReadOnly(is_read_only) => self.is_read_only = is_read_only,
         }

@@ -15,11 +15,9 @@ use crate::replica::Reply;
 
 /// Members tell each other this, so that none proposes a command that another cannot read.
 pub(crate) const VERSION: u32 = 2;
-/// The first versions that can read [`Command::GuardedRevoke`], [`Command::ReadOnly`] and
-/// [`Command::TrimCompacted`].
+/// The first versions that can read [`Command::GuardedRevoke`] and [`Command::ReadOnly`].
 pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
 pub(crate) const READ_ONLY_VERSION: u32 = 2;
-pub(crate) const TRIM_COMPACTED_VERSION: u32 = 2;
 
 /// Under the one second that a Kubernetes probe waits by default, so that it sees the reason.
 const READINESS_TIMEOUT: Duration = Duration::from_millis(900);

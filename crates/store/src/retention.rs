@@ -9,12 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_history::{Event, Origin, Reader, Revision, View};
+use tidemark_kv::ADVANCE_KEY;
 use tidemark_mvcc::Command;
 use tidemark_net::threads;
+use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
+use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, TxnRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::Limits;
-use crate::member::{Member, TRIM_COMPACTED_VERSION};
+use crate::member::Member;
 
 const TICK: Duration = Duration::from_millis(100);
 /// Longer than a cache's feed may stall and still be expected to catch up from where it was.
@@ -24,7 +27,7 @@ const EVENTS_PER_TRIM: usize = 1024;
 /// How far history may pass its limit while it waits for [`TRIM_DELAY`]. That is reached at about
 /// 60 MB of overwrites a second. Anything beyond it is trimmed without that delay.
 const OVERDRAFT_BYTES: usize = 192 << 20;
-/// The events of the last write stay however old they are, unless they take more than this.
+/// The events of the last write stay whatever the limits are, unless they take more than this.
 const IDLE_HISTORY_BYTES: usize = 16 << 20;
 const LEAST_DEFAULT_HISTORY_BYTES: usize = 2 << 30;
 
@@ -86,8 +89,8 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
                 beyond_floor(view.floor_to_fit(allowed)).filter(|&floor| floor < view.revision());
             // No later write may come to take the last one's events out of history.
             let head = view.revision();
-            let is_too_large = view.window_bytes > history_bytes
-                || (too_old == head && view.window_bytes > IDLE_HISTORY_BYTES);
+            let is_too_large = view.window_bytes > IDLE_HISTORY_BYTES
+                && (view.window_bytes > history_bytes || too_old == head);
             let is_due = view.floor == head - 1 && trim_through == view.floor;
             (
                 compact_at,
@@ -100,11 +103,27 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             _ = member.propose(Command::Compact(revision)).await;
         }
         trim(member, trim_through).await;
-        if let Some(head) = large_head
-            && member.status.borrow().lowest_version >= TRIM_COMPACTED_VERSION
-        {
-            _ = member.propose(Command::TrimCompacted(head)).await;
+        if let Some(head) = large_head {
+            compact_past(member, head).await;
         }
+    }
+}
+
+/// A watch may start at the compacted revision, so only a later one lets the events of `head` go.
+async fn compact_past(member: &Member, head: Revision) {
+    if member.published.state().is_read_only {
+        return;
+    }
+    let put = RequestPut(PutRequest {
+        key: ADVANCE_KEY,
+        ..PutRequest::default()
+    });
+    let write = TxnRequest {
+        success: vec![RequestOp { request: Some(put) }],
+        ..TxnRequest::default()
+    };
+    if let Ok(Ok(_)) = member.propose(Command::Txn(write)).await {
+        _ = member.propose(Command::Compact(head + 1)).await;
     }
 }
 

@@ -19,7 +19,7 @@ use super::HttpApi;
 use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 
 /// It has no slash, so it lies in no collection, whatever the prefix is.
-const KEY: Bytes = Bytes::from_static(b"tidemark_advance_key");
+const KEY: Bytes = tidemark_kv::ADVANCE_KEY;
 
 /// Gathers all the readers' wishes for such a revision, so that one write serves them all.
 #[derive(Default)]

@@ -20,7 +20,7 @@ const MAGIC: &[u8; 8] = b"TIDEMARK";
 ///
 /// Version 2 has the layout of version 1. Its logs may hold guarded revocations.
 /// Version 3 has it too. Its snapshots note what damaged values replaced, which older releases would drop.
-/// Version 4 has it too. Its logs and snapshots may make the store read-only, and trim the compacted revision.
+/// Version 4 has it too. Its logs and snapshots may make the store read-only.
 pub const VERSION: u32 = 4;
 pub const FILE_HEADER_BYTES: u64 = 24;
 const RECORD_HEADER_BYTES: usize = 24;

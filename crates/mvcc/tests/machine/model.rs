@@ -93,10 +93,7 @@ impl Model {
                 self.states.insert(self.compacted, before.head().clone());
             }
             Command::Trim(_) => {}
-            Command::Expire(_)
-            | Command::GuardedRevoke(_)
-            | Command::ReadOnly(_)
-            | Command::TrimCompacted(_) => {
+            Command::Expire(_) | Command::GuardedRevoke(_) | Command::ReadOnly(_) => {
                 unreachable!("tested apart")
             }
         }

@@ -70,37 +70,35 @@ async fn old_history_is_compacted_without_cancelling_a_live_watch() {
 #[tokio::test]
 async fn a_large_delete_leaves_history_although_no_write_follows() {
     for limit in ["--history-bytes=1MiB", "--history-age=1s"] {
-        let builder = Cluster::builder().stores(3).caches(1);
-        let cluster = builder.store_args(&[limit]).start().await;
-        let (first, etcd) = (&cluster.stores[0], cluster.stores[0].etcd());
-        let value = noise(1 << 20);
-        for key in 0..20 {
-            etcd.put(&format!("/registry/bulk/{key}"), &value).await;
+        let cluster = stores(3, &[limit]).await;
+        let (etcd, value) = (cluster.stores[0].etcd(), noise(1 << 20));
+        for key in 0..40 {
+            etcd.put(&format!("/{}/{key}", key % 2), &value).await;
         }
-        let delete = pb::DeleteRangeRequest {
-            key: "/".into(),
-            range_end: prefix_end("/"),
-            prev_kv: false,
-        };
-        etcd.kv().delete_range(delete).await.unwrap();
-        let deleted = etcd.revision().await;
-        let mut live = cluster.stores[1].etcd().watch("/", deleted + 1).await;
-        for store in &cluster.stores {
-            until("history to be freed", async || {
-                store.metric("tidemark_store_history_bytes").await == 0.0
-            })
-            .await;
+        let mut live = etcd.watch("/quiet", 0).await;
+        for prefix in ["/0/", "/1/"] {
+            let delete = pb::DeleteRangeRequest {
+                key: prefix.into(),
+                range_end: prefix_end(prefix),
+                prev_kv: false,
+            };
+            let answer = etcd.kv().delete_range(delete).await.unwrap();
+            let deleted = answer.into_inner().header.unwrap().revision;
+            for store in &cluster.stores {
+                assert!(store.etcd().revision().await >= deleted);
+                until("history to be freed", async || {
+                    store.metric("tidemark_store_history_bytes").await < value.len() as f64
+                })
+                .await;
+            }
         }
-        first.restart().await;
-        cluster.ready().await;
-        assert_eq!(too_old(&first.etcd(), deleted).await, deleted + 1);
-        let mut resumed = first.etcd().watch("/", deleted + 1).await;
-        let cache = cluster.caches[0].etcd();
-        let mut cached = cache.watch("/registry/", deleted + 1).await;
-        first.etcd().put_eventually("/registry/next", "").await;
-        for watch in [&mut live, &mut resumed, &mut cached] {
-            let next = watch.events(1).await[0].kv.clone().unwrap();
-            assert_eq!(next.mod_revision, deleted + 1);
+        let current = etcd.revision().await;
+        assert_eq!(too_old(&etcd, current - 1).await, current);
+        let mut resumed = etcd.watch("/quiet", current).await;
+        let next = etcd.put("/quiet", "").await;
+        for watch in [&mut live, &mut resumed] {
+            let event = watch.events(1).await[0].kv.clone().unwrap();
+            assert_eq!(event.mod_revision, next);
         }
     }
 }
