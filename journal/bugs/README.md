@@ -268,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [Replacing the authority failed the Lock calls that waited at a cache](rotation_fails_lock_waiters.md)
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)
 - [After an authority was replaced, one lease call on each follower failed](rotation_fails_lease_call.md)

@@ -224,7 +224,7 @@ impl<B: Backend> Call<B> {
         let mut framed = Vec::new();
         grpc::put_message(&mut framed, &request)?;
         // `request` stays until it is answered, because it holds its part of the memory for requests.
-        let (framed, started, mut memory) = (Bytes::from(framed), Instant::now(), None);
+        let (framed, mut started, mut memory) = (Bytes::from(framed), Instant::now(), None);
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
         loop {
             let (channel, body) = (connect(), RevocableBody::new(framed.clone()));
@@ -242,7 +242,14 @@ impl<B: Backend> Call<B> {
             let bytes = BYTES_PER_WAITING_CALL + framed.len();
             memory = memory.or_else(|| self.front.unsent_calls.try_take(&self.peer, bytes));
             let wants_refusal = self.route.needs_leader && Error::NoLeader.is(&failure);
-            if !unsent::had_no_effect(&failure)
+            // Our members take a call that they send away out of its line, and allow for its retry.
+            let was_sent_away = self.may_wait_for_ever
+                && Error::Stopped.is(&failure)
+                && self.front.backend.names_history();
+            if was_sent_away {
+                started = Instant::now();
+            }
+            if !(was_sent_away || unsent::had_no_effect(&failure))
                 || wants_refusal
                 || memory.is_none()
                 || !self.may_wait(started)

@@ -400,3 +400,21 @@ async fn a_caller_that_waited_keeps_its_lock_when_its_member_is_gone() {
     unlock(&etcd, held).await;
     third.await.unwrap().unwrap();
 }
+
+/// A member ends its waiting calls in the same way when it closes a connection whose certificate has lapsed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_at_a_cache_goes_on_waiting_when_its_member_sends_it_away() {
+    let cluster = Cluster::start(3, 1).await;
+    let etcd = cluster.caches[0].etcd();
+    let (holder, lease) = (etcd.grant(600).await, etcd.grant(600).await);
+    let held = lock(etcd.clone(), "mutex", holder).await.unwrap();
+    let waiting = tokio::spawn(lock(etcd.clone(), "mutex", lease));
+    for member in &cluster.stores {
+        until_line_has(&member.etcd(), "mutex/", 2).await;
+        assert!(member.stop().await.success());
+        assert!(!waiting.is_finished());
+        member.restart().await;
+    }
+    unlock(&cluster.stores[0].etcd(), held).await;
+    assert_eq!(waiting.await.unwrap().unwrap(), format!("mutex/{lease:x}"));
+}
