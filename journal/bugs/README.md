@@ -243,6 +243,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One controller's old resume made all agents list again](one_old_resume_fails_the_agents.md)
 - [A restarted cache reached back only half as far](restart_halves_the_window.md)
 - [Behind a new cache, one old resume made all later ones too old](old_resume_closes_chained_past.md)
+- [After a restore of etcd, a chained cache got no second page of keys outside its prefix](later_pages_refused_behind_a_cache.md)
 - [A chained cache took a failed fetch upstream for a compaction](chained_cache_takes_failure_for_compaction.md)
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
 - [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
 use tonic::Status;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::backend::Backend;
 use crate::call::Call;
@@ -32,6 +33,13 @@ struct Reads {
     bytes: usize,
 }
 
+/// Names the client's own connection, alike on every cache of a chain. Those between the caches say
+/// nothing about the client: some are shared, and some carry a single call.
+pub fn first_connection<B: Backend>(call: &Call<B>) -> u64 {
+    let id = call.peer.connection.id().to_le_bytes();
+    (call.route.connection).unwrap_or_else(|| xxh3_64_with_seed(&id, call.front.backend.run_id()))
+}
+
 /// Where a read comes from.
 #[derive(Clone, Copy)]
 pub struct Origin {
@@ -43,7 +51,7 @@ pub struct Origin {
 impl Origin {
     pub fn of<B: Backend>(call: &Call<B>) -> Self {
         Self {
-            connection: call.peer.connection.id(),
+            connection: first_connection(call),
             is_cache: call.route.from_cache,
         }
     }

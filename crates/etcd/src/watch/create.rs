@@ -63,7 +63,10 @@ impl<B: Backend> WatchStream<B> {
 
     /// A cache that follows this one has a history of its own to go by.
     fn may_be_of_replaced(&self, request: &WatchCreateRequest, after: Revision) -> bool {
-        let (front, connection) = (&self.call.front, self.call.peer.connection.id());
+        let (front, connection) = (
+            &self.call.front,
+            crate::reissued::first_connection(&self.call),
+        );
         if request.start_revision == 0 || self.call.route.from_cache || front.backend.era() == 1 {
             return false;
         }

@@ -154,6 +154,26 @@ async fn a_read_at_such_a_revision_is_not_passed_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn behind_another_cache_it_is_still_the_clients_own_connection_that_counts() {
+    let (mut cluster, _, _) = restore_and_pass().await;
+    let upstream = cluster.caches[0].etcd_url.clone();
+    let chained = cluster.add_cache(&upstream, &["--prefix=/other/", "--allow-empty-prefix"]);
+    chained.start();
+    chained.ready().await;
+    let [reader, stranger] = [(); 2].map(|()| chained.patient_client(&chained.etcd_url));
+    let (first, revision) = reader.list("/registry/pods/").await;
+    let page = RangeRequest {
+        key: "/registry/pods/".into(),
+        range_end: prefix_end("/registry/pods/"),
+        revision,
+        ..Default::default()
+    };
+    assert_eq!(reader.try_range(page.clone()).await.unwrap().kvs, first);
+    let refusal = stranger.try_range(page).await.unwrap_err();
+    assert!(refusal.message().contains("compacted"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_watch_of_other_keys_is_passed_on_only_from_the_new_history() {
     let (cluster, held, _) = restore_and_pass().await;
     let cache = cluster.caches[0].etcd();
