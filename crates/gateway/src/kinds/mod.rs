@@ -34,7 +34,7 @@ use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
 use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
 use self::reason::Reason;
 pub use self::routes::{KindReport, Route, Routes, Way};
-use self::supplier::Supplier;
+use self::supplier::{Since, Supplier};
 pub use self::wire::{Event, PROTOBUF, Wire, parse_event};
 use crate::apiservers::ApiServers;
 use crate::memory::SharedMemory;
@@ -260,7 +260,7 @@ impl Surveyor {
         let unchanged_through = watch::Sender::new(revision);
         let supplier = plan.obstacle.is_none().then(|| {
             let mut supplier = Supplier {
-                defined_at,
+                defined_at: Since::new(&self.shared, defined_at),
                 shared: self.shared.clone(),
                 kind: plan.kind.clone(),
                 definition: plan.definition.as_ref().map(|_| StoredDefinition {

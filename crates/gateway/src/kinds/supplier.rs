@@ -49,9 +49,28 @@ pub struct Supplier {
     pub definition: Option<StoredDefinition>,
     pub is_converted_by_webhook: bool,
     /// When its definition last changed, or zero.
-    pub defined_at: i64,
+    pub defined_at: Since,
     /// The name of the defaults that the kind's watchers have been shown, and since when they hold.
-    pub defaults: Mutex<Option<(String, i64)>>,
+    pub defaults: Mutex<Option<(String, Since)>>,
+}
+
+/// A revision of the history that the store had when it was noted.
+#[derive(Clone, Copy)]
+pub struct Since {
+    revision: i64,
+    restores: u64,
+}
+
+impl Since {
+    pub fn new(shared: &Shared, revision: i64) -> Self {
+        let restores = shared.memory.restores();
+        Self { revision, restores }
+    }
+
+    /// `None` after a restore, since the new history may be far from it. Nothing resumes across that anyway.
+    fn get(self, shared: &Shared) -> Option<i64> {
+        (self.restores == shared.memory.restores()).then_some(self.revision)
+    }
 }
 
 /// One run of a [`Supplier`], which feeds one history in the cache.
@@ -67,13 +86,14 @@ struct Run<'a> {
 impl Supplier {
     /// Lets no watch resume, and no list go on, from a revision that exists now.
     pub async fn expire_the_past(&mut self) {
-        self.defined_at = loop {
+        let next = loop {
             match self.shared.memory.store_revision().await {
                 Ok(revision) => break revision + 1,
                 Err(_) => sleep(RETRY).await,
             }
         };
-        (self.shared.routes).note_defined_at(&self.kind, self.defined_at);
+        self.defined_at = Since::new(&self.shared, next);
+        (self.shared.routes).note_defined_at(&self.kind, next);
     }
 
     /// Waits for the kind's first read, and then keeps its way true for good.
@@ -261,7 +281,8 @@ impl Run<'_> {
             shared, defaults, ..
         } = self.supplier;
         let current = shared.defaults.of(source).await?;
-        let shown = defaults.lock().clone();
+        let shown =
+            (defaults.lock().clone()).and_then(|(name, since)| Some((name, since.get(shared)?)));
         let since = match shown {
             Some((shown, since)) if shown == current => since,
             _ if self.defined_at.lock().is_none() => {
@@ -280,16 +301,16 @@ impl Run<'_> {
                 }
             }
         };
-        *defaults.lock() = Some((current.clone(), since));
+        *defaults.lock() = Some((current.clone(), Since::new(shared, since)));
         if let Some(announcer) = self.defined_at.lock().take() {
-            let defined_at = since.max(self.supplier.defined_at);
+            let defined_at = since.max(self.supplier.defined_at.get(shared).unwrap_or(0));
             (shared.routes).note_defined_at(&self.supplier.kind, defined_at);
             _ = announcer.send(defined_at);
         }
         let settled_at = (shared.shown_defaults)
             .show_until_settled(&current, since)
             .await;
-        *defaults.lock() = Some((current, settled_at));
+        *defaults.lock() = Some((current, Since::new(shared, settled_at)));
         self.show(Showing::NewDefaults).await;
         Ok(())
     }

@@ -282,3 +282,30 @@ async fn a_copy_that_lags_is_still_checked_for_a_change_that_no_survey_has_seen(
     let answer = get(&gateway, &ann, "/api/v1/namespaces/a/pods/p1", &[]).await;
     assert_eq!(source(&answer), world.servers[0].url);
 }
+
+#[tokio::test]
+async fn a_change_of_defaults_in_a_history_that_a_restore_has_replaced_expires_no_page() {
+    let world = World::new(1);
+    world.memory.0.lock().defaults_changed_at = 500;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let until_a_page_gets = async |expected| {
+        let page = "/api/v1/pods?continue=ours-at-pods/a/p1";
+        while source(&get(&gateway, &ann, page, &[]).await) != expected {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    crate::world::within_a_minute(until_a_page_gets("410")).await;
+    {
+        let mut memory = world.memory.0.lock();
+        (memory.was_restored, memory.defaults_changed_at) = (true, 0);
+        memory.ending = Some(tidemark_gateway::Ending::Broken);
+    }
+    world.script.lock().watch_refusal = Some(500);
+    std::mem::take(&mut world.script.lock().watches).cancel();
+    eventually("the history has ended", || {
+        world.memory.0.lock().ending.is_none()
+    })
+    .await;
+    world.script.lock().watch_refusal = None;
+    crate::world::within_a_minute(until_a_page_gets("memory")).await;
+}

@@ -23,6 +23,7 @@ pub struct Contents {
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
+    pub defaults_changed_at: i64,
     /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
     pub lags_with_news: bool,
     pub pods: Vec<Value>,
@@ -136,7 +137,7 @@ impl Memory for FakeMemory {
     }
 
     async fn record_defaults(&self, _: &str, _: bool) -> anyhow::Result<Option<i64>> {
-        Ok(Some(0))
+        Ok(Some(self.0.lock().defaults_changed_at))
     }
 
     async fn review_defaults(&self, _: &[String]) -> anyhow::Result<i64> {
