@@ -237,8 +237,9 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 						if isFromMemory || !c.fromMemory {
 							return
 						}
-						// A read is rightly passed on once memory is late with it, as on a busy machine. Then it is made again.
-						if !assert.True(t, wait >= urgentPatience && time.Now().Before(deadline), "%s was passed on", c) {
+						isOfOneName := !strings.Contains(c.target, "?") || strings.Contains(c.target, "fieldSelector=metadata.name=")
+						// Such a read is rightly passed on once memory is late with it, as on a busy machine. Then it is made again.
+						if !assert.True(t, isOfOneName && wait >= urgentPatience && time.Now().Before(deadline), "%s was passed on", c) {
 							return
 						}
 					}
