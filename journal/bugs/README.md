@@ -152,6 +152,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
 - [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
+- [A woken leader that was restarted never joined an overrule](restarted_woken_leader_claims_writes.md)
 - [The overruled member never rejoined after it lost its log](founder_without_log_never_rejoins.md)
 - [One slow follower that fetched a snapshot set the pace of all writes](slow_fetch_throttles_writes.md)
 - [A restored member took neither a removal nor an overrule](restore_stuck_after_member_remove.md)

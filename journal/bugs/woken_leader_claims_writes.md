@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `overrules::what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/woken_leader_claims_writes.py`.
 
-**Cost.** None. The disk cannot show whether an entry was committed, so a leader that is restarted before it hears of the overrule still stops and keeps its data.
+**Cost.** None.
 
 **Tried and failed.** Nothing.

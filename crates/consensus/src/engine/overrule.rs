@@ -143,6 +143,7 @@ impl<R: Send + 'static> Engine<R> {
             restart_after: held.position,
             entries,
             logged_at: self.writes.logged_at,
+            uncommitted: None,
         };
         self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
             held,

@@ -19,7 +19,7 @@ use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
 use crate::storage::Loaded;
 use crate::storage::log::LogWriter;
-use crate::wire::{Batch, Entry, Position, frame};
+use crate::wire::{Batch, Entry, Position, Uncommitted, frame};
 use crate::workers::Workers;
 use crate::{Disk, MemberId};
 
@@ -45,9 +45,10 @@ pub struct Writes {
     pub logged_at: u64,
     /// The last term in which this process has led.
     led_term: u64,
-    /// The batches at the end of the log that it made as leader and has not committed. Each has its
-    /// first index, and `logged_at` as it was before.
-    uncommitted: VecDeque<(u64, u64)>,
+    /// The batches at the end of the log that it made as leader and has not committed.
+    uncommitted: VecDeque<Uncommitted>,
+    /// What the last batch said of those.
+    written_uncommitted: Option<Uncommitted>,
     /// The commit index that the followers were last told.
     announced_commit: u64,
     /// Appends that wait for their entries to be committed.
@@ -119,7 +120,8 @@ impl Writes {
                 at => at,
             },
             led_term: 0,
-            uncommitted: VecDeque::new(),
+            uncommitted: VecDeque::from_iter(loaded.log.uncommitted),
+            written_uncommitted: loaded.log.uncommitted,
             announced_commit: 0,
             for_learners: Vec::new(),
             reading: BTreeSet::new(),
@@ -296,10 +298,12 @@ impl<R: Send + 'static> Engine<R> {
     /// gives that help only by committing. If a later leader commits the entry, it is with a majority
     /// that has logged an entry of that leader.
     pub(super) fn last_helped_at(&self) -> u64 {
-        let committed = self.raft.raft_log.committed;
-        let mut batches = self.writes.uncommitted.iter();
-        let first = batches.find(|(first, _)| *first > committed);
-        first.map_or(self.writes.logged_at, |(_, before)| *before)
+        (self.first_uncommitted()).map_or(self.writes.logged_at, |it| it.logged_before)
+    }
+
+    fn first_uncommitted(&self) -> Option<Uncommitted> {
+        let mut batches = self.writes.uncommitted.iter().copied();
+        batches.find(|it| it.first_index > self.raft.raft_log.committed)
     }
 
     fn write_batch(&mut self) {
@@ -307,28 +311,31 @@ impl<R: Send + 'static> Engine<R> {
             self.writes.led_term = self.raft.term;
         }
         let writes = &mut self.writes;
-        let vote = (self.raft.term, self.raft.vote);
-        // The commit index alone is not worth a write: it can be learned again.
-        if writes.entries.is_empty()
-            && writes.restart_after.is_none()
-            && vote == writes.written_vote
-        {
-            return;
-        }
         let entries = std::mem::take(&mut writes.entries);
         if writes.restart_after.is_some() || entries.iter().any(|it| it.term != writes.led_term) {
             writes.uncommitted.clear();
         } else if let Some(first) = entries.first() {
-            let committed = self.raft.raft_log.committed;
-            while (writes
-                .uncommitted
-                .pop_front_if(|(first, _)| *first <= committed))
-            .is_some()
-            {}
-            writes
-                .uncommitted
-                .push_back((first.index, writes.logged_at));
+            let is_committed =
+                |it: &mut Uncommitted| it.first_index <= self.raft.raft_log.committed;
+            while writes.uncommitted.pop_front_if(is_committed).is_some() {}
+            writes.uncommitted.push_back(Uncommitted {
+                first_index: first.index,
+                logged_before: writes.logged_at,
+            });
         }
+        // A leader may commit them at any moment, without a word to its disk.
+        let uncommitted = self.first_uncommitted().filter(|_| !self.is_leader());
+        let writes = &mut self.writes;
+        let vote = (self.raft.term, self.raft.vote);
+        // The commit index alone is not worth a write: it can be learned again.
+        if entries.is_empty()
+            && writes.restart_after.is_none()
+            && vote == writes.written_vote
+            && uncommitted == writes.written_uncommitted
+        {
+            return;
+        }
+        writes.written_uncommitted = uncommitted;
         if writes.restart_after.is_some() || entries.iter().any(|entry| !entry.data.is_empty()) {
             writes.logged_at = self.shared.clock();
         }
@@ -350,6 +357,7 @@ impl<R: Send + 'static> Engine<R> {
             restart_after,
             entries,
             logged_at: writes.logged_at,
+            uncommitted,
         };
         drop(self.writes.writer.send((batch, self.may_lead_alone())));
     }

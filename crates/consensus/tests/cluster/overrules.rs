@@ -515,20 +515,50 @@ async fn a_founder_whose_disk_goes_back_to_before_its_overrule_joins_it() {
 
 #[tokio::test(start_paused = true)]
 async fn what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule() {
+    for restarts in 0..3 {
+        let mut cluster = Cluster::start(3, 1).await;
+        let (leader, dead, survivor) = cluster.roles().await;
+        cluster.write(leader, 1).await;
+        sleep(seconds(1)).await;
+        cluster.set_frozen(leader, true);
+        cluster.isolate(leader);
+        cluster.kill(dead).await;
+        sleep(seconds(5)).await;
+        let node = cluster.node(survivor);
+        node.overrule(command(9, 8)).await.unwrap();
+        cluster.set_frozen(leader, false);
+        let unconfirmed = cluster.node(leader).propose(command(7, 8)).await;
+        assert_eq!(unconfirmed, Err(Error::Unknown));
+        for _ in 0..restarts {
+            cluster.cut_power(leader).await;
+            cluster.boot(leader);
+            sleep(seconds(1)).await;
+        }
+        cluster.network.heal();
+        cluster.boot(dead);
+        cluster.assert_holds(&[0, 9]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_leader_logged_alone_counts_once_it_has_been_committed() {
     let mut cluster = Cluster::start(3, 1).await;
-    let (leader, dead, survivor) = cluster.roles().await;
-    cluster.write(leader, 1).await;
+    let (leader, follower, outcast) = cluster.roles().await;
     sleep(seconds(1)).await;
     cluster.set_frozen(leader, true);
-    cluster.isolate(leader);
-    cluster.kill(dead).await;
+    (0..3).for_each(|member| cluster.isolate(member));
     sleep(seconds(5)).await;
-    let node = cluster.node(survivor);
-    node.overrule(command(9, 8)).await.unwrap();
+    cluster.node(outcast).overrule(command(9, 8)).await.unwrap();
     cluster.set_frozen(leader, false);
     let unconfirmed = cluster.node(leader).propose(command(7, 8)).await;
     assert_eq!(unconfirmed, Err(Error::Unknown));
     cluster.network.heal();
-    cluster.boot(dead);
-    cluster.assert_holds(&[0, 9]).await;
+    cluster.isolate(outcast);
+    sleep(seconds(5)).await;
+    assert_eq!(cluster.client(follower).read().await.unwrap(), [7]);
+    cluster.cut_power(leader).await;
+    cluster.boot(leader);
+    cluster.network.heal();
+    let reason = cluster.assert_waits(leader).await;
+    assert!(reason.contains("has taken writes since"), "{reason}");
 }

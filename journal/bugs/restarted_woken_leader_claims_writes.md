@@ -1,0 +1,17 @@
+# A woken leader that was restarted never joined an overrule
+
+Status: fixed.
+
+**Found by** a model tester of this round's fixes.
+
+**How it showed.** As in [woken_leader_claims_writes](woken_leader_claims_writes.md), but the leader was restarted before it heard of the overrule.
+
+**Cause.** Only the process knew that it had never committed those entries.
+
+**Fix.** A member that loses the lead notes that in its log. The next entry that it takes, from any leader, ends the note.
+
+**Test.** `overrules::what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule` in `crates/consensus/tests/cluster` now restarts it too, and failed without the fix. The script is `bugs/scripts/restarted_woken_leader_claims_writes.py`.
+
+**Cost.** At most one more sync when a leader steps down, and a field in the log's records that older builds ignore. A leader that dies while it still leads cannot know what it confirmed, so it stops and keeps its data.
+
+**Tried and failed.** Nothing.
