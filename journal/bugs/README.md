@@ -188,6 +188,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
 - [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md)
+- [On a thin link, catching up with etcd in segments took twice as long](segments_crowd_thin_link.md)
 - [A starved cache kept its watchers without any proof](starved_cache_keeps_watchers.md)
 - [An edge held all damaged values once for each node](damaged_values_multiply_on_edge.md)
 - [One client's stalled lists froze an edge's passed-on reads](stalled_lists_freeze_edge.md)

@@ -64,6 +64,7 @@ pub fn feed<'a>(
             channel: None,
             opening: Patience::new(silence),
             fences: 0,
+            is_link_full: false,
             link: None,
             failures: Failures::default(),
         };
@@ -95,6 +96,9 @@ struct Feed<'a> {
     /// The witness's count when `channel` was opened.
     fences: u64,
     link: Option<Link>,
+    /// A catch-up was left while its bytes were arriving. Its watches only get in each other's way
+    /// then, so one watch does the rest.
+    is_link_full: bool,
     /// Those since the last update.
     failures: Failures,
 }
@@ -179,6 +183,7 @@ impl Feed<'_> {
             self.link = Some(link);
             self.lag.deliver(batch.through);
             self.failures.reset();
+            self.is_link_full = self.is_link_full && is_far_behind(self.upstream, batch.through);
         }
         Ok(outcome)
     }
@@ -195,7 +200,7 @@ impl Feed<'_> {
         patience.silence = allowed;
         let (upstream, start, after) = (self.upstream, self.start, self.lag.position);
         // A channel that is still there has just carried a catch-up, or a watch that was level.
-        let may_catch_up = self.channel.is_none() && !with_previous;
+        let may_catch_up = self.channel.is_none() && !with_previous && !self.is_link_full;
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
@@ -310,6 +315,9 @@ impl Feed<'_> {
                     return Ok(Err(Compacted));
                 }
                 Step::Leave(owed) => {
+                    self.is_link_full |= matches!(link, Link::CatchUp(_))
+                        && heard.elapsed() < FEED_SILENCE
+                        && heard > began;
                     tracing::info!(revision = owed.0, "the upstream member lags; moving on");
                     bail!("it did not reach revision {owed}");
                 }

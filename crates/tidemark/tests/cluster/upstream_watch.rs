@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
@@ -160,4 +161,65 @@ async fn a_filled_cache_stops_asking_for_previous_versions_before_the_next_write
     cluster.ready().await;
     let plain = asked.wait_for(|asks_for_previous| !asks_for_previous);
     patiently("a watch without them", plain).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_catch_up_that_fills_its_link_gives_way_to_one_watch() {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Path {
+        Wide,
+        Broken,
+        /// It carries one watch, and of several none gets anywhere.
+        Thin,
+    }
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    let (channel, state) = (store.channel.clone(), watch::Sender::new(Path::Wide));
+    let (link, open) = (state.clone(), watch::Sender::new(()));
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let path = request.uri().path();
+        let is_feed =
+            path.ends_with("/Watch") && request.headers().contains_key("tidemark-from-cache");
+        if path.starts_with("/tidemark.") {
+            return refuse(Status::unimplemented(""));
+        } else if !is_feed {
+            return Continue(request);
+        }
+        let now = *link.borrow();
+        if now == Path::Broken {
+            return refuse(Status::unavailable(""));
+        }
+        let (channel, mut link, open) = (channel.clone(), link.subscribe(), open.clone());
+        let answer = async move {
+            let held = open.subscribe();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            if now == Path::Thin && open.receiver_count() > 1 {
+                // The start of a message of 16 MiB, and then its bytes at a crawl.
+                let pieces = stream::repeat(Bytes::from(vec![0; 1024])).then(async |piece| {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                    piece
+                });
+                let frames = stream::iter([Bytes::from_static(&[0, 1, 0, 0, 0])]).chain(pieces);
+                let frames = frames.map(move |it| {
+                    let _open = &held;
+                    Ok::<_, Status>(Frame::data(it))
+                });
+                return http::Response::new(Body::new(StreamBody::new(frames)));
+            }
+            let broken = async move { _ = link.wait_for(|it| *it == Path::Broken).await };
+            let response = channel.oneshot(request).await.unwrap();
+            response
+                .map(|body| Body::new(StreamBody::new(BodyStream::new(body).take_until(broken))))
+        };
+        Break(answer.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    state.send_replace(Path::Broken);
+    let writes = stream::iter(0..5500).map(|_| store.put_pod("a", "n1"));
+    writes.buffer_unordered(256).count().await;
+    let last = store.put_pod("b", "n1").await;
+    state.send_replace(Path::Thin);
+    cluster.caches[0].reached(last).await;
 }
