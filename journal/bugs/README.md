@@ -105,6 +105,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pause of the store let a watch resume across a removed declaration](brief_outage_hides_old_definition.md)
 - [The search for misplaced objects skipped those below a directory of many keys](search_skips_objects_beside_flat_keys.md)
 - [A cache that woke from a freeze served under a definition that had been dropped](woken_cache_crosses_definition.md)
+- [On a full store, an open watch carried its client across a change of definition](full_store_lets_watch_cross_definition.md)
 - [Suspicions about declared kinds](suspicions_about_declared_kinds.md)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
 - [A learner went on serving a fork](learner_keeps_serving_fork.md)

@@ -291,8 +291,17 @@ mod tests {
                     (own, other) => own == other,
                 }
         };
+        // The one message whose next version dropped fields. Conversion leaves out what lies in a gap.
+        let dropped: &[usize] = match b.name {
+            "certificates/v1beta1.PodCertificateRequestSpec" => &[9, 10],
+            _ => &[],
+        };
+        let is_in_gap = |&number: &usize| {
+            b.position(number).is_some() && a.by_number.get(number) == Some(&None)
+        };
         a.form == b.form
-            && a.fields.len() == b.fields.len()
+            && dropped.iter().all(is_in_gap)
+            && a.fields.len() + dropped.len() == b.fields.len()
             && a.fields.iter().all(&mut has_counterpart)
     }
 

@@ -17,7 +17,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Status};
 
 use super::record::{Record, Sightings, Validity};
-use super::{Definitions, Knowledge, has_dispute};
+use super::{Definitions, Knowledge, has_dispute, has_unheard};
 use crate::http::HttpApi;
 use crate::timing::{
     DEFINITIONS_INTERVAL, DEFINITIONS_LEASE, DEFINITIONS_RENEWAL, DEFINITIONS_RETRY_PAUSE,
@@ -43,6 +43,8 @@ struct Standing {
     lease_start: Option<Instant>,
     /// For each position in `own` that has lost a meaning, the revision since which it has lost none.
     drops: Vec<(usize, Revision)>,
+    /// Whether the last look could not speak for a disputed meaning.
+    was_unheard: bool,
     /// When the cache entered a dispute that the others may not know of yet.
     announced: Option<Instant>,
 }
@@ -55,10 +57,14 @@ impl Standing {
         let drops = Vec::from_iter(drops.filter(|(_, since)| *since > Revision(0)));
         let may_be_new = (self.lease_start)
             .is_none_or(|start| start + DEFINITIONS_LEASE <= now && drops != self.drops);
+        let is_unheard = has_unheard(limits);
+        let is_heard_again = std::mem::replace(&mut self.was_unheard, is_unheard) && !is_unheard;
         let (previous, is_disputed) = (self.looked.replace(looked), has_dispute(limits));
         self.drops = drops;
-        self.announced = (may_be_new.then_some(now).or(self.announced))
-            .filter(|it| is_disputed && looked < *it + DEFINITIONS_SILENCE);
+        self.announced = ((may_be_new || is_heard_again)
+            .then_some(now)
+            .or(self.announced))
+        .filter(|it| is_disputed && looked < *it + DEFINITIONS_SILENCE);
         // Of a disputed meaning, a look shows only that some cache has spoken for it since the last.
         *(self.lease_start).insert(previous.filter(|_| is_disputed).unwrap_or(looked))
     }
@@ -145,8 +151,16 @@ impl Definitions {
         })
     }
 
-    fn limits_in(&self, record: &Record, started: Revision) -> Vec<(usize, Validity)> {
-        let all = self.own.iter().map(|own| record.validity(own, started));
+    fn limits_in(
+        &self,
+        record: &Record,
+        started: Revision,
+        is_refused: bool,
+    ) -> Vec<(usize, Validity)> {
+        let all = self
+            .own
+            .iter()
+            .map(|own| record.validity(own, started, is_refused));
         all.enumerate()
             .filter(|(_, it)| *it != Validity::default())
             .collect()
@@ -183,12 +197,12 @@ impl HttpApi {
                 (Instant::now(), mirror.era(), definitions.takes_part());
             let look = definitions.look(mirror, takes_part.then_some(&mut seen));
             let (record, read_at) = match timeout(DEFINITIONS_TIMEOUT, look).await {
-                Ok(Ok(Outcome::Recorded(record, read_at))) => (record, read_at),
+                Ok(Ok(Outcome::Recorded(record, read_at))) => (record, Some(read_at)),
                 Ok(Ok(Outcome::Refused(record, why))) => {
                     if !definitions.are_built_in() && !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!(key = ?definitions.key, why, "cannot record the definitions of the collections, so watches of those that are not recorded cannot resume from before this cache's start");
                     }
-                    (record, Revision(0))
+                    (record, None)
                 }
                 Ok(Ok(Outcome::Overtaken)) => {
                     sleep(self.jitter(DEFINITIONS_RETRY_PAUSE..2 * DEFINITIONS_RETRY_PAUSE)).await;
@@ -204,7 +218,7 @@ impl HttpApi {
                     continue;
                 }
             };
-            let limits = definitions.limits_in(&record, started);
+            let limits = definitions.limits_in(&record, started, read_at.is_none());
             let next = Instant::now() + DEFINITIONS_INTERVAL;
             if has_dispute(&limits) && !takes_part {
                 standing = Standing::default();
@@ -226,7 +240,7 @@ impl HttpApi {
                 _ = timeout(DEFINITIONS_INTERVAL, mirror.fresh_view(Need::Changes)).await;
             }
             definitions.publish(limits);
-            definitions.lease.cover(era, read_at);
+            definitions.lease.cover(era, read_at.unwrap_or_default());
             definitions.lease.extend_to(lease_start + DEFINITIONS_LEASE);
             // The limits had to be in place before the lease. This wakes those who wait for both.
             definitions.knowledge.send_modify(|_| {});

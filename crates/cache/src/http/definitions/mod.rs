@@ -9,7 +9,7 @@ mod lease;
 mod record;
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Definitions {
     pub(super) lease: Lease,
     /// Whether a list or a watch has been asked for.
     is_used: AtomicBool,
+    /// Whether any of the limits is unheard. Every write of a watcher reads it, so it takes no lock.
+    has_unheard: AtomicBool,
     /// A client waits for the next look at the record.
     wanted: Notify,
     /// The lists under a disputed meaning or at a reissued revision, each with its connection. Only
@@ -71,6 +73,7 @@ impl Definitions {
             knowledge: watch::Sender::new(Knowledge::None),
             lease: Lease::new(),
             is_used: AtomicBool::new(false),
+            has_unheard: AtomicBool::new(false),
             wanted: Notify::new(),
             own,
             listed: Mutex::default(),
@@ -99,6 +102,7 @@ impl Definitions {
         let before = self
             .knowledge
             .send_replace(Knowledge::Limits(limits.clone()));
+        self.has_unheard.store(has_unheard(&limits), SeqCst);
         let is_new = |limit: &&_| before.limits().is_none_or(|it| !it.contains(*limit));
         for (position, _) in limits
             .iter()
@@ -118,6 +122,10 @@ impl Definitions {
 
 fn has_dispute(limits: &[(usize, Validity)]) -> bool {
     limits.iter().any(|(_, validity)| validity.is_disputed())
+}
+
+fn has_unheard(limits: &[(usize, Validity)]) -> bool {
+    limits.iter().any(|(_, validity)| validity.is_unheard)
 }
 
 impl HttpApi {
@@ -140,14 +148,18 @@ impl Call {
             Box::pin(self.wait_for_first_knowledge()).await?;
         }
         // A resume is told that it is too old, whichever cache its client lists at next.
-        let is_resume = matches!(
-            self.read.verb,
+        match self.read.verb {
             Verb::Watch {
                 start: WatchStart::After(_),
                 ..
-            }
-        );
-        if self.validity()?.is_unheard && !is_resume {
+            } => Ok(()),
+            _ => self.require_heard(),
+        }
+    }
+
+    fn require_heard(&self) -> Result<(), Status> {
+        let definitions = &self.api.definitions;
+        if definitions.has_unheard.load(SeqCst) && self.validity()?.is_unheard {
             return Err(self.retry_later(format!(
                 "the store has another definition of {}, and the cache cannot record its own: the store is full, or denies it the key {:?}",
                 self.read.collection().resource(),
@@ -168,13 +180,24 @@ impl Call {
             .await
     }
 
-    /// Whether the other caches reckon with this one's meanings at `revision`, and it with theirs.
-    pub fn is_covered(&self, revision: Revision) -> bool {
+    /// Whether the client may be sent `revision`, since no cache with another meaning would go on from it.
+    pub fn is_cleared(&self, revision: Revision) -> bool {
+        self.is_covered(revision) && self.require_heard().is_ok()
+    }
+
+    /// Waits for [`Call::is_cleared`], unless that will take long.
+    pub async fn wait_until_cleared(&self, revision: Revision) -> Result<(), Status> {
+        self.wait_until_covered(revision).await?;
+        self.require_heard()
+    }
+
+    /// Whether the cache's knowledge of the record holds at `revision`.
+    fn is_covered(&self, revision: Revision) -> bool {
         self.shown.is_some() || (self.api.definitions.lease).covers(&self.api.mirror, revision)
     }
 
     /// Waits for [`Call::is_covered`]. It fails if the cache's meanings have been dropped meanwhile.
-    pub async fn wait_until_covered(&self, revision: Revision) -> Result<(), Status> {
+    async fn wait_until_covered(&self, revision: Revision) -> Result<(), Status> {
         if self.is_covered(revision) {
             return Ok(());
         }
@@ -203,7 +226,7 @@ impl Call {
 
     /// Call before the client is sent a list at `revision`.
     pub async fn hand_out(&self, revision: Revision) -> Result<(), Status> {
-        self.wait_until_covered(revision).await?;
+        self.wait_until_cleared(revision).await?;
         if revision <= self.validity()?.doubtful_through || self.api.mirror.is_reissued(revision) {
             let mut listed = self.api.definitions.listed.lock();
             if listed.len() >= MAX_REMEMBERED_LISTS {

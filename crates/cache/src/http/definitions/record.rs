@@ -32,7 +32,8 @@ pub struct Validity {
     pub since: Revision,
     /// Up to here a revision may have come from a cache with another meaning, or from this one.
     pub doubtful_through: Revision,
-    /// The record has only other meanings, whose caches would go on from any revision of ours.
+    /// Caches with another meaning do not know of ours, or may drop it, since it cannot be written.
+    /// They would go on from any revision that was served under it.
     pub is_unheard: bool,
 }
 
@@ -91,9 +92,8 @@ impl Record {
     }
 
     /// `started` is the cache's first revision, which counts if `own` could not be recorded.
-    pub fn validity(&self, own: &Meaning, started: Revision) -> Validity {
-        let entry = self.0.get(&own.name);
-        let (since, doubtful_through) = match entry {
+    pub fn validity(&self, own: &Meaning, started: Revision, is_refused: bool) -> Validity {
+        let (since, doubtful_through) = match self.0.get(&own.name) {
             None if own.is_built_in() => (0, Revision(0)),
             None => (0, started),
             Some(entry) if entry.meanings.keys().eq([&own.text]) => (entry.since, Revision(0)),
@@ -102,7 +102,7 @@ impl Record {
         Validity {
             since: Revision(since),
             doubtful_through,
-            is_unheard: entry.is_some_and(|it| !it.meanings.contains_key(&own.text)),
+            is_unheard: is_refused && doubtful_through == EVERY_REVISION,
         }
     }
 }

@@ -158,12 +158,12 @@ impl Watcher {
     /// Holds back what has been rendered while other caches may have dropped this one's definitions.
     fn poll_clearance(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Status>> {
         let (call, revision) = (&self.follower.output.call, self.follower.revision());
-        if self.clearance.is_none() && call.is_covered(revision) {
+        if self.clearance.is_none() && call.is_cleared(revision) {
             return Poll::Ready(Ok(()));
         }
         let clearance = self.clearance.get_or_insert_with(|| {
             let call = call.clone();
-            async move { call.wait_until_covered(revision).await }.boxed()
+            async move { call.wait_until_cleared(revision).await }.boxed()
         });
         let outcome = ready!(clearance.poll_unpin(cx));
         self.clearance = None;

@@ -70,7 +70,7 @@ async fn with_state(
     let view = call.fresh_view(need).await?;
     let view = call.view_from(view, not_older_than, need).await?;
     let (view, state) = call.resumable_state(view).await;
-    call.wait_until_covered(state.revision).await?;
+    call.wait_until_cleared(state.revision).await?;
     let (transfer, revision) = (open_transfer(call)?, state.revision);
     let bad = Unreadable::find(&view, &state, &call.read).map_err(|bad| call.unreadable(&bad))?;
     if let Some(record) = bad.selected {

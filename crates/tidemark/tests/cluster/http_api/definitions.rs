@@ -162,6 +162,48 @@ async fn a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_can_no_longer_speak_for_its_definition_ends_its_watches() {
+    let mut cluster = start_with_tasks().await;
+    cluster.caches[0].kill();
+    let (file, is_full) = (
+        declare(&cluster, "own", ""),
+        Arc::new(AtomicBool::new(false)),
+    );
+    let flag = is_full.clone();
+    start_cache_behind(&mut cluster, &[&file], move |request| {
+        match flag.load(SeqCst) && request.uri().path().ends_with("/Txn") {
+            true => refuse(Status::resource_exhausted("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    let (old, new) = (&cluster.caches[1], &cluster.caches[0]);
+    old.ready().await;
+    let (on_n1, http) = (format!("{TASKS}?{ON_N1}"), old.http());
+    let before = revision_of(&http.json(TASKS).await);
+    let resume = format!("{TASKS}?watch=true&resourceVersion={before}");
+    let mut unconcerned = http.watch(&resume).await;
+    let mut concerned = http.watch(&format!("{resume}&{ON_N1}")).await;
+
+    is_full.store(true, SeqCst);
+    declare(&cluster, "own", "paths = { host = 'wish' }");
+    new.start();
+    new.ready().await;
+    let key = "/registry/example.com/tasks/a/late";
+    cluster.stores[0].etcd().put(key, r#"{"host":"n1"}"#).await;
+    assert_eq!(concerned.next().await["object"]["code"], 429);
+    assert_eq!(unconcerned.next().await["type"], "ADDED");
+
+    // It serves again only once the other cache knows of it.
+    is_full.store(false, SeqCst);
+    let listed = eventually("a list", async || {
+        Some(old.http().get(&on_n1).await).filter(|it| it.status == 200)
+    })
+    .await;
+    assert!(has_expired(&cluster, new, ON_N1, revision_of(&listed.json())).await);
+}
+
 /// Starts a cache that can follow the store, but cannot read the record while the flag is set.
 async fn start_cache_kept_from_record(
     cluster: &mut Cluster,
