@@ -81,6 +81,11 @@ impl Backend for Scripted {
     async fn evacuated_since(&self, _: Instant) {
         self.evacuated.cancelled().await;
     }
+    /// Its history is replaced as etcd's is, under the same identity.
+    fn names_history(&self) -> bool {
+        self.era() == 1
+    }
+
     fn era(&self) -> u64 {
         self.era.load(SeqCst)
     }
