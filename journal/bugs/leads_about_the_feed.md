@@ -14,7 +14,7 @@ Status: fixed.
 
 **Test.** `upstream_watch::a_filled_cache_stops_asking_for_previous_versions_before_the_next_write`.
 
-**Tried and failed.** Waiting longer for an etcd that is alive. With 1.5 s of silence allowed, nothing changed. With 5 s, the cache took 7 to 8 s instead of 4 to 5, since it now waited for the previous versions. That showed the cause.
+**Tried and failed.** Waiting longer for an etcd that is alive. With 1.5 s of silence allowed, nothing changed. With 5 s, the cache took 7 to 8 s instead of 4 to 5, since it now waited for the previous versions. That showed the cause. The longer wait was taken out again, and with it its test, `an_etcd_that_answers_probes_is_not_left_while_it_builds_a_response`. A silent etcd is left after 0.3 s, as in 0.4.0.
 
 ## An old resume stalls etcd's writes
 
