@@ -287,6 +287,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second large delete in a row stayed in history](second_large_delete_stays.md)
 - [Freeing the last write cancelled watches from the current revision](trimmed_head_cancels_watch.md)
 - [Paused RangeStreams kept alive what the history had freed](paused_range_streams_pin_memory.md)
+- [A RangeStream was ended inside a message](range_stream_ends_inside_message.md)
+- [A RangeStream that was being read ended with the cache's window](steady_range_stream_expires_at_cache.md)
 - [A put with `ignore_value` made a damaged value's past unknown](kept_damaged_value_loses_its_past.md)
 - [Small faults of the operator's commands](small_operator_faults.md)
 - [SIGTERM cut the last bytes of a slow reader's list](stop_cuts_end_of_slow_list.md)

@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** A stream holds a snapshot of the whole store, and only its buffers were counted.
 
-**Fix.** While the history reaches back to the stream's revision, it counts those values. Once it does not, the stream has 10 s, and then ends as compacted.
+**Fix.** While the history reaches back to the stream's revision, it counts those values. Once it has freed 16 MiB of later events, a stream that is paused for 10 s ends as compacted.
 
 **Test.** `a_paused_range_stream_does_not_keep_what_the_history_has_freed` in `crates/etcd/tests/front/reads.rs`.
 
-**Cost.** A reader that is slower than the history is long must list again.
+**Cost.** Such a reader must list again. One that keeps reading, however slowly, still keeps its snapshot for 5 minutes, as any large response does.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Ending every stream 10 s after its revision had left the history. That [cut off steady readers](steady_range_stream_expires_at_cache.md), and [did so inside a message](range_stream_ends_inside_message.md).

@@ -38,6 +38,7 @@ struct Modelled {
     writer: LogWriter,
     entries: Vec<Entry>,
     term: u64,
+    is_only_copy: bool,
 }
 
 impl Modelled {
@@ -54,6 +55,7 @@ impl Modelled {
             disk,
             writer,
             term: scan.term,
+            is_only_copy: false,
         }
     }
 
@@ -87,7 +89,7 @@ impl Modelled {
                 entries,
                 ..Batch::default()
             }],
-            true,
+            self.is_only_copy,
         ))
         .map(drop)
     }
@@ -148,11 +150,12 @@ fn is_damage<T>(result: &io::Result<T>) -> bool {
 proptest! {
     #[test]
     fn a_crash_keeps_every_synced_batch_and_all_or_none_of_the_last(
-        lives in vec((appends(), any::<u64>()), 1..4),
+        lives in vec((appends(), any::<u64>(), any::<bool>()), 1..4),
     ) {
         let disk = MemoryDisk::default();
-        for (appends, seed) in lives {
+        for (appends, seed, is_only_copy) in lives {
             let mut log = Modelled::open(Arc::new(disk.clone()), seed);
+            log.is_only_copy = is_only_copy;
             let (last, synced) = appends.split_last().unwrap();
             synced.iter().for_each(|append| log.append(append).unwrap());
             let before = log.entries.clone();

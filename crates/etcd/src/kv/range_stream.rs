@@ -3,10 +3,14 @@
 //! Its client reads at its own pace, and may pause between messages for minutes. So a stream holds
 //! little memory, keeps no slot among the large reads, and is not taken for a stalled reader.
 
+use std::future::pending;
+use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::{join, maybe_done};
 use prost::Message;
-use tidemark_history::{Revision, View};
+use tidemark_history::{Record, Revision, ValueRef, View};
 use tidemark_kv::answer::KVS;
 use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value_head};
 use tidemark_kv::query::{self, Selection};
@@ -18,6 +22,7 @@ use tonic::Status;
 
 use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_for_read};
 use crate::backend::{Backend, Upstream};
+use crate::budget::Claim;
 use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
@@ -32,8 +37,10 @@ const MESSAGE_BYTES: usize = 128 << 10;
 const STREAM_BYTES: usize = 4 * MESSAGE_BYTES;
 /// A stream that a cache passes on also holds a connection, and that connection's receive window.
 const PASSED_ON_BYTES: usize = 10 << 20;
-/// How long a stream may go on once its revision has left the history.
-const TIME_PAST_HISTORY: Duration = Duration::from_secs(10);
+/// How much a paused stream may keep alive of the values that the history has freed.
+const UNCOUNTED_BYTES: usize = 16 << 20;
+/// A stream counts as paused once one message has waited this long.
+const PAUSE: Duration = Duration::from_secs(10);
 const HISTORY_POLL: Duration = Duration::from_secs(1);
 
 pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
@@ -76,25 +83,37 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let mut writer = writer.allowing_pauses();
     let front = call.front.clone();
     threads::pool().spawn(async move {
-        let outcome = tokio::select! {
-            biased;
-            outcome = bulk::within_lifetime(send(&mut writer, summary, selection)) => outcome,
-            () = left_behind(&front, revision) => Err(Error::Compacted.into()),
-        };
-        drop(slot);
+        let outgrown = outgrows_history(&front, revision);
+        let outcome = send(&mut writer, summary, (selection, slot), outgrown).await;
         writer.finish(outcome).await;
         drop(memory);
     });
     Ok(response)
 }
 
-/// While the history reaches back to a stream's revision, it holds and counts every value that the
-/// stream keeps alive. After that nothing does, so the stream must end.
-async fn left_behind<B: Backend>(front: &Front<B>, revision: Revision) {
-    while front.view().floor <= revision {
+/// A snapshot at `revision` keeps alive every value that was replaced since. The history counts those
+/// while it has their events. This returns once it has freed more than [`UNCOUNTED_BYTES`] of them.
+async fn outgrows_history<B: Backend>(front: &Front<B>, revision: Revision) {
+    // The size of the events after `revision` and up to `through`.
+    let (mut through, mut bytes) = (revision, 0);
+    loop {
+        let view = front.view();
+        // Events that came and went between two looks were freed for their size.
+        if view.floor > through || (view.floor == through && bytes > UNCOUNTED_BYTES) {
+            return;
+        }
+        for event in view.events(through, view.revision()) {
+            if bytes > UNCOUNTED_BYTES {
+                break;
+            }
+            (through, bytes) = (event.revision, bytes + event.bytes());
+        }
+        if bytes <= UNCOUNTED_BYTES {
+            through = view.revision();
+        }
+        drop(view);
         sleep(HISTORY_POLL).await;
     }
-    sleep(TIME_PAST_HISTORY).await;
 }
 
 async fn pass_on<B: Backend>(
@@ -114,40 +133,80 @@ async fn pass_on<B: Backend>(
     Ok(response)
 }
 
-/// As in etcd, `summary` travels in the message that holds the last keys. kube-apiserver stops
-/// reading once its page is full, and would never see a message after that one.
+/// Ends early at the stream's lifetime, or if it is paused once `outgrown` has completed. It then
+/// lets go of the selection at once, but finishes its message, or the client would see no status.
 async fn send<N: Send + Sync>(
     writer: &mut ResponseWriter,
     summary: RangeResponse,
-    selection: Selection<N>,
+    (selection, slot): (Selection<N>, Option<Claim>),
+    outgrown: impl Future<Output = ()>,
 ) -> Result<(), Status> {
+    let mut outgrown = pin!(maybe_done(outgrown));
+    let mut lifetime = pin!(bulk::within_lifetime(pending()));
     let mut records = selection.records();
-    let mut entries = Vec::new();
-    loop {
-        let mut length = 0;
-        while length < MESSAGE_BYTES
-            && let Some(record) = records.next()
-        {
-            let entry = selection.shown(record);
-            length += key_value_field_len(&entry);
-            entries.push(entry);
+    let (ending, delivery) = loop {
+        let parts = next_message(&selection, &mut records, &summary)?;
+        let mut delivery = Box::pin(deliver(writer, parts));
+        tokio::select! {
+            biased;
+            delivered = &mut delivery => delivered?,
+            late = &mut lifetime => break (late, delivery),
+            _ = join(sleep(PAUSE), &mut outgrown) => break (Err(Error::Compacted.into()), delivery),
         }
-        let summary = (records.len() == 0).then_some(&summary);
-        length += summary.map_or(0, Message::encoded_len);
-        writer
-            .buffer
-            .reserve(grpc::PREFIX_BYTES + field_len(length).min(2 * MESSAGE_BYTES));
-        grpc::put_prefix(&mut writer.buffer, field_len(length))?;
-        put_field(&mut writer.buffer, RANGE_RESPONSE, length);
-        for entry in entries.drain(..) {
-            put_key_value_head(&mut writer.buffer, KVS, &entry);
-            writer.put_value(entry.value).await?;
-        }
-        if let Some(summary) = summary {
-            summary.encode_raw(&mut writer.buffer);
+        if records.len() == 0 {
             return Ok(());
         }
-        writer.flush().await?;
         tokio::task::yield_now().await;
+    };
+    let is_complete = records.len() == 0;
+    drop(records);
+    drop((selection, slot));
+    delivery.await?;
+    if is_complete { Ok(()) } else { ending }
+}
+
+async fn deliver(writer: &mut ResponseWriter, parts: Vec<Bytes>) -> Result<(), Status> {
+    for part in parts {
+        writer.send(part).await?;
     }
+    Ok(())
+}
+
+/// As in etcd, `summary` travels in the message that holds the last keys. kube-apiserver stops
+/// reading once its page is full, and would never see a message after that one.
+///
+/// A large value is a part of its own, or every paused stream would keep a copy of it.
+fn next_message<'a, N: 'a>(
+    selection: &Selection<N>,
+    records: &mut impl ExactSizeIterator<Item = &'a Record<N>>,
+    summary: &RangeResponse,
+) -> Result<Vec<Bytes>, Status> {
+    let (mut entries, mut length) = (Vec::new(), 0);
+    while length < MESSAGE_BYTES
+        && let Some(record) = records.next()
+    {
+        let entry = selection.shown(record);
+        length += key_value_field_len(&entry);
+        entries.push(entry);
+    }
+    let summary = (records.len() == 0).then_some(summary);
+    length += summary.map_or(0, Message::encoded_len);
+    let capacity = grpc::PREFIX_BYTES + field_len(length).min(2 * MESSAGE_BYTES);
+    let (mut parts, mut buffer) = (Vec::new(), Vec::with_capacity(capacity));
+    grpc::put_prefix(&mut buffer, field_len(length))?;
+    put_field(&mut buffer, RANGE_RESPONSE, length);
+    for entry in entries {
+        put_key_value_head(&mut buffer, KVS, &entry);
+        match entry.value {
+            ValueRef::Value(value) if value.len() >= MESSAGE_BYTES => {
+                parts.extend([std::mem::take(&mut buffer).into(), value.to_bytes()])
+            }
+            small => small.append_to(&mut buffer),
+        }
+    }
+    if let Some(summary) = summary {
+        summary.encode_raw(&mut buffer);
+    }
+    parts.push(buffer.into());
+    Ok(parts)
 }

@@ -132,23 +132,66 @@ async fn paused_range_streams_hold_up_no_other_list_and_can_be_read_on() {
     assert_eq!(merged(too_slow).await.unwrap_err().code(), Code::Aborted);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_paused_range_stream_does_not_keep_what_the_history_has_freed() {
-    let mut server = Server::at(1);
-    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 1000));
-    let last = std::sync::Arc::downgrade(server.history.draft().head.get(b"999").unwrap());
-    let mut client = KvClient::new(server.connect("client"));
-    let paused = client.range_stream(everything()).await.unwrap();
-    server.put("999", 1);
+/// Overwrites a key `count` times with values of 1 MiB, and a moment later frees all history.
+async fn overwrite_and_trim(server: &mut Server, key: &str, count: usize) {
+    (0..count).for_each(|_| _ = server.put(key, 1 << 20));
+    sleep(Duration::from_secs(2)).await;
     let head = server.history.draft().revision();
     server.history.trim(head);
     server.history.publish();
-    assert!(last.upgrade().is_some());
+}
 
-    sleep(Duration::from_secs(12)).await;
-    assert!(last.upgrade().is_none());
-    let refusal = merged(paused.into_inner()).await.unwrap_err();
-    assert!(Error::Compacted.is(&refusal), "{refusal}");
+#[tokio::test(start_paused = true)]
+async fn a_paused_range_stream_does_not_keep_what_the_history_has_freed() {
+    // A large value is sent in parts, and the stream must not end between them.
+    for value_bytes in [10_000, 1 << 20] {
+        let mut server = Server::at(1);
+        (10..99).for_each(|key| _ = server.put(&key.to_string(), value_bytes));
+        let last = std::sync::Arc::downgrade(&server.put("99", 1));
+        let mut client = KvClient::new(server.connect("client"));
+        let paused = client.range_stream(everything()).await.unwrap();
+        overwrite_and_trim(&mut server, "99", 20).await;
+        assert!(last.upgrade().is_some());
+
+        sleep(Duration::from_secs(12)).await;
+        assert!(last.upgrade().is_none());
+        let request = framed("KV/RangeStream", &everything());
+        let raw = server.connect("raw").oneshot(request).await.unwrap();
+        overwrite_and_trim(&mut server, "99", 20).await;
+        sleep(Duration::from_secs(12)).await;
+        let (mut chunks, mut sent) = (raw.into_body().into_data_stream(), Vec::new());
+        while let Some(chunk) = futures::StreamExt::next(&mut chunks).await {
+            sent.extend_from_slice(&chunk.unwrap());
+        }
+        let mut rest = &sent[..];
+        while let [_, a, b, c, d, after @ ..] = rest {
+            let length = u32::from_be_bytes([*a, *b, *c, *d]) as usize;
+            rest = after.get(length..).expect("it ends inside a message");
+        }
+        let refusal = merged(paused.into_inner()).await.unwrap_err();
+        assert!(Error::Compacted.is(&refusal), "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_stream_outlasts_the_history_if_it_is_read_or_little_was_written() {
+    for (overwrites, pause) in [(20, 2), (2, 15)] {
+        let mut server = Server::at(1);
+        (0..2000).for_each(|key| _ = server.put(&key.to_string(), 1000));
+        let mut client = KvClient::new(server.connect("client"));
+        let mut stream = client
+            .range_stream(everything())
+            .await
+            .unwrap()
+            .into_inner();
+        overwrite_and_trim(&mut server, "0", overwrites).await;
+        let mut keys = 0;
+        while let Some(piece) = stream.message().await.unwrap() {
+            keys += piece.range_response.unwrap().kvs.len();
+            sleep(Duration::from_secs(pause)).await;
+        }
+        assert_eq!(keys, 2000);
+    }
 }
 
 #[tokio::test(start_paused = true)]
