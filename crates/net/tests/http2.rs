@@ -460,12 +460,13 @@ async fn an_answer_counts_as_stalled_only_while_its_client_gives_it_no_room() {
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_of_requests_is_opened_bit_by_bit_and_a_ping_behind_it_goes_first() {
-    const REQUESTS: usize = 5000;
+    const REQUESTS: usize = 10_000;
+    let path = "/api/v1/pods?fieldSelector=spec.nodeName=node-1234";
     let mut client = Client::connect().await;
     // Each is sent before the server runs, since this task does not yield.
     let burst = async {
         for nth in 0..REQUESTS as u32 {
-            client.request(2 * nth + 1, "/", END_STREAM, &[]).await;
+            client.request(2 * nth + 1, path, END_STREAM, &[]).await;
         }
         client.send(PING, 0, 0, b"12345678").await;
     };

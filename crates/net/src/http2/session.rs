@@ -21,8 +21,8 @@ const MAX_STREAMS: usize = 10_000;
 /// No more streams are opened until these have been polled. A request takes a kilobyte as soon as it
 /// is opened, and only its first poll can refuse it.
 const STREAMS_PER_BATCH: usize = 128;
-/// How much is read beyond a full batch, so that pings are found.
-const MAX_UNHANDLED_BYTES: usize = 256 << 10;
+/// How much is read beyond a full batch, so that a ping is found behind all the requests that may be open.
+const MAX_UNHANDLED_BYTES: usize = MAX_STREAMS * 100;
 /// How far a client may send ahead of the connection. Each stream has a smaller window of its own.
 const WINDOW_BYTES: usize = 8 << 20;
 /// The payload of the ping whose answer shows that a GOAWAY has arrived.
