@@ -312,6 +312,7 @@ The second kind fails any overrule that took effect without an answer, so a wide
 
 Seed 47 of `random_faults.rs` was once seen not to replay. We could not repeat that: 16 seeds of three of these tests each gave the same log three times, and 8 did so while their process was
 paused again and again. The one unseeded choice that we found by reading was the order in which tokio wakes a `watch`'s receivers. It is seeded now, and the test of replays includes seed 47.
+If it was seed 47 of the whole system's simulation, [h2's clock](simulation.md#what-did-not-replay) is the likely cause.
 
 ## A member that was once alone
 

@@ -26,8 +26,9 @@ A seed is about 15 simulated seconds and costs 0.5 s of one core, with debug ass
 - 5 of 200 seeds replayed alone, but not beside other seeds. I suspected h2, which expires reset
   streams by the real clock. It was tokio: a dropped runtime drops its tasks in an order that depends
   on task ids, which all threads share, and each socket's close drew a random delay. After that was
-  removed, 300 of 300 replayed. h2's clock remains: a seed that takes over five real seconds could
-  diverge, though none has been seen to.
+  removed, 300 of 300 replayed.
+- h2's clock did show in the end: on a busy machine, a seed now and then took over five real seconds and did not replay. Pausing the process
+  again and again repeated that in 4 of 6 runs. The simulation's HTTP/2 clients now remember a reset stream for a day, and no such run has failed since.
 
 ## It can fail
 

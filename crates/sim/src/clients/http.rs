@@ -93,6 +93,7 @@ impl Actor {
             let mut settings = http2::Builder::new(TokioExecutor::new());
             let handshake = settings
                 .initial_stream_window_size(window)
+                .reset_stream_duration(crate::network::RESETS_REMEMBERED)
                 .handshake(TokioIo::new(stream));
             let (mut sender, connection) = handshake.await?;
             tokio::spawn(connection);

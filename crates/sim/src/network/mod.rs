@@ -26,6 +26,9 @@ use wire::{Connection, Segment};
 /// As in the product's dialer.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// h2 forgets a stream that it has reset by the real clock, which would show on a busy machine.
+pub const RESETS_REMEMBERED: Duration = Duration::from_secs(24 * 3600);
+
 /// A host's number.
 pub type Host = usize;
 type Address = (Host, u16);
@@ -135,7 +138,9 @@ impl Network {
         url: &str,
         window: Option<Window>,
     ) -> Channel {
-        let mut endpoint = tidemark_net::endpoint(url).expect("the URL is well formed");
+        let mut endpoint = tidemark_net::endpoint(url)
+            .expect("the URL is well formed")
+            .http2_reset_stream_duration(RESETS_REMEMBERED);
         if let Some(window) = &window {
             endpoint = endpoint.initial_stream_window_size(window.bytes);
         }
