@@ -208,6 +208,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One misshapen pod under another prefix failed every node](moved_pods_fail_all_nodes.md)
 - [One damaged secret failed other lists on an edge](damaged_secret_fails_others_on_edge.md)
 - [A burst of pods with 31 labels stopped all consistent reads](labels_under_the_limit_stall_cache.md)
+- [Writes through a cache made its edges refuse lists](writes_through_cache_stall_its_edges.md)
 - [Passed-on writes escaped every budget while the member was paused](passed_on_writes_escape_budget.md)
 - [An unread passed-on watch held 8.8 MiB and counted as 256 KiB](unread_passed_on_watches_take_memory.md)
 - [Each WebSocket watcher kept its own copy of a large event](websocket_watchers_copy_events.md)

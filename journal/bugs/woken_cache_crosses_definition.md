@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** A look at the record is a lease of 4 s, and others wait 5 s before they drop a meaning or serve under a new one. A cache sends lists, events and bookmarks, and accepts resumes, only at revisions that the store had reached before its lease ended. So stale reads go on in an outage, and anything newer waits for the next look. A cache that finds that it may have been dropped ends those watches and announces itself again, as at its start. A list at an exact revision is judged like a later page, since a cache that is cut off would let its client go on from there.
 
-**Test.** `a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision` and `no_list_begins_at_a_revision_of_another_definition` in `crates/tidemark/tests/cluster/http_api/definitions.rs`. I also ran two caches and an edge with two definitions under random freezes and kills for 270 s, while clients resumed across them. Before the fix 31 resumes crossed in one run, and after it none of 64,000 in three.
+**Test.** `a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision` and `no_list_begins_at_a_revision_of_another_definition` in `crates/tidemark/tests/cluster/http_api/definitions.rs`. I also ran two caches and an edge with two definitions under random freezes and kills for 270 s, while clients resumed across them. Before the fix 31 resumes crossed in one run, and after it none of 64,000 in three. A tester of this fix then read that the 5 s were counted from before the new meaning was written, so that after a slow write a lease could outlast the drop. They now count from after it (`a_definition_is_dropped_only_after_the_lease_of_a_look_that_missed_the_new_one`).
 
 **Cost.** After a freeze or an outage of over 3 s, the first answer waits for one more round trip. The record is read on the probes' connection, and again every half second while there is no answer, so that it fails only when they do. Each write of a watcher reads the clock once more. The lease needs a clock that runs while the cache is frozen, which that of a suspended machine may not.
 

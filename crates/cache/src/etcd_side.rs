@@ -9,19 +9,21 @@ use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_mirror::{Index, Need};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic::transport::Channel;
 
 use crate::handoff::Resume;
-use crate::{Cache, Unproven};
+use crate::{Cache, HttpApi, Unproven};
 
 /// Keeps a request from spinning on a member that answers probes and still refuses it.
 const RESEND_PAUSE: Duration = Duration::from_millis(20);
 /// Long enough for a probe to reach the next member. The feed need not catch up meanwhile.
 const PROBE_WAIT: Duration = Duration::from_millis(200);
+/// So many reads may share the probes' connection at once, which must not wait for them.
+const MAX_SHORTCUTS: usize = 128;
 
 impl Cache {
     /// The etcd v3 API. Reads and watches under the prefix are answered from memory; everything
@@ -36,6 +38,8 @@ impl Cache {
             Arc::new(EtcdSide {
                 cache: self.clone(),
                 advertised_urls,
+                shortcuts: Arc::new(Semaphore::new(MAX_SHORTCUTS)),
+                shortcut: None,
             }),
             registry,
             shutdown,
@@ -47,6 +51,9 @@ impl Cache {
 struct EtcdSide {
     cache: Arc<Cache>,
     advertised_urls: Vec<String>,
+    shortcuts: Arc<Semaphore>,
+    /// Set in a copy that passes one read on over the probes' connection.
+    shortcut: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 impl EtcdSide {
@@ -164,7 +171,18 @@ impl Backend for EtcdSide {
 #[async_trait]
 impl Upstream for EtcdSide {
     fn channel(&self) -> Channel {
-        self.cache.mirror.shared_channel()
+        let mirror = &self.cache.mirror;
+        let probed = self.shortcut.as_ref().and_then(|_| mirror.probed_channel());
+        probed.unwrap_or_else(|| mirror.shared_channel())
+    }
+
+    /// The caches behind this one read the record of definitions through it.
+    fn shortcut_for(&self, key: &[u8]) -> Option<Box<dyn Upstream>> {
+        let shortcuts = HttpApi::is_own_key(key).then(|| self.shortcuts.clone())?;
+        Some(Box::new(Self {
+            shortcut: Some(shortcuts.try_acquire_owned().ok()?.into()),
+            ..self.clone()
+        }))
     }
 
     fn channel_for_renewals(&self) -> Option<Channel> {

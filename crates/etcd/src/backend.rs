@@ -158,6 +158,11 @@ pub trait Upstream: Send + Sync + 'static {
         None
     }
 
+    /// A way past the clients' calls, if other caches cannot serve until their read of `key` is answered.
+    fn shortcut_for(&self, _key: &[u8]) -> Option<Box<dyn Upstream>> {
+        None
+    }
+
     /// Called when a server did not take a request. Returns, after a short pause, when it is worth
     /// asking for a channel again.
     async fn find_another(&self);

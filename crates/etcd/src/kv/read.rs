@@ -33,9 +33,10 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
         origin.pass_on(&call.front, &keys, request.revision).await?;
-        if keys.single_key().is_some() {
+        if let Some(key) = keys.single_key() {
+            let shortcut = upstream.shortcut_for(key);
             let framed = call
-                .ask_upstream_framed(&*upstream, request.clone())
+                .ask_upstream_framed(shortcut.as_deref().unwrap_or(&*upstream), request.clone())
                 .await?;
             // If there is no memory for the answer, it is dropped and fetched again as a large
             // read, which holds nothing while it waits.

@@ -101,7 +101,11 @@ impl Definitions {
     }
 
     /// Reads the record. With `seen`, it also amends it if need be.
-    async fn look(&self, mirror: &Mirror, seen: Option<&mut Sightings>) -> anyhow::Result<Outcome> {
+    async fn look(
+        &self,
+        mirror: &Mirror,
+        mut seen: Option<&mut Sightings>,
+    ) -> anyhow::Result<Outcome> {
         let is_refusal =
             |it: &Status| matches!(it.code(), Code::PermissionDenied | Code::ResourceExhausted);
         let began = Instant::now();
@@ -119,7 +123,7 @@ impl Definitions {
             None => Record::default(),
         };
         let (mut amended, during) = (found.clone(), began..Instant::now());
-        if let Some(seen) = seen {
+        if let Some(seen) = &mut seen {
             (self.own.iter()).for_each(|own| amended.amend(own, seen, revision, &during));
         }
         if amended == found {
@@ -144,7 +148,15 @@ impl Definitions {
             success: vec![RequestOp { request: Some(put) }],
             failure: Vec::new(),
         };
-        Ok(match store_of(mirror)?.txn(write).await {
+        let answer = store_of(mirror)?.txn(write).await;
+        // Until our meanings are in the record, the others earn leases without speaking for theirs.
+        if let Some(seen) = seen.filter(|_| !self.own.iter().all(|own| found.has(own))) {
+            match answer.as_ref().is_ok_and(|it| it.get_ref().succeeded) {
+                true => seen.restart(Instant::now()),
+                false => *seen = Sightings::default(),
+            }
+        }
+        Ok(match answer {
             Err(why) if is_refusal(&why) => Outcome::Refused(found, why.message().into()),
             Ok(answer) if !answer.get_ref().succeeded => Outcome::Overtaken,
             answer => answer.map(|_| Outcome::Recorded(amended, revision))?,

@@ -50,7 +50,20 @@ impl Validity {
 #[derive(Default)]
 pub struct Sightings(HashMap<(String, String), (u64, Instant)>);
 
+impl Sightings {
+    /// Counts every silence from `now`.
+    pub fn restart(&mut self, now: Instant) {
+        self.0.values_mut().for_each(|(_, since)| *since = now);
+    }
+}
+
 impl Record {
+    /// Whether a cache that reads it learns of `own`, or takes that for granted.
+    pub fn has(&self, own: &Meaning) -> bool {
+        let entry = self.0.get(&own.name);
+        entry.map_or(own.is_built_in(), |it| it.meanings.contains_key(&own.text))
+    }
+
     /// Adds `own`, or keeps it alive, and drops the meanings that no cache has any longer. The
     /// record was read at `revision`, some time `during` that span.
     pub fn amend(

@@ -1,12 +1,16 @@
 //! No watch and no paged list goes on under another definition than it began with.
 
-use std::ops::ControlFlow::Continue;
+use std::future::pending;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
 use tonic::Status;
+use tower::ServiceExt;
 
 use super::*;
 use crate::harness::{Cluster, Http, Node, eventually, refuse, start_cache_behind};
@@ -202,6 +206,69 @@ async fn a_cache_that_can_no_longer_speak_for_its_definition_ends_its_watches() 
     })
     .await;
     assert!(has_expired(&cluster, new, ON_N1, revision_of(&listed.json())).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_definition_is_dropped_only_after_the_lease_of_a_look_that_missed_the_new_one() {
+    let mut cluster = start_with_tasks().await;
+    cluster.caches[0].kill();
+    let (store, is_first) = (cluster.stores[0].etcd(), Arc::new(AtomicBool::new(true)));
+    let (file, channel) = (
+        declare(&cluster, "new", "paths = { host = 'wish' }"),
+        store.channel.clone(),
+    );
+    let (sender, mut written) = tokio::sync::mpsc::unbounded_channel();
+    start_cache_behind(&mut cluster, &[&file], move |request| {
+        if !(request.uri().path().ends_with("/Txn") && is_first.swap(false, SeqCst)) {
+            return Continue(request);
+        }
+        let (channel, sender) = (channel.clone(), sender.clone());
+        let late = async move {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            sender.send(Instant::now()).unwrap();
+            channel.oneshot(request).await.unwrap()
+        };
+        Break(late.boxed())
+    })
+    .await;
+    let written = written.recv().await.unwrap();
+    eventually("the drop", async || {
+        let record = store.get("tidemark_definitions1_registry").await?;
+        (!record.contains(r#"[[\"host\""#)).then_some(())
+    })
+    .await;
+    assert!(written.elapsed() > Duration::from_secs(4));
+}
+
+/// Whether a connection has carried a probe. A go-between gives each connection its own copy.
+#[derive(Default)]
+struct HasProbed(AtomicBool);
+
+impl Clone for HasProbed {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_reads_the_record_although_its_caches_connection_for_clients_is_stuck() {
+    let mut cluster = Cluster::start(1, 0).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let (has_probed, arguments) = (HasProbed::default(), ["--allow-empty-prefix"]);
+    start_cache_behind(&mut cluster, &arguments, move |request| {
+        let (path, has_probed) = (request.uri().path(), &has_probed);
+        has_probed.0.fetch_or(path.ends_with("/Probe"), SeqCst);
+        match path.ends_with("/Range") && !has_probed.0.load(SeqCst) {
+            true => Break(pending().boxed()),
+            false => Continue(request),
+        }
+    })
+    .await;
+    let upstream = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_edge_of(&upstream, &arguments).start();
+    cluster.ready().await;
+    let on_n1 = format!("{PODS}?fieldSelector=spec.nodeName=n1");
+    assert_eq!(cluster.caches[1].http().names(&on_n1).await, ["a"]);
 }
 
 /// Starts a cache that can follow the store, but cannot read the record while the flag is set.
