@@ -50,6 +50,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [An exported store went on confirming renewals](exported_store_renews_leases.md)
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
 - [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)
 - [In front of etcd, a Txn with only compares read stale data](compare_only_txn_is_stale.md)
@@ -151,6 +152,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [With small values, a cache took a tenth more memory than the sizing rule gives](small_values_pass_sizing.md)
+- [After a move, a cache that started with a new kind listed nothing](read_only_store_stops_caches_lists.md)
 - [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
 - [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
 - [A woken leader that was restarted never joined an overrule](restarted_woken_leader_claims_writes.md)
@@ -242,6 +245,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [An idle store compacted a revision that had just been current](idle_store_compacts_current_revision.md)
 - [A cache that had followed a restore cancelled every etcd watch from a future revision](future_watch_cancelled_after_restore.md)
 - [One stale client made every informer of its kind list again](one_old_resume_expires_all.md)
 - [One controller's old resume made all agents list again](one_old_resume_fails_the_agents.md)
@@ -274,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [A second export of a read-only store can fail, and blame its writers](second_export_blames_writers.md) (**open**)
 - [Replacing the authority failed the Lock calls that waited at a cache](rotation_fails_lock_waiters.md)
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** As in etcd, a watch may start at the compacted revision, so that revision's events are kept. Nothing can be compacted past the head.
 
-**Fix.** If the last write's events exceed 16 MiB and a limit, the leader writes `tidemark_advance_key`, as caches do when they need a revision, and compacts at that write.
+**Fix.** If the last write's events exceed 16 MiB and a limit, the leader writes `tidemark_advance_key`, as caches do when they need a revision, and the usual limits then apply.
 
 **Test.** `a_large_delete_leaves_history_although_no_write_follows` in `crates/tidemark/tests/cluster/store/limits.rs`.
 

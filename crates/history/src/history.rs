@@ -17,8 +17,8 @@ const EVENTS_PER_CHECKPOINT: usize = 4096;
 /// the events do. So they lie at least one event apart for every this many keys.
 const KEYS_PER_EVENT: usize = 128;
 /// What an event adds to the next checkpoint at that spacing, if writes are scattered: a leaf of its
-/// own, and about half a branch. With small values that is more than the event itself.
-pub(crate) const CHECKPOINT_BYTES_PER_EVENT: usize = 384;
+/// own, about half a branch, and the allocator's slack around them. With small values that is more than the event itself.
+pub(crate) const CHECKPOINT_BYTES_PER_EVENT: usize = 512;
 
 /// Applies changes, and shows them to readers at each [`History::publish`].
 pub struct History<I: Indexes = ()> {

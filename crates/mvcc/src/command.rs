@@ -106,19 +106,16 @@ impl Command {
         }
     }
 
-    /// Whether it may change the keys, or which leases exist.
+    /// Whether it may change the keys or the leases.
     pub(crate) fn is_write(&self) -> bool {
         match self {
             Self::Txn(_)
             | Self::Grant(_)
+            | Self::Renew(_)
             | Self::Revoke(_)
             | Self::GuardedRevoke(_)
             | Self::Expire(_) => true,
-            Self::Compact(_)
-            | Self::Trim(_)
-            | Self::Renew(_)
-            | Self::Raise(_)
-            | Self::ReadOnly(_) => false,
+            Self::Compact(_) | Self::Trim(_) | Self::Raise(_) | Self::ReadOnly(_) => false,
         }
     }
 

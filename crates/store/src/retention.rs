@@ -67,7 +67,7 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
     let view = || member.published.history().view();
     loop {
         sleep(TICK).await;
-        let (compact_at, trim_through, large_head) = {
+        let (compact_at, trim_through, needs_write) = {
             let (view, now) = (view(), Instant::now());
             let too_old = written.advance(now, view.revision());
             let trim_through = compacted.advance(now, view.compacted) - 1;
@@ -95,7 +95,7 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             (
                 compact_at,
                 trim_through.max(overdrawn_through.unwrap_or_default()),
-                (is_due && is_too_large).then_some(head),
+                is_due && is_too_large,
             )
         };
         // Whatever a failed proposal leaves undone is found again at the next tick.
@@ -103,14 +103,14 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
             _ = member.propose(Command::Compact(revision)).await;
         }
         trim(member, trim_through).await;
-        if let Some(head) = large_head {
-            compact_past(member, head).await;
+        if needs_write {
+            advance(member).await;
         }
     }
 }
 
-/// A watch may start at the compacted revision, so only a later one lets the events of `head` go.
-async fn compact_past(member: &Member, head: Revision) {
+/// A watch may start at the compacted revision, so only a later one lets the last write's events go.
+async fn advance(member: &Member) {
     if member.published.state().is_read_only {
         return;
     }
@@ -122,9 +122,7 @@ async fn compact_past(member: &Member, head: Revision) {
         success: vec![RequestOp { request: Some(put) }],
         ..TxnRequest::default()
     };
-    if let Ok(Ok(_)) = member.propose(Command::Txn(write)).await {
-        _ = member.propose(Command::Compact(head + 1)).await;
-    }
+    _ = member.propose(Command::Txn(write)).await;
 }
 
 /// Trims towards `through` in small steps, between which writes go on.

@@ -106,8 +106,17 @@ impl Definitions {
         mirror: &Mirror,
         mut seen: Option<&mut Sightings>,
     ) -> anyhow::Result<Outcome> {
-        let is_refusal =
-            |it: &Status| matches!(it.code(), Code::PermissionDenied | Code::ResourceExhausted);
+        // The last two come from our store and from etcd, when a move has left them read-only.
+        let is_refusal = |it: &Status| {
+            use Code::{DataLoss, FailedPrecondition, PermissionDenied, ResourceExhausted};
+            [
+                PermissionDenied,
+                ResourceExhausted,
+                FailedPrecondition,
+                DataLoss,
+            ]
+            .contains(&it.code())
+        };
         let began = Instant::now();
         let mut answer = match self.read(mirror).await {
             Err(why) if why.code() == Code::PermissionDenied => {

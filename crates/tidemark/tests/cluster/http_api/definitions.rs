@@ -127,6 +127,8 @@ async fn an_edge_passes_no_read_on_to_a_cache_that_takes_it_for_other_keys() {
 async fn a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_its_start() {
     for (method, refusal) in [
         ("/Txn", Status::resource_exhausted("")),
+        ("/Txn", Status::failed_precondition("")),
+        ("/Txn", Status::data_loss("")),
         ("/Range", Status::permission_denied("")),
     ] {
         let mut cluster = start_with_tasks().await;

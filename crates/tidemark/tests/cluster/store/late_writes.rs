@@ -150,6 +150,7 @@ async fn an_exported_store_refuses_writes_at_every_member_and_its_backup_does_no
     let source = stores(3, &["--first-revision=1"]).await;
     let (target, first) = (stores(1, &[]).await, &source.stores[0]);
     first.etcd().put("/early", "").await;
+    let lease = first.etcd().grant(600).await;
     let etcd = &target.stores[0].url;
     let export = ["export", "--endpoints", &first.url, "--etcd-servers", etcd];
     tidemark(export).await.success();
@@ -163,6 +164,7 @@ async fn an_exported_store_refuses_writes_at_every_member_and_its_backup_does_no
     for member in &source.stores {
         let late = tidemark(["put", "--endpoints", &member.url, "/late", "x"]).await;
         assert!(late.failure().contains("read-only"));
+        assert_eq!(member.etcd().renew(lease).await, None);
     }
     let status = tidemark(["status", "--endpoints", &first.url]).await;
     assert!(status.success().contains("read-only"));

@@ -1,5 +1,7 @@
 //! Memory and disk stay bounded, and a member that cannot prove freshness says so.
 
+use std::time::{Duration, Instant};
+
 use std::fs;
 
 use tidemark_etcd::Error;
@@ -237,4 +239,37 @@ async fn a_full_store_takes_a_shorter_value_that_is_no_object() {
     etcd.put("/fill", "x".repeat((1 << 20) - 6000)).await;
     etcd.put("/app/a", "x".repeat(4000)).await;
     assert!(etcd.try_put("/app/a", "x".repeat(4001)).await.is_err());
+}
+
+#[tokio::test]
+async fn a_large_last_write_can_be_read_for_the_age_of_history_after_it_was_current() {
+    let cluster = stores(1, &["--history-age=2s"]).await;
+    let (etcd, value) = (cluster.stores[0].etcd(), noise(1 << 20));
+    for key in 0..20 {
+        etcd.put(&format!("/{key}"), &value).await;
+    }
+    let delete = pb::DeleteRangeRequest {
+        key: "/".into(),
+        range_end: prefix_end("/"),
+        prev_kv: false,
+    };
+    let mut was_current = Instant::now();
+    let answer = etcd.kv().delete_range(delete).await.unwrap();
+    let read = pb::RangeRequest {
+        key: "/0".into(),
+        revision: answer.into_inner().header.unwrap().revision,
+        ..Default::default()
+    };
+    until("the compaction", async || {
+        let asked = Instant::now();
+        let Ok(answer) = etcd.try_range(read.clone()).await else {
+            return true;
+        };
+        if answer.header.unwrap().revision == read.revision {
+            was_current = asked;
+        }
+        false
+    })
+    .await;
+    assert!(was_current.elapsed() >= Duration::from_secs(2));
 }
