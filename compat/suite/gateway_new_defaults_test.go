@@ -148,6 +148,32 @@ func TestGatewayGetsWhatAnUpgradedConversionWebhookMakes(t *testing.T) {
 	assert.Equal(t, "410", z.outcomeOf(stored, z.open(resume)), "after a restart of both")
 }
 
+// kube-apiserver gives its primary family to a headless service that is stored with none, and does not say which that is.
+func TestGatewayHasInformersOfAServiceWithoutIPFamiliesListAgainAfterKubeAPIServerRestarts(t *testing.T) {
+	z, cache := startShown(t)
+	const services = inDefault + "services"
+	z.write("POST", services, `{"metadata":{"name":"s"},"spec":{"clusterIP":"None"}}`)
+	outcomeAfterRestart := func(flags ...string) string {
+		resume := z.listedAt(services)
+		z.write("POST", inDefault+"configmaps", `{"metadata":{"generateName":"later"}}`)
+		cache.Crash()
+		if server := z.APIServers[0]; flags != nil {
+			server.Crash()
+			server.Argv = append(server.Argv, flags...)
+			server.Launch().Await()
+		}
+		cache.Launch().Await()
+		z.awaitOK(z.cache + services)
+		return z.outcomeOf(services, z.open(resume))
+	}
+	assert.Equal(t, "MODIFIED", outcomeAfterRestart("--service-cluster-ip-range=10.96.0.0/12,fd00::/112"), "with every family stored")
+
+	sure(harness.EtcdClient(t, z.Store, z.Store.Endpoints()...).Put(t.Context(), "/registry/services/specs/default/old",
+		`{"apiVersion":"v1","kind":"Service","metadata":{"name":"old","namespace":"default"},"spec":{"clusterIP":"None"}}`))
+	assert.Equal(t, "MODIFIED", outcomeAfterRestart(), "after a restart of the cache alone")
+	assert.Equal(t, "410", outcomeAfterRestart("--service-cluster-ip-range=fd00::/112,10.96.0.0/12"), "with another primary family")
+}
+
 // Its revision is later than the other cache's change, so nothing tells that cache what it has seen.
 func TestGatewayHasAnInformerListAgainThatMovesFromTheLastCacheWithOldDefaults(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
-# An informer keeps the old IP families of a very old headless service
+# An informer kept the old IP families of a very old headless service
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that looked for defaults that depend on a flag.
 
@@ -8,8 +8,15 @@ Status: open.
 
 **Cause.** The [record of defaults](../new-defaults.md) has the release and the gates, and not this flag.
 
-**Fix.** None yet.
+**Fix.** While the store has such a service, services are treated like [a kind with a conversion webhook](upgraded_webhook_is_missed.md): a watch resumes from before the cache followed them only where kube-apiserver would.
+An encrypted service counts too, since the cache cannot tell. For both, the history also ends if the kind is located again after such a resume and before its first list, because that list would have nothing to be compared with. No test forces that moment.
 
-**Tried and failed.** Nothing was built. kube-apiserver hides its flags before 1.36. Services could resume [only where kube-apiserver would](upgraded_webhook_is_missed.md) while such an object exists, but then every node of such a cluster would list them again after each restart of both.
+No other flag has this effect in 1.37. Only services and claims have a hook that completes them on a read, and that of claims takes no setting. The defaults and conversions of built-in kinds read only feature gates.
 
-**Test.** `bugs/scripts/new_ip_families_are_missed.py`, which is expected to fail.
+**Test.** `TestGatewayHasInformersOfAServiceWithoutIPFamiliesListAgainAfterKubeAPIServerRestarts` in `compat/suite` failed without the fix. It also demands the resume in a cluster with no such service, and after a restart of the cache alone.
+The script is `bugs/scripts/new_ip_families_are_missed.py`.
+
+**Cost.** One pass over the stored services when the cache begins to follow them. In a cluster with such a service, their informers list again after a restart of both kube-apiserver and the cache, and the first resume at a new cache waits for up to 1 s more.
+
+**Tried and failed.** Only by reading, to put the family into the record. kube-apiserver hides its flags before 1.36, and it left the ServiceCIDR as it was when it came back with another range. The `kubernetes` service has its family stored.
+What it shows for the old service would do, but the record would then change whenever such a service comes or goes, and every kind would be listed again.

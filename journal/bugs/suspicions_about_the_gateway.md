@@ -13,7 +13,7 @@ Status: fixed.
 | With its copy 2 to 3 s old, the cache skips its check of CRDs | True by the code, and not reproduced. [The check now uses a copy of any age](bookmark_past_new_definition.md), and the history itself stops at the write | `a_copy_that_lags_is_still_checked_for_a_change_that_no_survey_has_seen` |
 | Some changes of defaults and conversions are missed | A running cache now [compares each new list with its state](definition_applied_late.md), whatever the cause. One that restarts together with kube-apiserver has nothing to compare, and sees only another release, gate or CRD. For a conversion webhook, which leaves no sign, it [resumes only where kube-apiserver would](upgraded_webhook_is_missed.md) | `another_process_keeps_the_window_unless_it_shows_a_version_otherwise` |
 
-One more default depends on a flag, and [is still missed](new_ip_families_are_missed.md).
+One more default depends on a flag, and [was missed too](new_ip_families_are_missed.md).
 
 The raw URLs that the gateway refuses break no promise. [The manual](../../docs/kubernetes-operations.md#what-a-client-can-tell) lists them as a difference, and they get an error and no wrong answer.
 

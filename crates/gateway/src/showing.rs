@@ -97,9 +97,9 @@ pub trait Archive: Send + Sync {
     /// What changed after `revision`. It ends after a few seconds, or at any failure.
     fn replay(&self, revision: i64) -> BoxStream<'static, Replayed>;
 
-    /// Whether objects may have had another form at `revision`, for a cause that leaves no sign in
-    /// the store. `None` if kube-apiserver does not say at present.
-    async fn may_have_differed_at(&self, revision: i64) -> Option<bool>;
+    /// Whether the process that shows the kind refuses to resume at `revision`, as it does from
+    /// before its start. `None` if it does not say at present.
+    async fn refuses_resume_at(&self, revision: i64) -> Option<bool>;
 
     /// The 34 of a kube-apiserver 1.34, if one says. A kind is followed anew when that changes.
     async fn minor_release(&self) -> Option<u32> {
@@ -118,6 +118,8 @@ pub struct Supply {
     pub defined_at: oneshot::Receiver<i64>,
     /// Only a custom kind has one.
     pub definition: Option<StoredDefinition>,
+    /// An upgrade of that webhook leaves no sign in the store.
+    pub is_converted_by_webhook: bool,
 }
 
 /// Where the store has a kind's definition. The kind's history must not pass a write of it that may

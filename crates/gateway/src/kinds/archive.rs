@@ -24,7 +24,6 @@ const REPLAY_SECONDS: u64 = 3;
 #[derive(Clone)]
 pub struct KindArchive {
     pub kind: Kind,
-    pub is_converted_by_webhook: bool,
     pub servers: Arc<ApiServers>,
     /// The process that shows the kind, whose end is noticed. While there is none any will do,
     /// since a list will replace whatever that shows.
@@ -128,12 +127,7 @@ impl Archive for KindArchive {
         replay.take_until(limit).boxed()
     }
 
-    /// kube-apiserver keeps a webhook's conversions for as long as it runs, and takes no resume from
-    /// before that. So where it takes one, the watcher has missed no upgrade of the webhook.
-    async fn may_have_differed_at(&self, revision: i64) -> Option<bool> {
-        if !self.is_converted_by_webhook {
-            return Some(false);
-        }
+    async fn refuses_resume_at(&self, revision: i64) -> Option<bool> {
         let asking = async {
             let (source, path) = (self.source.load_full()?, self.kind.watch_path(revision, 1));
             let opened = source

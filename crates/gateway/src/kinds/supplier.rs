@@ -111,7 +111,6 @@ impl Supplier {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
             let archive = Arc::new(KindArchive {
                 kind: self.kind.clone(),
-                is_converted_by_webhook: self.is_converted_by_webhook,
                 servers: servers.clone(),
                 source: Arc::default(),
             });
@@ -128,6 +127,7 @@ impl Supplier {
                 archive,
                 defined_at,
                 definition: self.definition.clone(),
+                is_converted_by_webhook: self.is_converted_by_webhook,
             };
             let began = Instant::now();
             let mut is_redefined = false;

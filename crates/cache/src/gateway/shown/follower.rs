@@ -19,10 +19,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::admit::{Admitter, Listed};
-use super::definition;
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past};
-use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing};
+use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
@@ -54,6 +53,10 @@ struct Follower {
     /// The revision of the latest version that it has brought.
     replayed_through: Option<i64>,
     is_shown_by_watches: bool,
+    /// Whether a restart of kube-apiserver can change the kind's objects with no sign in the store.
+    may_change_at_restart: bool,
+    /// Whether watchers may have resumed from before the history began.
+    has_looked_back: bool,
     /// kube-apiserver remembers nothing from below this revision.
     forgotten_below: Revision,
     attempts: u64,
@@ -76,6 +79,7 @@ pub async fn follow(
         archive,
         defined_at,
         definition,
+        is_converted_by_webhook,
     }: Supply,
 ) -> Ending {
     let start = loop {
@@ -109,6 +113,8 @@ pub async fn follow(
         catalog: shown.catalog.clone(),
     };
     let keys = KeyRange::prefix(admitter.collection().prefix.as_bytes());
+    let may_change_at_restart =
+        is_converted_by_webhook || ip_families::may_be_defaulted(admitter.collection(), &view.head);
     let is_same_era = |latest: &tidemark_mirror::View| latest.indexes.era == view.indexes.era;
     let mut follower = Follower {
         cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
@@ -127,6 +133,8 @@ pub async fn follow(
         replay: None,
         replayed_through: None,
         is_shown_by_watches,
+        may_change_at_restart,
+        has_looked_back: false,
         // Revisions of a replaced history would mean something else to kube-apiserver.
         forgotten_below: Revision(if mirror.era() > Era::FIRST {
             i64::MAX
@@ -235,6 +243,14 @@ impl Follower {
 
     fn take(&mut self, showing: Showing) -> Result<(), Ending> {
         match showing {
+            // With no state to compare, the new list would not show that the objects have changed.
+            Showing::Located(_)
+                if self.may_change_at_restart
+                    && self.has_looked_back
+                    && !self.matcher.draft().has_state =>
+            {
+                return Err(Ending::Broken);
+            }
             Showing::Located(revision) => {
                 (self.loss, self.admitting) = (None, None);
                 self.matcher.await_list(Revision(revision));
@@ -262,6 +278,7 @@ impl Follower {
 
     fn take_past(&mut self, past: Past) {
         self.attempts += 1;
+        self.has_looked_back |= matches!(past, Past::Named { .. } | Past::Remembered { .. });
         match past {
             // The window may have been trimmed meanwhile.
             Past::Named { floor, .. } if floor < self.matcher.lowest() => {}
@@ -384,7 +401,10 @@ impl Follower {
         if wanted < known && matcher.lowest() < known {
             let (mirror, wanted) = (self.shown.mirror.clone(), wanted.max(matcher.lowest()));
             let looking = past::in_store(mirror, self.keys.clone(), wanted, known);
-            return Some(past::if_alike(self.archive.clone(), wanted, looking).boxed());
+            return Some(match self.may_change_at_restart {
+                true => past::if_alike(self.archive.clone(), wanted, looking).boxed(),
+                false => looking.boxed(),
+            });
         }
         let (quiet, archive) = (matcher.quiet(), self.archive.clone());
         let may_be_quiet =

@@ -6,6 +6,7 @@
 mod admit;
 mod definition;
 mod follower;
+mod ip_families;
 mod kinds;
 mod matcher;
 mod past;

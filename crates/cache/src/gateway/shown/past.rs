@@ -31,13 +31,15 @@ pub enum Past {
     Unanswered,
 }
 
-/// The outcome of `looking`, if a watcher at `wanted` holds objects as they are shown now.
+/// The outcome of `looking`, if a watcher at `wanted` holds objects as they are shown now. It does if
+/// kube-apiserver would resume there, which keeps its flags and a webhook's conversions for as long
+/// as it runs.
 pub async fn if_alike(
     archive: Arc<dyn Archive>,
     wanted: Revision,
     looking: impl Future<Output = Past>,
 ) -> Past {
-    match archive.may_have_differed_at(wanted.0).await {
+    match archive.refuses_resume_at(wanted.0).await {
         Some(false) => looking.await,
         Some(true) => Past::Unlike(wanted + 1),
         None => {

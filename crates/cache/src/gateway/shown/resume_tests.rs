@@ -93,7 +93,7 @@ struct StartedAtFive;
 
 #[async_trait::async_trait]
 impl Archive for StartedAtFive {
-    async fn may_have_differed_at(&self, _: i64) -> Option<bool> {
+    async fn refuses_resume_at(&self, _: i64) -> Option<bool> {
         Some(false)
     }
 
