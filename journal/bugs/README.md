@@ -148,7 +148,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Suspected wrong answers and leaks in front of kube-apiserver](suspicions_about_the_gateway.md)
 - [An authority that a namesake had replaced still got in through the cache](replaced_authority_stays_trusted.md)
 - [A writer without the right to secrets could keep a secret from expiring](writer_renews_secrets_lease.md)
-- [A replaced authority stays trusted if a wrong `--ca` is written again](rewritten_ca_keeps_replaced_authority.md) (**open**)
+- [A replaced authority stayed trusted if a wrong `--ca` was written again](rewritten_ca_keeps_replaced_authority.md)
+- [A dropped authority stays trusted if `--ca` keeps it in place of its namesake](ca_keeps_other_key_than_apiserver.md) (**open**)
 
 ## Outage or memory
 

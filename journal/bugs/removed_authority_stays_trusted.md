@@ -12,7 +12,7 @@ Status: fixed.
 
 A handshake gives subjects and no keys, but it repeats a subject for each certificate. If `--ca` has more keys of one subject than any kube-apiserver names, the cache cannot tell which was dropped. It refuses their clients with 429, and fails `/readyz` with the cause.
 
-Two runs still look alike. In both, the config map has an old and a new key of one subject, the handshake names it once, and `--ca` has only the old key. kube-apiserver has either moved to the new key or gone back to the old one. The cache follows `--ca`, [if that is newer than the new key](replaced_authority_stays_trusted.md).
+A `--ca` with only one of the keys is the subject of later entries: it may have [the old one](replaced_authority_stays_trusted.md), or [be edited the other way](ca_keeps_other_key_than_apiserver.md), which is open.
 
 **Test.** `processes::an_authority_that_the_handshake_no_longer_names_vouches_for_nobody` in `crates/gateway` failed without the fix. The script is `bugs/scripts/removed_authority_stays_trusted.py`.
 

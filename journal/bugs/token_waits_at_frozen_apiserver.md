@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_read_with_a_token_leaves_a_frozen_process_behind_a_balancer` in `crates/gateway` failed without the fix. No test waits out the 70 s. The script is `bugs/scripts/token_waits_at_frozen_apiserver.py`.
 
-**Cost.** kube-apiserver closes an HTTP/2 connection after an anonymous request or a bad token, so each of those costs a resumed handshake. An open tunnel, as of `kubectl exec`, still depends on its client's own pings.
+**Cost.** kube-apiserver closes an HTTP/2 connection after an anonymous request or a bad token, so each of those costs a resumed handshake. An open tunnel, as of `kubectl exec`, still depends on its client's own pings. That breaks no promise: the cache only relays its bytes, so the client sees what it would see at the frozen process itself.
 
 **Tried and failed.** Pings alone failed `a_read_with_a_token_leaves_a_frozen_server`, whose server answers pings and nothing else. So 15 s of failed checks still end these requests too.

@@ -11,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Context;
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -39,9 +39,9 @@ const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-const AMBIGUOUS: &str = "--ca has more authorities of one name than kube-apiserver still trusts, or \
-                         is older than one that has taken another's place; write it again, with \
-                         the contents of kube-apiserver's --client-ca-file";
+const AMBIGUOUS: &str = "kube-apiserver has dropped one of several authorities of one name, and does not say \
+                         which; make --ca equal to its --client-ca-file, and if it is, delete the config map \
+                         kube-system/extension-apiserver-authentication, which it then writes anew";
 
 pub struct ClientAuthorities {
     servers: Arc<ApiServers>,
@@ -60,8 +60,6 @@ pub struct ClientAuthorities {
 struct Published {
     /// In the order in which it first had them.
     clients: Vec<CertificateDer<'static>>,
-    /// For each of those, a time before which it had not been published here.
-    not_before: Vec<SystemTime>,
     /// The authority of the cache's proxy certificate, unless it is one of `clients`. Handshakes name it too.
     only_for_proxies: Option<CertificateDer<'static>>,
     /// Whether the list of clients' authorities has that one, so that only asking shows its removal.
@@ -91,29 +89,32 @@ impl Standing {
                 .get(subject)
                 .map_or(0, |count| count - usize::from(is_proxies))
         };
-        let dated = published.clients.iter().zip(&published.not_before);
-        let parsed = dated.filter_map(|(der, not_before)| {
+        let parsed = published.clients.iter().filter_map(|der| {
             let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
             let is_candidate = count_for_clients(certificate.subject().as_raw()) > 0;
-            is_candidate.then_some((der, certificate, *not_before))
+            is_candidate.then_some((der, certificate))
         });
         let parsed = Vec::from_iter(parsed);
         let (mut trusted, mut ambiguous) = (Vec::new(), Vec::new());
-        for (position, (der, certificate, _)) in parsed.iter().enumerate() {
+        for (position, (der, certificate)) in parsed.iter().enumerate() {
             let subject = certificate.subject().as_raw();
-            // Whoever wrote the file cannot have decided against a key that came after that.
-            let rivals = parsed
-                .iter()
-                .enumerate()
-                .filter(|(at, (der, other, not_before))| {
-                    let is_news = *at > position && *not_before > in_file.changed_at();
+            // A later namesake may have taken its place, and a file that never had that one cannot deny it.
+            let has_room = |given_up: &[CertificateDer]| {
+                let rivals = parsed.iter().enumerate().filter(|(at, (der, other))| {
+                    let is_later = *at > position && !given_up.contains(der);
                     other.subject().as_raw() == subject
-                        && (*at == position || is_news || in_file.certificates.contains(der))
+                        && (*at == position || is_later || in_file.certificates.contains(der))
                 });
-            let keys = rivals.map(|(_, (_, other, _))| other.public_key().raw);
-            if BTreeSet::from_iter(keys).len() <= count_for_clients(subject) {
+                let keys = rivals.map(|(_, (_, other))| other.public_key().raw);
+                BTreeSet::from_iter(keys).len() <= count_for_clients(subject)
+            };
+            let is_in_file = in_file.certificates.contains(der);
+            if has_room(&in_file.former) {
                 trusted.push((*der).clone());
-            } else if in_file.certificates.contains(der) {
+                if is_in_file && !has_room(&[]) {
+                    tracing::warn!("this cache will not be ready after a restart: {AMBIGUOUS}");
+                }
+            } else if is_in_file {
                 ambiguous.push((*der).clone());
             }
         }
@@ -132,6 +133,8 @@ struct Reading {
     stamp: Option<Stamp>,
     certificates: Vec<CertificateDer<'static>>,
     authorities: Arc<Authorities>,
+    /// Those that this process has seen in the file, and that were taken out again.
+    former: Vec<CertificateDer<'static>>,
 }
 
 impl Reading {
@@ -141,12 +144,15 @@ impl Reading {
             stamp,
             authorities: file.authorities()?.into(),
             certificates: file.certificates()?,
+            former: Vec::new(),
         })
     }
 
-    fn changed_at(&self) -> SystemTime {
-        let (.., seconds, nanoseconds) = self.stamp.unwrap_or_default();
-        UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
+    /// This reading as the successor of `earlier`.
+    fn after(mut self, earlier: &Self) -> Self {
+        let held = earlier.former.iter().chain(&earlier.certificates);
+        self.former = Vec::from_iter(held.filter(|it| !self.certificates.contains(it)).cloned());
+        self
     }
 }
 
@@ -308,7 +314,8 @@ impl ClientAuthorities {
         // If another reading ends meanwhile, this one starts again, so an older never replaces a newer.
         self.in_file.rcu(|earlier| {
             let stamp = stamp(&self.file);
-            Reading::of(&self.file).unwrap_or_else(|_| Reading {
+            let reading = Reading::of(&self.file).map(|it| it.after(earlier));
+            reading.unwrap_or_else(|_| Reading {
                 stamp,
                 ..Reading::clone(earlier)
             })
@@ -360,18 +367,6 @@ impl ClientAuthorities {
         verdict.context("none says whether the front proxy's authority is also one of clients")
     }
 
-    /// When this cache saw a published authority arrive. If it has not seen that, when it was made.
-    fn not_before(&self, authority: &CertificateDer) -> SystemTime {
-        let now = SystemTime::now();
-        if let Ok(earlier) = &*self.published.borrow() {
-            let position = earlier.clients.iter().position(|it| it == authority);
-            return position.map_or(now, |position| earlier.not_before[position]);
-        }
-        x509_parser::parse_x509_certificate(authority).map_or(now, |(_, it)| {
-            now.min(it.validity().not_before.to_datetime().into())
-        })
-    }
-
     async fn read_published(&self) -> anyhow::Result<Published> {
         let settings: Value = self.servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
         let [mut clients, of_proxies] =
@@ -399,7 +394,6 @@ impl ClientAuthorities {
         let server = self.servers.in_turn().next().expect("there is a server");
         proxies.drop_unread_headers(server).await;
         Ok(Published {
-            not_before: clients.iter().map(|it| self.not_before(it)).collect(),
             clients,
             only_for_proxies: (of_proxies.into_iter().find(signs_own)).filter(|_| !is_for_clients),
             shares_authority,

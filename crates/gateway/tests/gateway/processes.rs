@@ -124,26 +124,46 @@ async fn an_authority_that_the_handshake_no_longer_names_vouches_for_nobody() {
     }
 }
 
-/// The handshake is the same before and after. So it is if the new one was given up again, which only
-/// a later `--ca` can say.
+/// The handshake is the same before and after, and so it is if the new one was given up again.
 #[tokio::test]
 async fn an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    let own = world.script.lock().authorities.clone();
     let (successor, _) = World::other_authority(&world.authority_name());
     world.script.lock().authorities += &successor;
     until_it_goes_to(&gateway, &ann, PODS, "429").await;
     assert!(gateway.check_ready().unwrap_err().contains("--ca"));
 
+    // Neither a newer file nor a new cache knows any better.
     let file = world.directory.path().join("ca.crt");
-    let contents = std::fs::read(&file).unwrap();
-    eventually("the file is newer", || {
-        std::fs::write(&file, &contents).unwrap();
-        gateway.check_ready().is_ok()
-    })
-    .await;
+    std::fs::write(&file, own.clone() + "\n").unwrap();
+    for gateway in [&gateway, &world.start()] {
+        assert_eq!(source(&get(gateway, &ann, PODS, &[]).await), "429");
+    }
+
+    // kube-apiserver has published its list anew.
+    world.script.lock().authorities = own;
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    assert_eq!(gateway.check_ready(), Ok(()));
+}
+
+#[tokio::test]
+async fn a_cache_that_sees_a_namesake_leave_its_file_again_goes_on_serving() {
+    let world = World::new(1);
+    let own = world.script.lock().authorities.clone();
+    let both = own.clone() + &World::other_authority(&world.authority_name()).0;
+    let file = world.directory.path().join("copy.crt");
+    std::fs::write(&file, &own).unwrap();
+    let (gateway, ann) = (world.start_trusting(&file), world.certified("ann"));
     assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    std::fs::write(&file, &both).unwrap();
+    world.script.lock().authorities = both;
+    until_it_goes_to(&gateway, &ann, PODS, "429").await;
+    std::fs::write(&file, own).unwrap();
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    assert_eq!(gateway.check_ready(), Ok(()));
 }
 
 #[tokio::test]
