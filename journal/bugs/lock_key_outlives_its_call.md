@@ -12,7 +12,7 @@ Status: fixed.
 
 The grant and the eviction are both conditional transactions, so exactly one takes effect. The timer decides only who wins, never whether two hold the lock. A call that loses joins the line again. A mark counts only if it has its key's revision, so a member of 0.4.0, which writes a shared key again before it grants it, voids the mark. For the same reason nobody can have a key deleted that they could not write.
 
-An answer that is lost after the grant still leaves its key, as any lost answer may. Go's `concurrency` package knows no marks, so a program must not let it take over the key of its own failed Lock call on the same lease. That was unsafe before too, as a cancelled call deletes its key.
+An answer that is lost after the grant still leaves its key, as any lost answer may. Go's `concurrency` package knows no marks, which took [another fix](go_mutex_loses_adopted_key.md).
 
 **Test.** `a_waiter_loses_its_place_when_its_member_is_gone_for_good`, the two tests after it in `etcd_api/locks.rs`, and `bugs/scripts/lock_key_outlives_its_call.py`.
 

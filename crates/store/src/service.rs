@@ -34,7 +34,7 @@ use tonic::{Request, Response, Status};
 
 use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
 use crate::expiry::Countdowns;
-use crate::member::{GUARDED_REVOKE_VERSION, Member};
+use crate::member::{GUARDED_REVOKE_VERSION, Member, TAKEOVER_VERSION};
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 use crate::{alarm, backup, wrong_state};
@@ -168,6 +168,10 @@ impl Store for Requests {
 
     async fn patient_txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
         self.transact(Patience::Long, request).await
+    }
+
+    fn do_all_members_write_takeovers(&self) -> bool {
+        self.member.status.borrow().lowest_version >= TAKEOVER_VERSION
     }
 
     fn delay_stop(&self) -> StopDelay {

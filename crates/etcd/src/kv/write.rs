@@ -18,7 +18,7 @@ use crate::budget::Claim;
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
 use crate::reissued::Origin;
-use crate::{access, bulk};
+use crate::{access, bulk, waiting_line};
 
 /// An answer of up to this many values is small enough to be held whole.
 const FEW_VALUES: usize = 4;
@@ -81,7 +81,12 @@ pub async fn write<B: Backend, Q: Message + 'static>(
     match call.authority()? {
         Authority::Local(store) => {
             let _turn = admit(call, &footprint).await?;
-            let outcome = store.txn(as_txn(request)).await?;
+            let mut request = as_txn(request);
+            let has_added_write = waiting_line::write_key_if_taken_over(&mut request);
+            let mut outcome = store.txn(request).await?;
+            if has_added_write && !outcome.succeeded {
+                outcome.results.remove(0);
+            }
             respond(call, outcome, layout).await
         }
         Authority::Upstream(upstream) => {

@@ -5,6 +5,7 @@
 //! other. Only members run this code; a cache passes the calls on.
 
 mod marks;
+mod takeover;
 mod waiter;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tidemark_proto::etcdserverpb::{
 use tonic::Status;
 
 pub use self::marks::start_sweeping;
+pub use self::takeover::write_key_if_taken_over;
 pub use self::waiter::acquire;
 use crate::backend::{Backend, Store};
 use crate::budget::Claim;
@@ -39,6 +41,12 @@ pub struct Place {
     pub key: Bytes,
     pub lease: i64,
     pub created: Revision,
+}
+
+/// What follows `NAME/` in the key of a caller with this lease.
+fn key_suffix(lease: i64) -> String {
+    let sign = if lease < 0 { "-" } else { "" };
+    format!("{sign}{:x}", lease.unsigned_abs())
 }
 
 /// What a caller is told whose lease ended while it waited.
@@ -180,6 +188,11 @@ fn branch(
         success: success.into_iter().map(operation).collect(),
         failure: failure.into_iter().map(operation).collect(),
     }
+}
+
+fn created_at(key: Bytes, revision: Revision) -> Compare {
+    let created = TargetUnion::CreateRevision(revision.0);
+    compare(key, CompareTarget::Create, created)
 }
 
 fn written_at(key: Bytes, revision: Revision) -> Compare {

@@ -3,8 +3,9 @@
 //! Several calls can share a lease, and so a key: a retry, or a holder that asks again. They may run
 //! on different members, so they agree through the key alone. The call that created it deletes it
 //! only if nobody has written it since. Any other call writes it just before it reports success, and
-//! deletes it only while another key is ahead. So a key that a caller relies on is never deleted.
-//! If the member fails, the [mark](super::marks) lets the others delete the key.
+//! deletes it only while it has its [mark](super::marks). A client that [takes it over](super::takeover)
+//! writes it too. So a key that a caller relies on is never deleted. If the member fails, the mark lets
+//! the others delete the key.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
-use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest};
 use tokio::sync::oneshot;
@@ -23,7 +23,8 @@ use tonic::{Code, Status};
 
 use super::marks::mark_of;
 use super::{
-    Changes, Place, branch, compare, delete, expired, just_ahead, put, run, transaction, written_at,
+    Changes, Place, branch, created_at, delete, expired, just_ahead, key_suffix, put, run,
+    transaction, written_at,
 };
 use crate::backend::{Backend, Store};
 use crate::budget::Claim;
@@ -53,11 +54,9 @@ pub async fn acquire<B: Backend>(
         };
         lease = store.lease_grant(request).await?.id;
     }
-    let sign = if lease < 0 { "-" } else { "" };
-    let suffix = format!("{sign}{:x}", lease.unsigned_abs());
-    let key = Bytes::from([&line.start[..], suffix.as_bytes()].concat());
+    let key = Bytes::from([&line.start[..], key_suffix(lease).as_bytes()].concat());
     let waiter = Waiter {
-        mark: mark_of(&key),
+        mark: mark_of(&key).filter(|_| store.do_all_members_write_takeovers()),
         key,
         front,
         store,
@@ -239,7 +238,7 @@ impl<B: Backend> Waiter<B> {
 
     /// Deletes the key unless a caller may rely on it, however long the store has no leader.
     async fn leave(&self, joined: Joined) {
-        while let Some(conditions) = self.conditions_to_leave(joined).await {
+        while let Some(conditions) = self.conditions_to_leave(joined) {
             let operations = [delete(self.key.clone())]
                 .into_iter()
                 .chain(self.unmarking());
@@ -252,7 +251,7 @@ impl<B: Backend> Waiter<B> {
     }
 
     /// `None` if the key is gone, or has to stay.
-    async fn conditions_to_leave(&self, joined: Joined) -> Option<Vec<Compare>> {
+    fn conditions_to_leave(&self, joined: Joined) -> Option<Vec<Compare>> {
         let view = self.front.view();
         let own = view.head.get(&self.key)?;
         if own.mod_revision > joined.revision {
@@ -260,15 +259,12 @@ impl<B: Backend> Waiter<B> {
         }
         let mut conditions = vec![written_at(self.key.clone(), own.mod_revision)];
         if !joined.is_creator {
-            let ahead = just_ahead(&view, &self.line, own.create_revision).await?;
-            let key = Bytes::copy_from_slice(&ahead.key);
-            conditions.push(created_at(key, ahead.create_revision));
+            let mark = self.mark.clone()?;
+            if view.head.get(&mark)?.mod_revision != own.mod_revision {
+                return None;
+            }
+            conditions.push(written_at(mark, own.mod_revision));
         }
         Some(conditions)
     }
-}
-
-fn created_at(key: Bytes, revision: Revision) -> Compare {
-    let created = TargetUnion::CreateRevision(revision.0);
-    compare(key, CompareTarget::Create, created)
 }

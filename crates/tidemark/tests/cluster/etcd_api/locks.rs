@@ -7,7 +7,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
-use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, PutRequest};
+use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::response_op::Response;
+use tidemark_proto::etcdserverpb::{
+    Compare, LeaseRevokeRequest, MemberAddRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+    cluster_client::ClusterClient,
+};
 use tidemark_proto::v3electionpb::election_client::ElectionClient;
 use tidemark_proto::v3electionpb::{
     CampaignRequest, LeaderRequest, ProclaimRequest, ResignRequest,
@@ -417,4 +423,111 @@ async fn a_call_at_a_cache_goes_on_waiting_when_its_member_sends_it_away() {
     }
     unlock(&cluster.stores[0].etcd(), held).await;
     assert_eq!(waiting.await.unwrap().unwrap(), format!("mutex/{lease:x}"));
+}
+
+/// Sends the transaction with which Go's mutex and election begin, and returns the key's first revision.
+async fn join_as_go_does(etcd: &Etcd, key: &str, lease: i64) -> i64 {
+    let only = |request| {
+        let request = Some(request);
+        vec![RequestOp { request }]
+    };
+    let request = TxnRequest {
+        compare: vec![Compare {
+            key: bytes(key),
+            target: CompareTarget::Create.into(),
+            target_union: Some(TargetUnion::CreateRevision(0)),
+            ..Compare::default()
+        }],
+        success: only(Request::RequestPut(PutRequest {
+            key: bytes(key),
+            lease,
+            ..PutRequest::default()
+        })),
+        failure: only(Request::RequestRange(RangeRequest {
+            key: bytes(key),
+            ..RangeRequest::default()
+        })),
+    };
+    let answer = etcd.kv().txn(request).await.unwrap().into_inner();
+    assert_eq!(answer.responses.len(), 1);
+    match &answer.responses[0].response {
+        Some(Response::ResponseRange(found)) => found.kvs[0].create_revision,
+        _ => {
+            assert!(answer.succeeded);
+            answer.header.unwrap().revision
+        }
+    }
+}
+
+async fn leases_in_line(etcd: &Etcd) -> Vec<i64> {
+    let mut line = etcd.list("mutex/").await.0;
+    line.sort_by_key(|it| it.create_revision);
+    Vec::from_iter(line.iter().map(|it| it.lease))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_go_has_taken_over_from_a_crashed_member_is_not_evicted() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let (etcd, member) = (leader.etcd(), cluster.stores_except(leader)[0]);
+    let (held, _calls) = line_of_three(&etcd, member).await;
+    let line = leases_in_line(&etcd).await;
+    member.kill();
+    let key = format!("mutex/{:x}", line[1]);
+    join_as_go_does(&etcd, &key, line[1]).await;
+    unlock(&etcd, held).await;
+    until("the sweep", async || {
+        let marks = etcd.list("tidemark_waiting_").await.0;
+        marks.iter().all(|mark| mark.value != key)
+    })
+    .await;
+    assert_eq!(leases_in_line(&etcd).await, line[1..]);
+}
+
+/// A member that stops first lets its calls give up their places.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_fails_leaves_a_key_that_go_relies_on() {
+    for is_call_first in [true, false] {
+        let cluster = Cluster::start(3, 0).await;
+        let leader = cluster.leader().await;
+        let (etcd, member) = (leader.etcd(), cluster.stores_except(leader)[0]);
+        let (holder, lease) = (etcd.grant(600).await, etcd.grant(600).await);
+        let key = format!("mutex/{lease:x}");
+        lock(etcd.clone(), "mutex", holder).await.unwrap();
+        if is_call_first {
+            tokio::spawn(lock(member.etcd(), "mutex", lease));
+            until_line_has(&etcd, "mutex/", 2).await;
+            join_as_go_does(&etcd, &key, lease).await;
+        } else {
+            join_as_go_does(&etcd, &key, lease).await;
+            lock_and_give_up(member, lease).await;
+        }
+        assert!(member.stop().await.success());
+        assert_eq!(leases_in_line(&etcd).await, [holder, lease]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_transaction_writes_no_key_that_is_not_named_after_its_lease() {
+    let cluster = Cluster::start(1, 0).await;
+    let etcd = cluster.stores[0].etcd();
+    let lease = etcd.grant(600).await;
+    let created = join_as_go_does(&etcd, "services/a", lease).await;
+    assert_eq!(join_as_go_does(&etcd, "services/a", lease).await, created);
+    assert_eq!(etcd.revision().await, created);
+}
+
+/// A member of 0.4.0 would let Go take the key over without writing it.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_is_marked_for_eviction_while_a_member_may_be_old() {
+    let cluster = Cluster::start(1, 0).await;
+    let (member, etcd) = (&cluster.stores[0], cluster.stores[0].etcd());
+    let unheard = MemberAddRequest {
+        peer_ur_ls: vec![format!("http://{}:1", member.ip)],
+        is_learner: true,
+    };
+    let mut members = ClusterClient::new(etcd.channel.clone());
+    members.member_add(unheard).await.unwrap();
+    let _line = line_of_three(&etcd, member).await;
+    assert_eq!(etcd.list("tidemark_waiting_").await.0, []);
 }
