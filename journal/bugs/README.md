@@ -60,6 +60,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache leaves its store for an empty cluster at former addresses](caches_follow_former_addresses.md)
 - [A stray at the only address replaces the members that a cache knows](stray_wins_at_only_address.md)
 - [A stray wins beside a cache that is starting](stray_wins_beside_starting_cache.md)
+- [Go's mutex could lose the key that it had taken over from a failed Lock call](go_mutex_loses_adopted_key.md)
 - [A cache follows a stray through another cache](stray_wins_through_a_cache.md)
 - [A stray etcd with the cluster id wins beside a cache](stray_etcd_wins_beside_cache.md)
 - [A starting cache took a version from before a gap for the previous one](stale_previous_after_member_catches_up.md)
@@ -190,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
 - [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
+- [A move that failed could leave its source read-only](failed_move_leaves_source_read_only.md)
 - [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
 - [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md)
@@ -279,7 +281,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
-- [A second export of a read-only store can fail, and blame its writers](second_export_blames_writers.md) (**open**)
+- [A second export of a read-only store could fail, and blame its writers](second_export_blames_writers.md)
 - [Replacing the authority failed the Lock calls that waited at a cache](rotation_fails_lock_waiters.md)
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)

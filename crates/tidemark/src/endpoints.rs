@@ -44,6 +44,7 @@ pub struct Endpoints {
 }
 
 /// Where a cluster is, and the credentials to show it.
+#[derive(Clone)]
 pub struct Cluster {
     pub endpoints: Vec<String>,
     pub caches: Vec<String>,

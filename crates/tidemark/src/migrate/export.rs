@@ -38,7 +38,7 @@ pub struct Export {
 }
 
 pub async fn export(options: Export) -> anyhow::Result<()> {
-    let store = Remote::new(options.cluster.locate()?.connect_to_copy().await?);
+    let store = Remote::connect(options.cluster.locate()?).await?;
     let etcd = options.etcd.connect().await?;
     let (source, target) = (store.extent().await?, etcd.extent().await?);
     ensure!(
@@ -48,6 +48,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     );
     ensure_above(target, source.revision)?;
 
+    let has_frozen_leases = store.has_frozen_leases().await?;
     let leases = store.live_leases(store.lease_ids().await?).await?;
     grant(&etcd, &leases).await?;
     copy(&store, source, &etcd).await?;
@@ -56,7 +57,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     let live = etcd.lease_ids().await?;
     let is_same =
         |one: &KeyValue, other: &KeyValue| one.value == other.value && one.lease == other.lease;
-    let mut verifier = Verifier::new(&store, &leases);
+    let mut verifier = Verifier::new(&store, &leases, has_frozen_leases);
     let read_back = etcd.pairs(copied, "reading back");
     let compared = verifier.compare(read_back, is_same).await?;
     // A watch from one of the store's revisions must hear "too old", and not the copy as changes.
@@ -71,6 +72,10 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     // the store's leases from expiring, which is what excuses their end in the copy.
     let compared = verifier.check_since(compared).await?;
     verifier.check_copy_since(&etcd, copied.revision).await?;
+    ensure!(
+        !has_frozen_leases || store.has_frozen_leases().await?,
+        "the store's alarm was lowered during the copy, so leases may have been renewed: start again"
+    );
     let last_steps = async {
         ensure_above(target, verifier.check_since(compared).await?)?;
         verifier.check_leases().await?;

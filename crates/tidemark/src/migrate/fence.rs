@@ -3,15 +3,24 @@
 //! It uses etcd's `CORRUPT` alarm, which our store has too. That alarm is replicated, outlives a
 //! restart and leaves reads alone. Unlike `NOSPACE`, it also stops deletes and the ends of leases.
 
-use anyhow::{Context, ensure};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
 use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tidemark_proto::etcdserverpb::{AlarmRequest, AlarmType};
+use tokio::time::sleep;
+use tonic::{Code, Status};
 
 use super::remote::Remote;
 use crate::config::REQUEST;
 use crate::endpoints::explain;
 
 const UNDO: &str = "`etcdctl alarm disarm`";
+const CANNOT_RAISE: &str =
+    "cannot make the source refuse writes (--keep-source-writable does without that)";
+/// Long enough for an election, or for a member to restart.
+const TIME_TO_LOWER: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
@@ -23,7 +32,7 @@ pub struct FenceArgs {
 
 impl FenceArgs {
     /// Runs the last steps of a move while `source` refuses writes. It goes on refusing them if
-    /// those succeed, and is otherwise left as it was.
+    /// those succeed, and is otherwise left as it was, or else the error says so.
     pub async fn finish<T>(
         &self,
         source: &Remote,
@@ -32,33 +41,80 @@ impl FenceArgs {
         if self.keep_source_writable {
             return last_steps.await;
         }
-        let was_fenced = is_fenced(source).await?;
+        let before = read(source).await?;
         tracing::warn!("the source takes no more writes; {UNDO} undoes that");
-        let fenced_steps = async {
-            alarm(source, AlarmAction::Activate).await.context(
-                "cannot make the source refuse writes (--keep-source-writable does without that)",
-            )?;
-            ensure!(is_fenced(source).await?, "the source ignores alarms");
-            last_steps.await
+        let raising = alarm(source, AlarmAction::Activate).await;
+        let is_confirmed = raising.is_ok();
+        let error = match raising {
+            Ok(_) => match run_fenced(source, last_steps).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => error,
+            },
+            Err(status) if is_refusal(&status) => return Err(explain(status).context(CANNOT_RAISE)),
+            Err(status) => explain(status).context(CANNOT_RAISE),
         };
-        let outcome = fenced_steps.await;
-        if outcome.is_err() && !was_fenced {
-            match alarm(source, AlarmAction::Deactivate).await {
-                Ok(_) => tracing::info!("the source takes writes again"),
-                Err(error) => tracing::error!("the source may still refuse writes: {error}"),
+        if before.is_raised {
+            return Err(error);
+        }
+        match lower(source, before.cluster_id).await {
+            Ok(()) if is_confirmed => {
+                tracing::info!("the source takes writes again");
+                Err(error)
+            }
+            // Nothing can withdraw a request that is still on its way.
+            Ok(()) => bail!(
+                "{error:#}. The request may yet take effect: if the source refuses writes, run {UNDO}"
+            ),
+            Err(reason) => {
+                bail!("{error:#}. The source may still refuse writes ({reason:#}): run {UNDO}")
             }
         }
-        outcome
     }
 }
 
-async fn is_fenced(source: &Remote) -> anyhow::Result<bool> {
-    let listed = alarm(source, AlarmAction::Get).await;
+async fn run_fenced<T>(
+    source: &Remote,
+    steps: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    ensure!(read(source).await?.is_raised, "the source ignores alarms");
+    steps.await
+}
+
+/// Whether a request that got this answer has certainly had no effect.
+fn is_refusal(status: &Status) -> bool {
+    use Code::{FailedPrecondition, PermissionDenied, Unimplemented};
+    [FailedPrecondition, PermissionDenied, Unimplemented].contains(&status.code())
+}
+
+/// The move may have failed because its member did, so this goes through any that answers.
+async fn lower(source: &Remote, cluster_id: u64) -> anyhow::Result<()> {
+    let give_up_at = Instant::now() + TIME_TO_LOWER;
+    let attempt = async || {
+        let source = source.reconnect().await?;
+        let is_same = read(&source).await?.cluster_id == cluster_id;
+        ensure!(is_same, "another cluster answers at its addresses");
+        let lowering = alarm(&source, AlarmAction::Deactivate).await;
+        lowering.map(drop).map_err(explain)
+    };
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < give_up_at => sleep(RETRY_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+struct Alarm {
+    cluster_id: u64,
+    is_raised: bool,
+}
+
+async fn read(source: &Remote) -> anyhow::Result<Alarm> {
+    let listed = alarm(source, AlarmAction::Get).await.map_err(explain);
     listed.context("cannot read the source's alarms")
 }
 
-/// Returns whether the answer lists the alarm.
-async fn alarm(source: &Remote, action: AlarmAction) -> anyhow::Result<bool> {
+async fn alarm(source: &Remote, action: AlarmAction) -> Result<Alarm, Status> {
     // No member is at fault, so it names none.
     let (member_id, alarm) = (0, AlarmType::Corrupt.into());
     let request = AlarmRequest {
@@ -66,7 +122,10 @@ async fn alarm(source: &Remote, action: AlarmAction) -> anyhow::Result<bool> {
         member_id,
         alarm,
     };
-    let answer = source.maintenance().alarm(request).await.map_err(explain)?;
-    let mut listed = answer.into_inner().alarms.into_iter();
-    Ok(listed.any(|it| (it.member_id, it.alarm) == (member_id, alarm)))
+    let answer = source.maintenance().alarm(request).await?.into_inner();
+    let mut listed = answer.alarms.into_iter();
+    Ok(Alarm {
+        cluster_id: answer.header.unwrap_or_default().cluster_id,
+        is_raised: listed.any(|it| (it.member_id, it.alarm) == (member_id, alarm)),
+    })
 }

@@ -44,7 +44,7 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     let state = machine.state();
     let records = state.view.head.records().iter();
     let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
-    let mut verifier = Verifier::new(&etcd, &leases);
+    let mut verifier = Verifier::new(&etcd, &leases, false);
     let compared = verifier.compare(pairs.boxed(), KeyValue::eq).await?;
     // This comes before the fence, which an etcd that is in use should never meet.
     let compared = verifier.check_since(compared).await?;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tidemark_kv::Error;
 use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_net::{SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -15,8 +16,8 @@ use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse, WatchCreateRequest,
-    WatchRequest,
+    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse, StatusRequest,
+    WatchCreateRequest, WatchRequest,
 };
 use tidemark_proto::mvccpb::{Event, KeyValue};
 use tokio::time::timeout;
@@ -71,7 +72,7 @@ impl EtcdArgs {
             caches: Vec::new(),
             security: security.load_for_dialing()?,
         };
-        Ok(Remote::new(cluster.connect_to_copy().await?))
+        Remote::connect(cluster).await
     }
 }
 
@@ -95,12 +96,20 @@ pub struct Lease {
 }
 
 pub struct Remote {
+    cluster: Cluster,
+    /// To one of its endpoints.
     channel: Channel,
 }
 
 impl Remote {
-    pub fn new(channel: Channel) -> Self {
-        Self { channel }
+    pub async fn connect(cluster: Cluster) -> anyhow::Result<Self> {
+        let channel = cluster.connect_to_copy().await?;
+        Ok(Self { cluster, channel })
+    }
+
+    /// Chooses among the endpoints again, since the one in use may have failed.
+    pub async fn reconnect(&self) -> anyhow::Result<Self> {
+        Self::connect(self.cluster.clone()).await
     }
 
     pub fn kv(&self) -> KvClient<Channel> {
@@ -140,6 +149,14 @@ impl Remote {
             revision: counted.header.context("the answer has no header")?.revision,
             keys: counted.count,
         })
+    }
+
+    /// Whether it is our store and read-only, and so neither renews nor ends any lease. The alarm
+    /// does not show that, since etcd renews leases under it. Call it after a consistent read.
+    pub async fn has_frozen_leases(&self) -> anyhow::Result<bool> {
+        let status = self.maintenance().status(StatusRequest {}).await;
+        let errors = status.map_err(explain)?.into_inner().errors;
+        Ok(errors.contains(&Error::ReadOnly.to_string()))
     }
 
     /// Every key of `extent`. Logs how far `activity` has got as they are taken.

@@ -27,14 +27,18 @@ pub struct Verifier<'a> {
     source: &'a Remote,
     /// As they were copied.
     leases: &'a Leases,
+    /// The source was read-only before the leases were copied. It then ends none, but it renews
+    /// none either, so one has expired once its time is up.
+    has_frozen_leases: bool,
     expired: HashSet<i64>,
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(source: &'a Remote, leases: &'a Leases) -> Self {
+    pub fn new(source: &'a Remote, leases: &'a Leases, has_frozen_leases: bool) -> Self {
         Self {
             source,
             leases,
+            has_frozen_leases,
             expired: HashSet::new(),
         }
     }
@@ -130,7 +134,7 @@ impl<'a> Verifier<'a> {
         }
         let give_up_at = Instant::now() + EXPIRY_SLACK;
         while !self.expired.contains(&id) && Instant::now() < give_up_at {
-            if self.source.live_lease(id).await?.is_some() {
+            if !self.has_frozen_leases && self.source.live_lease(id).await?.is_some() {
                 sleep(EXPIRY_POLL).await;
             } else if (self.leases.get(&id)).is_some_and(|it| Instant::now() < it.lasts_until) {
                 break;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tower::ServiceExt;
 
 use super::*;
@@ -213,4 +214,102 @@ async fn an_import_keeps_a_lease_that_a_lagging_member_does_not_list() {
         let copied = time_to_live(&store.etcd(), lease).await;
         assert_eq!((copied.granted_ttl, copied.keys.len()), (1000, 1));
     }
+}
+
+/// Exports a read-only store that has one key on a lease of `ttl`. During the comparison, `write` is
+/// done to the copy. With `is_disarmed`, the source takes writes again from then on.
+async fn export_read_only(ttl: i64, write: Write, is_disarmed: bool) -> Output {
+    let source = stores(1, &["--first-revision=1"]).await;
+    let target = stores(1, &[]).await;
+    let (etcd, copy) = (source.stores[0].etcd(), target.stores[0].etcd());
+    let lease = etcd.grant(ttl).await;
+    put_on_lease(&etcd, "/late", lease).await;
+    alarm(&etcd, AlarmAction::Activate).await;
+    let ranges = Arc::new(AtomicUsize::new(0));
+    let url = go_between(&source, move |request| {
+        if !request.uri().path().ends_with("/Range") || ranges.fetch_add(1, SeqCst) != COMPARISON {
+            return Continue(request);
+        }
+        let (etcd, copy) = (etcd.clone(), copy.clone());
+        let answer = async move {
+            write(copy, lease).await;
+            if is_disarmed {
+                alarm(&etcd, AlarmAction::Deactivate).await;
+                etcd.renew(lease).await.unwrap();
+            }
+            etcd.channel.oneshot(request).await.unwrap()
+        };
+        Break(answer.boxed())
+    })
+    .await;
+    let etcd = &target.stores[0].url;
+    tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await
+}
+
+async fn alarm(etcd: &Etcd, action: AlarmAction) {
+    let request = pb::AlarmRequest {
+        action: action.into(),
+        member_id: 0,
+        alarm: pb::AlarmType::Corrupt.into(),
+    };
+    etcd.maintenance().alarm(request).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lease_that_nobody_could_renew_may_run_out_in_the_copy_of_a_read_only_store() {
+    let (expired, revoked, renewed) = tokio::join!(
+        export_read_only(4, EXPIRE, false),
+        export_read_only(1000, REVOKE, false),
+        export_read_only(4, EXPIRE, true),
+    );
+    expired.success();
+    assert!(revoked.failure().contains("/late changed"));
+    assert!(renewed.failure().contains("alarm was lowered"));
+}
+
+/// Imports through a go-between that loses the answers to the Alarm calls with these numbers, and the
+/// requests with those. The calls read the alarm, raise it, and read it again.
+async fn import_losing(
+    source: &Cluster,
+    answers: &'static [usize],
+    requests: &'static [usize],
+) -> Output {
+    let (etcd, alarms) = (source.stores[0].etcd(), Arc::new(AtomicUsize::new(0)));
+    let url = go_between(source, move |request| {
+        if !request.uri().path().ends_with("/Alarm") {
+            return Continue(request);
+        }
+        let lost = tonic::Status::unavailable("lost");
+        match alarms.fetch_add(1, SeqCst) {
+            number if requests.contains(&number) => refuse(lost),
+            number if answers.contains(&number) => {
+                let answer = etcd.channel.clone().oneshot(request);
+                Break(answer.map(|_| lost.into_http()).boxed())
+            }
+            _ => Continue(request),
+        }
+    })
+    .await;
+    tidemark([
+        "import".into(),
+        format!("--etcd-servers={url}"),
+        format!("--data-dir={}", source.path().join("imported").display()),
+        "--members=store-1=http://127.0.0.1:1".into(),
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn a_failed_move_keeps_trying_to_lower_the_alarm() {
+    let source = stores(1, &[]).await;
+    import_losing(&source, &[], &[2, 3, 4]).await.failure();
+    source.stores[0].etcd().put("/after", "").await;
+}
+
+#[tokio::test]
+async fn a_failed_move_says_that_an_alarm_which_was_not_confirmed_may_come_late() {
+    let source = stores(1, &[]).await;
+    let output = import_losing(&source, &[1], &[]).await;
+    assert!(output.failure().contains("may yet"));
+    source.stores[0].etcd().put("/after", "").await;
 }
