@@ -204,7 +204,8 @@ The operator accepts one loss: writes from before the command, on members that d
 4. **A member that has logged a write since the overrule never joins.** It stops while the new history is served, and keeps its data.
    Log positions cannot show "since", because the operator has accepted the loss of longer logs. So each record of the log carries the
    time of day of the last write. What a process logged as leader and has not committed does not count: it confirmed none of that, and a later
-   leader commits it only with a majority that has logged an entry of that leader. Once it has lost the lead it notes that in its log, until it takes another entry. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
+   leader commits it only with a majority that has logged an entry of that leader. Once it has lost the lead it notes that in its log, until it takes another entry.
+   A leader that wakes from a stall logs no write before it has committed an empty entry. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
    founder's joins only on the founder's own report, since the overrule's time is by that clock. A report of 0.4.0, which drops the record, counts only if no
    voter of the new history has one. If a clock is stepped
    far enough to hide a later write, that write goes to `aside-*`, as an earlier one would.

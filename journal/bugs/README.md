@@ -158,6 +158,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a move, a cache that started with a new kind listed nothing](read_only_store_stops_caches_lists.md)
 - [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
 - [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
+- [A woken leader that was killed while it still led never joined an overrule](killed_woken_leader_claims_writes.md)
 - [A woken leader that was restarted never joined an overrule](restarted_woken_leader_claims_writes.md)
 - [The overruled member never rejoined after it lost its log](founder_without_log_never_rejoins.md)
 - [One slow follower that fetched a snapshot set the pace of all writes](slow_fetch_throttles_writes.md)

@@ -14,4 +14,6 @@ Status: fixed.
 
 **Cost.** One more buffered write of 24 bytes for each sync, not measured. Older releases ignore the file.
 
-**Tried and failed.** One case remains, because two runs leave the same bytes. In one, power fails during a sync that was never confirmed. In the other, it fails after the sync but before the kernel has written either marker, and the last block also goes bad. Telling them apart takes a second sync before each confirmation, which [a later fix](power_cut_hides_bad_last_block.md) added for an only voter.
+**Tried and failed.** This fix left one case, because two runs leave the same bytes. In one, power fails during a sync that was never confirmed. In the other, it fails after the sync but before the kernel has written either marker, and the last block also goes bad. Telling them apart takes a second sync before each confirmation, which [a later fix](power_cut_hides_bad_last_block.md) added for an only voter.
+
+With more voters the case breaks no promise. The member then has an old disk, and at its start it takes the missing writes from the others. They are lost only if every disk that synced them has gone bad, which is a majority.

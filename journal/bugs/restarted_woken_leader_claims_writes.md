@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `overrules::what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule` in `crates/consensus/tests/cluster` now restarts it too, and failed without the fix. The script is `bugs/scripts/restarted_woken_leader_claims_writes.py`.
 
-**Cost.** At most one more sync when a leader steps down, and a field in the log's records that older builds ignore. A leader that dies while it still leads cannot know what it confirmed, so it stops and keeps its data.
+**Cost.** At most one more sync when a leader steps down, and a field in the log's records that older builds ignore. A leader that dies while it still leads needed [another fix](killed_woken_leader_claims_writes.md).
 
 **Tried and failed.** Nothing.

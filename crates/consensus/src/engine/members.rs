@@ -221,6 +221,7 @@ impl<R: Send + 'static> Engine<R> {
         self.is_leader()
             && self.raft.lead_transferee.is_none()
             && self.raft.apply_to_current_term()
+            && !self.is_waking()
             && self.proposed_memberships().is_empty()
     }
 

@@ -23,6 +23,7 @@ mod rivals;
 mod rounds;
 mod snapshots;
 mod sole_voter;
+mod waking;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -51,6 +52,7 @@ use self::replication::Writes;
 use self::rivals::{Fetched, Replacement};
 use self::snapshots::Snapshots;
 use self::sole_voter::Outsiders;
+use self::waking::Waking;
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
 use crate::dispatch::Dispatcher;
@@ -175,6 +177,7 @@ pub struct Engine<R: Send + 'static> {
     replacement: Replacement,
 
     election: Election,
+    waking: Waking,
     writes: Writes,
     proposals: Proposals<R>,
     reads: Reads,
@@ -254,6 +257,7 @@ impl<R: Send + 'static> Engine<R> {
             replacement: Replacement::default(),
             comparison: Comparison::default(),
             election: Election::default(),
+            waking: Waking::new(shared.clock()),
             writes,
             proposals: Proposals::default(),
             reads: Reads::default(),
@@ -400,6 +404,7 @@ impl<R: Send + 'static> Engine<R> {
     /// Acts on everything that arrived in this turn. Work that readers and writers wait for comes
     /// first.
     fn flush(&mut self) {
+        self.note_stall();
         self.store_new_entries();
         self.apply_committed();
         if self.exit.is_some() {

@@ -337,7 +337,8 @@ impl<R: Send + 'static> Engine<R> {
         }
         writes.written_uncommitted = uncommitted;
         if writes.restart_after.is_some() || entries.iter().any(|entry| !entry.data.is_empty()) {
-            writes.logged_at = self.shared.clock();
+            // They arrived before this flush, however long the process has stalled within it.
+            writes.logged_at = self.waking.flushed_at;
         }
         let bytes = weight(&entries);
         writes.unsynced.push_back(Unsynced {

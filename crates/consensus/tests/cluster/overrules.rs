@@ -513,6 +513,21 @@ async fn a_founder_whose_disk_goes_back_to_before_its_overrule_joins_it() {
     cluster.assert_holds(&[0, 9, 1]).await;
 }
 
+/// The leader loses its last follower just after an overrule has begun, and then logs a write.
+async fn log_alone_during_an_overrule(cluster: &Cluster, leader: usize, founder: usize) {
+    cluster.isolate(founder);
+    sleep(seconds(5)).await;
+    let (overruled, leading) = (cluster.node(founder), cluster.node(leader));
+    let writing = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.isolate(leader);
+        leading.propose(command(7, 8)).await
+    };
+    let (history, unconfirmed) = tokio::join!(overruled.overrule(command(9, 8)), writing);
+    history.unwrap();
+    assert_eq!(unconfirmed, Err(Error::Unknown));
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule() {
     for restarts in 0..3 {
@@ -520,15 +535,8 @@ async fn what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule() {
         let (leader, dead, survivor) = cluster.roles().await;
         cluster.write(leader, 1).await;
         sleep(seconds(1)).await;
-        cluster.set_frozen(leader, true);
-        cluster.isolate(leader);
+        log_alone_during_an_overrule(&cluster, leader, survivor).await;
         cluster.kill(dead).await;
-        sleep(seconds(5)).await;
-        let node = cluster.node(survivor);
-        node.overrule(command(9, 8)).await.unwrap();
-        cluster.set_frozen(leader, false);
-        let unconfirmed = cluster.node(leader).propose(command(7, 8)).await;
-        assert_eq!(unconfirmed, Err(Error::Unknown));
         for _ in 0..restarts {
             cluster.cut_power(leader).await;
             cluster.boot(leader);
@@ -545,18 +553,55 @@ async fn what_a_leader_logged_alone_counts_once_it_has_been_committed() {
     let mut cluster = Cluster::start(3, 1).await;
     let (leader, follower, outcast) = cluster.roles().await;
     sleep(seconds(1)).await;
-    cluster.set_frozen(leader, true);
-    (0..3).for_each(|member| cluster.isolate(member));
-    sleep(seconds(5)).await;
-    cluster.node(outcast).overrule(command(9, 8)).await.unwrap();
-    cluster.set_frozen(leader, false);
-    let unconfirmed = cluster.node(leader).propose(command(7, 8)).await;
-    assert_eq!(unconfirmed, Err(Error::Unknown));
+    log_alone_during_an_overrule(&cluster, leader, outcast).await;
     cluster.network.heal();
     cluster.isolate(outcast);
     sleep(seconds(5)).await;
     assert_eq!(cluster.client(follower).read().await.unwrap(), [7]);
     cluster.cut_power(leader).await;
+    cluster.boot(leader);
+    cluster.network.heal();
+    let reason = cluster.assert_waits(leader).await;
+    assert!(reason.contains("has taken writes since"), "{reason}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_wakes_and_dies_at_any_moment_joins_an_overrule() {
+    for awake_millis in [20, 700, 5_000] {
+        let mut cluster = Cluster::start(3, 1).await;
+        let (leader, dead, survivor) = cluster.roles().await;
+        cluster.write(leader, 1).await;
+        sleep(seconds(1)).await;
+        cluster.set_frozen(leader, true);
+        cluster.isolate(leader);
+        cluster.kill(dead).await;
+        sleep(seconds(5)).await;
+        let node = cluster.node(survivor);
+        node.overrule(command(9, 8)).await.unwrap();
+        let node = cluster.node(leader);
+        tokio::spawn(async move { node.propose(command(7, 8)).await });
+        cluster.set_frozen(leader, false);
+        sleep(Duration::from_millis(awake_millis)).await;
+        cluster.cut_power(leader).await;
+        cluster.network.heal();
+        cluster.start_all();
+        cluster.assert_holds(&[0, 9]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_wakes_to_a_majority_keeps_what_it_confirms_after_an_overrule() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, follower, outcast) = cluster.roles().await;
+    sleep(seconds(1)).await;
+    (0..3).for_each(|member| cluster.set_frozen(member, member != outcast));
+    cluster.isolate(outcast);
+    sleep(seconds(5)).await;
+    cluster.node(outcast).overrule(command(9, 8)).await.unwrap();
+    (0..3).for_each(|member| cluster.set_frozen(member, false));
+    cluster.write(leader, 1).await;
+    cluster.cut_power(leader).await;
+    cluster.kill(follower).await;
     cluster.boot(leader);
     cluster.network.heal();
     let reason = cluster.assert_waits(leader).await;

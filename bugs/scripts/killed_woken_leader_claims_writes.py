@@ -1,0 +1,40 @@
+"""Right: a member that has taken no write since an overrule joins it, also if it wakes and is then killed.
+
+The store has a lease. The leader hangs, a follower dies, and the third is overruled. The leader wakes while it cannot hear the others, and is
+killed 0.7 s later, before it has missed its majority. No client calls it. CONTROL=1 kills it without waking it.
+"""
+
+import os
+import signal
+import time
+
+from etcdrig import Kv, get, main, need, until, url
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def check(rig):
+    processes = rig.three_stores()
+    stores, members = dict(zip(rig.stores, processes)), ",".join(f"s{port}={url(port)}" for port in rig.stores)
+    start = lambda port: rig.spawn(port, "store", "--data-dir", f"s{port}", "--name", f"s{port}", "--members", members)
+    kv = Kv(rig.stores[0])
+    kv.put("/a", "1", kv.call("Lease/LeaseGrant", f1=300)[2])
+    time.sleep(0.75)
+    leader = next(port for port in stores if (it := Kv(port).call("Maintenance/Status"))[4] == it[1, 2])
+    dead, survivor = (port for port in stores if port != leader)
+    stores[leader].send_signal(signal.SIGSTOP), rig.kill(stores[dead])
+    time.sleep(4)
+    rig.run("overrule", "--accept-data-loss", "--endpoints", url(survivor))
+    Kv(survivor).put("/b", "2")
+    # The pause stands for a network that the woken machine does not have yet.
+    stores[survivor].send_signal(signal.SIGSTOP)
+    if not CONTROL:
+        stores[leader].send_signal(signal.SIGCONT), time.sleep(0.7)
+    rig.kill(stores[leader]), start(leader), stores[survivor].send_signal(signal.SIGCONT), start(dead)
+    need(until(lambda: get(dead, "/readyz", 2)[0] == 200, 20), "the dead follower did not join")
+    if until(lambda: get(leader, "/readyz", 2)[0] == 200, 10):
+        return []
+    return [f"the former leader stays out: {get(leader, '/readyz')[1].decode().strip()}"]
+
+
+main(check)
