@@ -309,7 +309,8 @@ The patches in `crates/sim/sabotage/consensus` plant old bugs. This many of 40 s
 | The code from before an overrule was one record | 3 | 19 |
 
 With no bug planted, seeds 0 to 239 of each kind passed, those above 39 before that step was added. Random faults alone found few of these bugs; they needed steps that strike as a member's phase changes.
-The second kind fails any overrule that took effect without an answer, so a wide range can meet a kill within the record's own syncs, which is no bug.
+Every kind fails if a member stops by itself. The second also fails an overrule that is answered, leaves its member waiting, and takes effect later.
+It fails any overrule that took effect without an answer too, so a wide range can meet a kill within the record's own syncs, which is no bug.
 
 Seed 47 of `random_faults.rs` was once seen not to replay. We could not repeat that: 16 seeds of three of these tests each gave the same log three times, and 8 did so while their process was
 paused again and again. The one unseeded choice that we found by reading was the order in which tokio wakes a `watch`'s receivers. It is seeded now, and the test of replays includes seed 47.
@@ -352,5 +353,3 @@ What is left is a member whose command line is old, and whose disk is old or emp
   one before it, so no process of 0.1.0 answers at a member's URL. One that is left running there all the same is beyond what a sender can mend: the write has arrived before any answer shows whose it is.
 - **A member with TLS dials a plain peer beyond loopback.** By reading, it does not. Each of its connections comes from `Dialer`, whose `Security::target` refuses such a URL before any socket is made, unless
   `--insecure` is given. The member starts, logs that refusal as the reason why it cannot hear the peer, and waits for it. `member add` refuses such a URL in the same way.
-- **A founder exits as removed when a cluster of one answers at another founder's URL during the first boot** (seed 516 of the simulation). It has no history yet. The same report would come from
-  the real cluster, had that been founded and shrunk while this member was away. So it stops, and the simulation now takes that exit from a member that was never ready.

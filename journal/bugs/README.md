@@ -162,6 +162,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A woken leader that was restarted never joined an overrule](restarted_woken_leader_claims_writes.md)
 - [The overruled member never rejoined after it lost its log](founder_without_log_never_rejoins.md)
 - [One slow follower that fetched a snapshot set the pace of all writes](slow_fetch_throttles_writes.md)
+- [A restored store of five could not remove two lost members](restore_of_five_cannot_drop_two.md)
+- [A stray made founders exit as removed](stray_removes_founder.md)
 - [A restored member took neither a removal nor an overrule](restore_stuck_after_member_remove.md)
 - [A leader that woke after an overrule never rejoined](woken_leader_claims_writes.md)
 - [In front of an etcd with TLS, a restarted cache served no resume](tls_etcd_blocks_resumes.md)

@@ -11,7 +11,6 @@ use tidemark_consensus::{DiskFault, Fatal, MemoryDisk};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::faults::Fault;
 use crate::network::{Host, Network};
 use crate::process::{Process, now};
 use crate::scenario::{Membership, Scenario};
@@ -130,12 +129,6 @@ impl Machine {
             }
             Err(Some(Fatal::Removed)) if self.scenario.membership != Membership::Fixed => {
                 self.is_alone = false;
-                self.replace_disk(MemoryDisk::default());
-            }
-            // At a first boot, a stray looks like the cluster itself after this member's removal.
-            Err(Some(Fatal::Removed))
-                if !self.has_been_ready && self.scenario.faults.contains(&Fault::StrayMember) =>
-            {
                 self.replace_disk(MemoryDisk::default());
             }
             Err(_) => exit.with_context(|| format!("{name} exited"))?,

@@ -253,7 +253,7 @@ impl Members {
         Self::listed_by(cluster.locate()?.connect_for_members().await?, true).await
     }
 
-    /// A sole voter that waits for a learner answers no read, but takes that learner's removal.
+    /// A store that waits for a learner, at its start or after a restore, answers no read but takes removals.
     async fn of_even_if_waiting(cluster: Endpoints) -> anyhow::Result<Self> {
         let cluster = cluster.locate()?;
         let error = match cluster.connect_for_members().await {
@@ -268,8 +268,8 @@ impl Members {
             .await
             .ok()
             .and_then(Result::ok);
-        let has_one_voter = |it: &Self| it.list.iter().filter(|it| !it.is_learner).count() == 1;
-        members.filter(has_one_voter).ok_or(error)
+        let has_learner = |it: &Self| it.list.iter().any(|it| it.is_learner);
+        members.filter(has_learner).ok_or(error)
     }
 
     async fn listed_by(channel: Channel, linearizable: bool) -> anyhow::Result<Self> {

@@ -403,8 +403,10 @@ impl<R: Send + 'static> Engine<R> {
         let (from, needs_term, lowest_version) =
             (report.id, report.needs_term, report.lowest_version);
         let membership = report.membership.clone().unwrap_or_default();
-        let is_left_behind = self.is_left_behind_by(&membership);
+        let is_stray = self.is_stray_at_first_boot(&membership);
+        let is_left_behind = !is_stray && self.is_left_behind_by(&membership);
         let shares_history = self.membership.is_compatible(&membership)
+            && !is_stray
             && !self.contradicts_log(&membership)
             && !self.membership.has_forked_from(&membership);
         if shares_history {
@@ -474,6 +476,19 @@ impl<R: Send + 'static> Engine<R> {
             self.reconsider_trust();
             self.compare_digests();
         }
+    }
+
+    /// Whether `theirs` is of another cluster, although this member has no history to compare yet.
+    /// The cluster that it is founding would list it, as a member or among the removed.
+    fn is_stray_at_first_boot(&self, theirs: &Membership) -> bool {
+        let is_logged = |its: &Membership| its.history == theirs.history;
+        self.membership.history == 0
+            && theirs.history != 0
+            // With nothing to keep it starts again, and says that it must be added first.
+            && !self.is_blank()
+            && self.own_id_in(theirs).is_none()
+            && theirs.removed.iter().all(|it| it.id != self.id)
+            && !self.proposed_memberships().iter().any(is_logged)
     }
 
     /// This member's id under `membership`: a new one, if it was removed and added again.

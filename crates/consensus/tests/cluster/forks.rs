@@ -123,3 +123,29 @@ async fn a_former_sole_voter_waits_until_members_that_run_have_dialled_again() {
         cluster.assert_holds_all_writes().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_at_a_founders_url_removes_no_other_founder() {
+    let mut cluster = Cluster::stopped(3, 1);
+    cluster.start_all();
+    let has_voted = || (0..3).all(|member| cluster.status(member).term > 0);
+    cluster.until("the first election", has_voted).await;
+    for member in 0..3 {
+        assert_eq!(cluster.status(member).history, 0);
+        cluster.kill(member).await;
+    }
+    let own_disk = std::mem::take(&mut cluster.members[2].disk);
+    cluster.list_only(2, [2]);
+    cluster.boot(2);
+    cluster.until_serving(2).await;
+    cluster.start_all();
+    cluster.assert_waits(0).await;
+
+    cluster.kill(2).await;
+    cluster.members[2].disk = own_disk;
+    cluster.list_everyone();
+    cluster.boot(2);
+    let leader = cluster.settle().await;
+    cluster.write(leader, 1).await;
+    cluster.assert_holds_all_writes().await;
+}

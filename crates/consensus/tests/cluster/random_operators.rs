@@ -2,13 +2,13 @@
 //! disks or rolls them back, and overrules at any moment.
 //! `OPERATOR_SEEDS=17..18` replays one seed; a wider range runs more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidemark_consensus::{MemoryDisk, Phase};
+use tidemark_consensus::{MemoryDisk, Phase, Status};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,6 +25,8 @@ struct Seen {
     last_value: u64,
     /// When each history's overrule succeeded.
     founded: BTreeMap<u64, Instant>,
+    /// Those of them whose founder then went on to wait, and not to serve.
+    stuck: BTreeSet<u64>,
 }
 
 impl Seen {
@@ -111,6 +113,9 @@ impl Run {
         for told in self.seen.lock().told.values() {
             assert_eq!(told.violation, None);
         }
+        // The operator's next step would hide that.
+        let exited = (0..self.cluster.members.len()).find(|it| self.cluster.has_exited(*it));
+        assert_eq!(exited, None, "a member stopped by itself");
     }
 
     /// A fault that takes no data.
@@ -152,8 +157,16 @@ impl Run {
         AbortOnDropHandle::new(tokio::spawn(async move {
             let value = seen.lock().new_value();
             // As the store does.
-            if let Ok(history) = node.overrule_with(move |_| Ok(command(value, 8))).await {
-                seen.lock().founded.insert(history, Instant::now());
+            let Ok(history) = node.overrule_with(move |_| Ok(command(value, 8))).await else {
+                return;
+            };
+            seen.lock().founded.insert(history, Instant::now());
+            let mut status = node.status();
+            let is_settled = |it: &Status| !matches!(it.phase, Phase::Loading | Phase::CatchingUp);
+            let settled = status.wait_for(is_settled).await;
+            // Only a kill may keep it from serving.
+            if settled.is_ok_and(|it| matches!(it.phase, Phase::Waiting(_))) {
+                seen.lock().stuck.insert(history);
             }
         }))
     }
@@ -280,6 +293,9 @@ async fn run_overrules(seed: u64) {
             0,
             "an overrule that failed took effect"
         );
+        let is_served = |history: &&u64| seen.told.contains_key(history);
+        let late = seen.stuck.iter().find(is_served);
+        assert_eq!(late, None, "an overrule took effect only later");
     }
 
     // The operator does as the members' messages say.

@@ -4,8 +4,10 @@
 //! faults, and its backlog may be too large to cross that in time. So a client's clock stands still
 //! in each step in which its server could not have sent it another byte. A reader that needs this
 //! extra time must also show that none of it was wasted: once the servers have recovered, its open
-//! stream is full in every step, with hardly anything but events.
+//! stream is full in every step, with hardly anything but events, and a new one fills at once. Bytes
+//! that it has to fetch again earn no time.
 
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -20,6 +22,9 @@ const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// A server rightly leaves room in a window once it has written the last event, and for up to a second
 /// before it ends a watch. After this long, the reader has that event or that end.
 const LAST_BYTES: Duration = Duration::from_millis(1500);
+/// All that a late reader's connections may take, once the servers have recovered, besides the steps
+/// in which they are full: the last bytes, and two of the client's own rests.
+const SLACK: Duration = LAST_BYTES.saturating_add(Duration::from_millis(500));
 
 /// Follows every client from the end of the faults.
 #[derive(Default)]
@@ -33,10 +38,21 @@ pub struct Recovery {
 struct Clock {
     /// For how long its window has been full, on all its connections together.
     held_back: Duration,
+    /// The part of that since its copy last advanced. It is taken back if the connection ends first.
+    held_back_in_vain: Duration,
+    /// Its copy's revision and further events, and its number of connections, after the last step.
+    progress: (Option<Revision>, usize),
+    connections: usize,
+    /// Whether its latest connection began after the servers had recovered.
+    is_on_sound_connection: bool,
+    /// For how long such connections have had no full window, or one that was in vain.
+    slack: Duration,
     /// When its present stream first had room, although the servers had recovered.
     idle_at: Option<Duration>,
     /// Its standing [`LAST_BYTES`] after that, on the same stream.
     after_idling: Option<Standing>,
+    /// Its standing once it had used up the [`SLACK`].
+    after_slack: Option<Standing>,
     /// Its standing after [`RECOVERY_LIMIT`], with no allowance for its window.
     at_the_limit: Option<Standing>,
     /// Its standing once its own time was up, or it had been held back for as long as the limit.
@@ -52,8 +68,24 @@ impl Clock {
     fn step(&mut self, record: &Record, standing: &Standing, step: Duration, elapsed: Duration) {
         self.is_fresh = record.is_fresh(standing);
         let has_room = standing.window.as_ref().and_then(Window::has_room);
+        let revision = standing.copy.as_ref().map(|(_, revision)| *revision);
+        let progress = (revision, standing.events_beyond);
+        let has_advanced = replace(&mut self.progress, progress) != progress;
+        if has_advanced {
+            self.held_back_in_vain = Duration::ZERO;
+        }
+        if replace(&mut self.connections, standing.connections) != standing.connections {
+            let wasted = take(&mut self.held_back_in_vain);
+            self.held_back -= wasted;
+            if replace(&mut self.is_on_sound_connection, record.has_recovered()) {
+                self.slack += wasted;
+            }
+        }
         if has_room == Some(false) {
             self.held_back += step;
+            self.held_back_in_vain += if has_advanced { Duration::ZERO } else { step };
+        } else if self.is_on_sound_connection {
+            self.slack += step;
         }
         match has_room.filter(|_| standing.is_flowing) {
             None => self.idle_at = None,
@@ -67,6 +99,7 @@ impl Clock {
         };
         let has_idled = self.idle_at.is_some_and(|at| elapsed - at >= LAST_BYTES);
         note(&mut self.after_idling, has_idled);
+        note(&mut self.after_slack, self.slack > SLACK);
         note(&mut self.at_the_limit, elapsed >= RECOVERY_LIMIT);
         let is_settled = self.idle_at.is_none() || has_idled;
         let has_ended = elapsed - self.held_back >= RECOVERY_LIMIT
@@ -78,7 +111,7 @@ impl Clock {
 impl Recovery {
     /// Call when the faults end and after each step, until every client can be judged.
     pub fn is_undecided(&mut self, record: &Record, elapsed: Duration) -> bool {
-        let step = elapsed - std::mem::replace(&mut self.elapsed, elapsed);
+        let step = elapsed - replace(&mut self.elapsed, elapsed);
         if elapsed - step < RECOVERY_LIMIT {
             self.fresh_revision = record.fresh_revision;
         }
@@ -121,6 +154,10 @@ impl Recovery {
                 "{finding}; its server left room in its window"
             );
             ensure!(
+                clock.after_slack.as_ref().filter(is_behind).is_none(),
+                "{finding}; its new connections wasted time"
+            );
+            ensure!(
                 late.excess_marks <= 0,
                 "{finding}; it got more bookmarks than events"
             );
@@ -137,7 +174,8 @@ mod tests {
 
     /// Judges a slow reader that needs one event, which arrives after the last of `seconds`. In each its
     /// window is full (`F`) or has room (`i`), it has room while some server still recovers (`r`), or
-    /// the reader is between connections (`-`). It also gets so many bookmarks.
+    /// the reader begins a connection (`-`). A full window advances its copy, except inside an initial
+    /// state (`S`). It also gets so many bookmarks.
     fn is_accepted(seconds: &str, bookmarks: usize) -> bool {
         let (log, window) = (Log::default(), Window::new(1));
         let (mut reader, query) = (log.client("reader"), Query::prefix(Protocol::Http, "/"));
@@ -151,7 +189,15 @@ mod tests {
         (0..bookmarks).for_each(|_| reader.receive(Message::Mark(1)));
         let mut recovery = Recovery::default();
         for (second, state) in (1..).zip(seconds.chars()) {
-            window.sample((state != '-').then_some(state != 'F'));
+            window.sample((state != '-').then_some(!"FS".contains(state)));
+            match state {
+                '-' => reader.connect_through(Some(window.clone())),
+                'F' => reader.complete_through(&query, second as Revision - 100, 0),
+                _ => {}
+            }
+            if state != '-' {
+                reader.receive_initial_object();
+            }
             if state != 'r' {
                 other.succeed(other.start());
             }
@@ -185,6 +231,7 @@ mod tests {
         assert!(is_accepted("FFFFF--FFFF", 0), "a reconnect");
         assert!(is_accepted("FFFFi-FFFFF", 0), "the end of a watch");
         assert!(is_accepted("FFFFFFFFFii", 0), "the last bytes");
+        assert!(is_accepted("SSSSSSSSSSSS", 0), "a large state");
     }
 
     #[test]
@@ -199,6 +246,8 @@ mod tests {
             !is_accepted("FFFFFFFFFiFFFFFFFFFFFF", 0),
             "a late idle step"
         );
+        assert!(!is_accepted("FFFF---FFFFF", 0), "a slow reconnect");
+        assert!(!is_accepted("SSSS-SSSS-SSSS", 0), "states that are cut");
         assert!(!is_accepted("FFFFFFFFFFF", 50), "needless bytes");
     }
 }

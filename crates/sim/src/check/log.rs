@@ -87,6 +87,8 @@ pub(super) struct Standing {
     pub copy: Option<(Query, Revision)>,
     /// The events that it has of the revision after that.
     pub events_beyond: usize,
+    /// How many connections that may be slow it has begun.
+    pub connections: usize,
     /// That of its connection, if it is reading slowly.
     pub window: Option<Window>,
     /// Whether that connection has brought it an object, so that the server has found where to start.
@@ -126,6 +128,7 @@ impl Log {
             has_succeeded: false,
             copy: None,
             events_beyond: 0,
+            connections: 0,
             window: None,
             is_flowing: false,
             excess_marks: 0,
@@ -261,6 +264,7 @@ impl Client {
     pub fn connect_through(&self, window: Option<Window>) {
         let standing = &mut self.log.lock().standings[self.number];
         (standing.window, standing.is_flowing) = (window, false);
+        standing.connections += 1;
     }
 
     /// Call for each object of a streamed initial state.

@@ -43,3 +43,25 @@ async fn a_restore_tries_its_directory_before_it_reads_its_source() {
     store.start();
     assert_eq!(agreed_keys([store]).await, ["/kept"]);
 }
+
+#[tokio::test]
+async fn a_restored_cluster_of_five_serves_once_two_lost_members_are_removed() {
+    let cluster = stores(5, &[]).await;
+    cluster.stores[0].etcd().put("/kept", "1").await;
+    let backup = back_up(&cluster).await;
+    cluster.stores.iter().for_each(Node::wipe);
+    run_restore(&cluster, &backup, &[]).await.success();
+    let (lost, left) = cluster.stores.split_at(2);
+    left.iter().for_each(Node::start);
+    let restored = &left[2];
+    restored.listening().await;
+    let remove = async |lost: &Node| {
+        tidemark(["member", "remove", &lost.name, "--endpoints", &restored.url]).await
+    };
+    let error = remove(&lost[0]).await.failure();
+    assert!(error.contains("try again"), "{error}");
+    remove(&lost[1]).await.success();
+    // The two that run now get their votes, and the store still lacks a fourth copy.
+    remove(&lost[0]).await.success();
+    assert_eq!(agreed_keys(left).await, ["/kept"]);
+}
