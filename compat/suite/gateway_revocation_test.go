@@ -182,3 +182,52 @@ func TestGatewayKeepsNoRightResumeOrPageAcrossARestoreOfEtcd(t *testing.T) {
 	code, next := fetch(t, z.client, "GET", fmt.Sprint(z.cache, maps, "?limit=1&continue=", at(decodeAll(first)[0], "metadata")["continue"]), "")
 	assert.Equal(t, http.StatusGone, code, next)
 }
+
+// The cache is paused until the new history has passed the old, so it knows of no revision that both have used.
+func TestGatewayPassesOnOnlyTheNewHistorysResumesAndPagesAfterARestoreOfEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	z := newZoo(t, harness.Newest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1))
+	cache := z.StartCaches(1)[0]
+	z.cache = cache.HTTP
+	const maps, events = inDefault + "configmaps", inDefault + "events"
+	create := func(count int) {
+		for range count {
+			z.write("POST", maps, `{"metadata":{"generateName":"c"}}`)
+			z.write("POST", events, `{"metadata":{"generateName":"e"},"involvedObject":{"namespace":"default"}}`)
+		}
+	}
+	// The unknown option has the second page passed on.
+	begin := func(kind string) (nextPage, resume string) {
+		_, first := fetch(t, z.client, "GET", z.cache+kind+"?limit=1&continue=", "")
+		list := decodeAll(first)[0]
+		return fmt.Sprint(z.cache, kind, "?unknown=1&limit=1&continue=", at(list, "metadata")["continue"]),
+			fmt.Sprint(z.cache, kind, "?watch=1&timeoutSeconds=1&resourceVersion=", revisionOf(list))
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	harness.MustRun(t, "", harness.Tool("etcdctl"), "--endpoints", etcd.Endpoint, "snapshot", "save", backup)
+	create(20)
+	z.awaitFromMemory(maps)
+	ourPage, _ := begin(maps)
+	theirPage, resume := begin(events)
+
+	cache.Signal(syscall.SIGSTOP)
+	z.APIServers[0].Crash()
+	restoreEtcd(t, etcd, backup)
+	z.APIServers[0].Launch().Await()
+	create(60)
+	cache.Signal(syscall.SIGCONT)
+	cache.AwaitOutput("starting over")
+	z.awaitOK(z.cache + maps)
+	z.awaitFromMemory(maps)
+	for _, old := range []string{ourPage, theirPage, resume} {
+		assert.Equal(t, http.StatusGone, statusOf(z.client, old), old)
+	}
+
+	create(1)
+	ourPage, _ = begin(maps)
+	theirPage, resume = begin(events)
+	for _, recent := range []string{ourPage, theirPage, resume} {
+		assert.Equal(t, http.StatusOK, statusOf(clientOver(t, z.ControlPlane, "h2"), recent), recent)
+	}
+}

@@ -68,6 +68,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paged list ended early once the cache had lost its own rights](later_page_skips_objects.md)
 - [A deleted CRD's watches ended cleanly without its deletions](deleted_kind_loses_deletions.md)
 - [A passed-on watch ended cleanly inside its initial state](paused_state_ends_cleanly.md)
+- [A passed-on watch ended cleanly inside a state whose objects share a revision](state_check_trusts_shared_revision.md)
 - [An overwritten pod looked deleted](overwritten_pod_looks_deleted.md)
 - [A label that was no string left its selector](odd_label_leaves_selector.md)
 - [A cache that has seen no write misses an older disk](quiet_cache_misses_rollback.md)
@@ -122,6 +123,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
+- [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_resume_below_noticed_restore.md)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 
 ## Security
@@ -271,6 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of an idle etcd, a watch from the current revision was cancelled](watch_at_compacted_head.md)
 - [Behind another cache, a continue token expired with that cache's window](pages_expire_behind_a_cache.md)
 - [After a restore of etcd, a cache served no old page](no_old_pages_after_etcd_restore.md)
+- [After a restore, a cache passed no later page on to kube-apiserver](gateway_pages_expire_after_restore.md)
 - [One client's wide list expired another's small token](wide_list_expires_small_token.md)
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)

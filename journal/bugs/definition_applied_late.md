@@ -12,7 +12,9 @@ Status: fixed.
 
 kube-apiserver does not say which generation of a CRD it applies. So a client that got the old form after the change, and moves to another cache before its own has listed again, looks there like one that got the new form.
 
-**Test.** `another_process_keeps_the_window_unless_it_shows_a_version_otherwise` in `crates/cache` failed with the fix taken out. The script is `bugs/scripts/definition_applied_late.py`. It passed twice, and three more runs gave no verdict, because the informer at kube-apiserver itself kept the old form. That also happened with a second kube-apiserver in the cache's place.
+**Test.** `another_process_keeps_the_window_unless_it_shows_a_version_otherwise` in `crates/cache` failed with the fix taken out. The script is `bugs/scripts/definition_applied_late.py`.
+It first waited for an informer at kube-apiserver to lose the default, and 4 of 16 runs gave no verdict. That informer can list before kube-apiserver has gone back, and then resumes at the same revision and keeps the old form.
+The script now waits for kube-apiserver's lists, so it judges the cache in those runs too. It failed 4 of 4 times on 0.4.0.
 
 **Cost.** Each new list is compared with the state. Records that both share with the mirror cost one comparison of pointers.
 

@@ -266,7 +266,7 @@ fn resource_path(request: &Parts) -> Vec<&str> {
 }
 
 pub fn continue_token(request: &Parts) -> Option<String> {
-    option(request, "continue")
+    option(request, "continue").filter(|token| !token.is_empty())
 }
 
 /// The first value of a query option, which is the one that kube-apiserver takes.

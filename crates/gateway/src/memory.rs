@@ -128,8 +128,8 @@ pub trait Memory: Send + Sync + 'static {
     /// How often the cache has seen the store's history replaced.
     fn restores(&self) -> u64;
 
-    /// Whether the store was restored, and has used this revision in both histories.
-    fn is_reissued(&self, revision: i64) -> bool;
+    /// Whether the store was restored, and this revision may be one of the replaced history.
+    fn may_be_from_before_restore(&self, revision: i64) -> bool;
 
     /// Notes in the store which defaults kube-apiserver applies, and returns the revision at which
     /// they last changed, or zero. If `have_changed`, that is now, whatever the store says. There is

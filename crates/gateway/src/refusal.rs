@@ -57,7 +57,7 @@ impl fmt::Display for Refusal {
             Self::ContinueExpired => formatter
                 .write_str("the continue token can no longer be used; start a new list without it"),
             Self::ResumeExpired => formatter.write_str(
-                "too old resource version: the store was restored, and has used it twice; list and watch on one connection",
+                "too old resource version: it may be from before a restore of the store; list and watch on one connection",
             ),
             Self::BrokenBody => formatter.write_str("the body of the request ended early"),
             Self::Loop => formatter.write_str(

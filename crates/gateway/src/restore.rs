@@ -1,8 +1,8 @@
-//! Keeps a watch that is passed on from resuming across a restore of the store, of which
-//! kube-apiserver knows nothing.
+//! Keeps a watch or a list that is passed on from continuing across a restore of the store, of
+//! which kube-apiserver knows nothing.
 //!
-//! A revision that both histories have used does not say what a client holds. But one whose connection
-//! has listed the same objects since the restore holds the new ones.
+//! A revision that both histories may have used does not say what a client holds. But one whose
+//! connection has listed the same objects since the restore holds the new ones.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -33,8 +33,8 @@ impl ListsSinceRestore {
         lists.insert(hash);
     }
 
-    pub fn has_list_for(&self, restores: u64, peer: &Peer, watch: &Parts) -> bool {
-        let hash = self.hash(restores, peer, watch);
+    pub fn has_list_for(&self, restores: u64, peer: &Peer, request: &Parts) -> bool {
+        let hash = self.hash(restores, peer, request);
         self.lists.lock().contains(&hash)
     }
 

@@ -13,7 +13,7 @@ use tidemark_gateway::{
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
 use tidemark_mirror::selection::Selection;
-use tidemark_mirror::{Era, Need, Settings, View};
+use tidemark_mirror::{Need, Settings, View};
 use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
 
@@ -230,8 +230,9 @@ impl Memory for GatewayMemory {
             .saturating_sub(tidemark_mirror::Era::FIRST.0)
     }
 
-    fn is_reissued(&self, revision: i64) -> bool {
-        self.cache.mirror.is_reissued(Revision(revision))
+    fn may_be_from_before_restore(&self, revision: i64) -> bool {
+        let (mirror, revision) = (&self.cache.mirror, Revision(revision));
+        self.restores() > 0 && (revision < mirror.first_revision() || mirror.is_reissued(revision))
     }
 
     async fn record_defaults(
@@ -251,8 +252,7 @@ impl Memory for GatewayMemory {
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {
         let (token, mirror) = (Continue::decode(token).ok()?, &self.cache.mirror);
-        let is_current =
-            token.identity == mirror.history().view().identity && mirror.era() == Era::FIRST;
+        let is_current = token.identity == mirror.history().view().identity;
         let key = token
             .next_key
             .strip_prefix(self.root.as_bytes())

@@ -22,7 +22,7 @@ use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
 use crate::memory::{KindFailing, OwnToken};
-use crate::pages::with_their_token;
+use crate::pages::{revision_in_their_token, with_their_token};
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::turns::{Taker, Turn};
@@ -132,7 +132,7 @@ impl Gateway {
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
         if !matches!(why, "not authenticated" | "not allowed") {
-            self.rule_out_resume_across_restore(visit)?;
+            self.rule_out_crossing_of_restore(visit)?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -209,19 +209,24 @@ impl Gateway {
         }
     }
 
-    fn rule_out_resume_across_restore(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
+    /// Refuses a resume, or a later page of kube-apiserver's, that may continue a replaced history.
+    fn rule_out_crossing_of_restore(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
         let (restores, request) = (self.memory.restores(), visit.request);
-        let revision = || option(request, "resourceVersion")?.parse().ok();
-        let may_cross = restores > 0
-            && PassedWatch::of(request).is_some_and(|watch| !watch.begins_with_state)
-            && revision().is_some_and(|it| self.memory.is_reissued(it))
+        if restores == 0 {
+            return Ok(());
+        }
+        let (revision, refusal) = match PassedWatch::of(request) {
+            Some(watch) if watch.begins_with_state => return Ok(()),
+            Some(_) => (
+                option(request, "resourceVersion").and_then(|it| it.parse().ok()),
+                Refusal::ResumeExpired,
+            ),
+            None => (revision_in_their_token(request), Refusal::ContinueExpired),
+        };
+        let may_cross = revision.is_some_and(|it| self.memory.may_be_from_before_restore(it))
             && !(visit.read).is_some_and(|read| self.routes.is_in_other_store(read))
             && !(self.lists_since_restore).has_list_for(restores, visit.peer, request);
-        if may_cross {
-            Err(Refusal::ResumeExpired)
-        } else {
-            Ok(())
-        }
+        if may_cross { Err(refusal) } else { Ok(()) }
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.
@@ -409,7 +414,7 @@ impl Gateway {
             return Ok(None);
         };
         let prefix = (self.routes.prefix_for_page(read, token.revision))
-            .filter(|_| !self.memory.is_reissued(token.revision));
+            .filter(|_| !self.memory.may_be_from_before_restore(token.revision));
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)

@@ -4,8 +4,9 @@ use bytes::{Bytes, BytesMut};
 
 use super::PassedWatch;
 use super::cbor;
-use super::state_check::MAX_CHECKED_OBJECTS;
+use super::state_check::{MAX_CHECKED_OBJECTS, VersionId};
 use crate::kinds::{Event, parse_event};
+use crate::showing::Version;
 
 /// The first byte of a WebSocket's closing frame.
 pub const CLOSE: u8 = 0x88;
@@ -59,16 +60,35 @@ fn from_type(event: &[u8]) -> Option<&[u8]> {
     }
 }
 
-/// The revision of the object that an event brings.
-fn revision_of(event: &[u8]) -> Option<i64> {
+/// The object that an event brings.
+fn version_in(event: &[u8]) -> Option<VersionId> {
     if let [0x0a | b'{', ..] = event {
         return match parse_event(Bytes::copy_from_slice(event)) {
-            Ok(Event::Written(version)) => Some(version.revision),
+            Ok(Event::Written(table)) if table.name.is_empty() => version_in_row(&table),
+            Ok(Event::Written(version)) => Some(VersionId::of(&version)),
             _ => None,
         };
     }
-    let revision = cbor::string_at(event, &["object", "metadata", "resourceVersion"])?;
-    str::from_utf8(revision).ok()?.parse().ok()
+    let metadata = |name| cbor::string_at(event, &["object", "metadata", name]);
+    let revision = str::from_utf8(metadata("resourceVersion")?).ok()?;
+    let namespace = metadata("namespace").unwrap_or_default();
+    Some(VersionId::new(
+        namespace,
+        metadata("name")?,
+        revision.parse().ok()?,
+    ))
+}
+
+/// A table names its one object in its row, unless the client has asked for `includeObject=None`.
+fn version_in_row(table: &Version) -> Option<VersionId> {
+    let json: serde_json::Value = serde_json::from_slice(&table.object).ok()?;
+    let metadata = |name| {
+        json["rows"][0]["object"]["metadata"][name]
+            .as_str()
+            .map(str::as_bytes)
+    };
+    let namespace = metadata("namespace").unwrap_or_default();
+    Some(VersionId::new(namespace, metadata("name")?, table.revision))
 }
 
 /// Follows a stream from event to event.
@@ -82,8 +102,8 @@ pub struct Events {
     pub has_sent: bool,
     /// A state consists of ADDED events, so any other kind of event shows that it is over.
     pub is_in_state: bool,
-    /// The revisions of the state's objects so far, for as long as a list could confirm them.
-    pub state: Option<Vec<i64>>,
+    /// The state's objects so far, for as long as a list could confirm them.
+    pub state: Option<Vec<VersionId>>,
     /// Whether a WebSocket's closing frame has come. That is not passed on.
     pub has_closed: bool,
 }
@@ -119,7 +139,7 @@ impl Events {
                 .any(is);
             self.state = self.state.take().and_then(|mut state| {
                 let has_room = self.is_in_state && state.len() < MAX_CHECKED_OBJECTS;
-                state.push(has_room.then(|| revision_of(&event[start..]))??);
+                state.push(has_room.then(|| version_in(&event[start..]))??);
                 Some(state)
             });
             if !(self.drops_bookmarks && is("BOOKMARK")) {

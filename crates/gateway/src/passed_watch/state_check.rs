@@ -4,6 +4,7 @@
 //! pauses until the watch's timeout ends it cleanly wherever it stands. So the same objects are listed.
 
 use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -30,8 +31,33 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const METADATA: &str =
     "application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1,application/json";
 
-/// Takes the revisions of the objects that were sent, and says whether the state had no others.
-pub type StateCheck = Box<dyn Fn(Vec<i64>) -> BoxFuture<'static, bool> + Send + Sync>;
+/// One version of one object. Its revision alone would not do, since one transaction can write many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct VersionId {
+    pub revision: i64,
+    name_hash: u64,
+}
+
+impl VersionId {
+    pub fn new(namespace: &[u8], name: &[u8], revision: i64) -> Self {
+        let name_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((namespace, name));
+        Self {
+            revision,
+            name_hash,
+        }
+    }
+
+    pub fn of(version: &Version) -> Self {
+        Self::new(
+            version.namespace.as_bytes(),
+            &version.name,
+            version.revision,
+        )
+    }
+}
+
+/// Takes the objects that were sent, and says whether the state had no others.
+pub type StateCheck = Box<dyn Fn(Vec<VersionId>) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// The check for the watch that `request` has just opened. It lists as the watch's caller.
 pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Parts) -> StateCheck {
@@ -69,14 +95,15 @@ pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Par
 
 /// Whether each listed object has been sent, or was no part of the state. The revisions make sure
 /// that a resume brings the latter, even if the clocks disagree.
-fn covers(sent: Vec<i64>, opened: SystemTime, listed: &[Version]) -> bool {
-    let (newest, sent) = (sent.iter().copied().max(), HashSet::<i64>::from_iter(sent));
+fn covers(sent: Vec<VersionId>, opened: SystemTime, listed: &[Version]) -> bool {
+    let newest = sent.iter().map(|it| it.revision).max();
+    let sent = HashSet::<VersionId>::from_iter(sent);
     let created = |it: &Version| {
         let object: serde_json::Value = serde_json::from_slice(&it.object).ok()?;
         humantime::parse_rfc3339(object["metadata"]["creationTimestamp"].as_str()?).ok()
     };
     let is_newcomer = |it: &Version| Some(it.revision) > newest && created(it) > Some(opened);
-    (listed.iter()).all(|it| sent.contains(&it.revision) || is_newcomer(it))
+    (listed.iter()).all(|it| sent.contains(&VersionId::of(it)) || is_newcomer(it))
 }
 
 /// The path and the selectors of the list whose objects a watch is about.
@@ -126,23 +153,25 @@ fn the_list_has_the_watchs_selectors_and_none_of_its_other_options() {
 #[test]
 fn only_an_object_that_came_after_the_watch_and_its_events_may_be_missing() {
     let opened = humantime::parse_rfc3339("2030-01-01T00:00:00Z").unwrap();
-    for (revision, year, is_covered) in [
-        (7, 2029, true),
-        (8, 2029, false),
-        (6, 2031, false),
-        (8, 2031, true),
+    for (name, revision, year, is_covered) in [
+        ("sent", 7, 2029, true),
+        ("other", 7, 2029, false),
+        ("sent", 8, 2029, false),
+        ("other", 8, 2029, false),
+        ("other", 6, 2031, false),
+        ("other", 8, 2031, true),
     ] {
         let object = format!(r#"{{"metadata":{{"creationTimestamp":"{year}-01-01T00:00:00Z"}}}}"#);
         let listed = Version {
             namespace: String::new(),
-            name: Vec::new(),
+            name: name.into(),
             revision,
             object: object.into(),
         };
         assert_eq!(
-            covers(vec![7], opened, &[listed]),
+            covers(vec![VersionId::new(b"", b"sent", 7)], opened, &[listed]),
             is_covered,
-            "{revision} {year}"
+            "{name} {revision} {year}"
         );
     }
 }

@@ -2,6 +2,7 @@ use std::future::{pending, ready};
 
 use http::Request;
 
+use super::state_check::VersionId;
 use super::*;
 
 const JSON: &str = "application/json";
@@ -20,7 +21,7 @@ fn event(content_type: &str, name: &str) -> Vec<u8> {
         // As from kube-apiserver: tagged, with bytes for strings, and its members in any order.
         let object =
             b"\xd9\xd9\xf7\xa2\x46object\xd9\xd9\xf7\xa2\x44type\x83\x19\x01\x00\xf6\x41\xa1";
-        let metadata = b"\x48metadata\xa1\x4fresourceVersion\x417\x44type";
+        let metadata = b"\x48metadata\xa2\x44name\x41a\x4fresourceVersion\x417\x44type";
         return [
             &object[..],
             metadata,
@@ -37,6 +38,11 @@ fn response(content_type: &str, chunks: Vec<io::Result<Vec<u8>>>) -> Response<Bo
     let body = Body::from_stream(futures::stream::iter(chunks));
     let response = Response::builder().header(CONTENT_TYPE, content_type);
     response.body(body).unwrap()
+}
+
+/// The object `a` at each of these revisions.
+fn versions(revisions: &[i64]) -> Vec<VersionId> {
+    Vec::from_iter(revisions.iter().map(|it| VersionId::new(b"", b"a", *it)))
 }
 
 /// What the client gets, and whether it ends cleanly.
@@ -103,7 +109,7 @@ async fn a_watch_that_should_move_first_finishes_its_state() {
 
 #[tokio::test(start_paused = true)]
 async fn a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly() {
-    let added = r#"{"type":"ADDED","object":{"metadata":{"resourceVersion":"7"}}}"#;
+    let added = r#"{"type":"ADDED","object":{"metadata":{"name":"a","resourceVersion":"7"}}}"#;
     for (content_type, options, listed, is_safe) in [
         (JSON, "", vec![7], true),
         (JSON, "", vec![7, 8], false),
@@ -119,7 +125,7 @@ async fn a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly() 
             sleep(10 * PAUSE_AFTER_STATE).await;
         };
         let response = response(content_type, Vec::new()).map(|_| Body::from_stream(chunks));
-        let check: StateCheck = Box::new(move |sent| Box::pin(ready(sent == listed)));
+        let check: StateCheck = Box::new(move |sent| Box::pin(ready(sent == versions(&listed))));
         let watch = watch(&format!("/api/v1/pods?watch=1{options}")).unwrap();
         let (_, is_clean) = read(watch.relay(response, None, Some(check), pending())).await;
         assert_eq!(is_clean, is_safe, "{content_type} {options}");
@@ -129,8 +135,9 @@ async fn a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly() 
 #[tokio::test(start_paused = true)]
 async fn a_watch_that_gets_no_bookmark_moves_once_a_list_shows_its_state_to_be_whole() {
     let added = |revision| {
-        format!(r#"{{"type":"ADDED","object":{{"metadata":{{"resourceVersion":"{revision}"}}}}}}"#)
-            + "\n"
+        format!(
+            r#"{{"type":"ADDED","object":{{"metadata":{{"name":"a","resourceVersion":"{revision}"}}}}}}"#
+        ) + "\n"
     };
     let chunks = async_stream::stream! {
         yield io::Result::Ok(added(7));
@@ -139,9 +146,24 @@ async fn a_watch_that_gets_no_bookmark_moves_once_a_list_shows_its_state_to_be_w
         pending::<()>().await;
     };
     let response = response(JSON, Vec::new()).map(|_| Body::from_stream(chunks));
-    let check: StateCheck = Box::new(|sent| Box::pin(ready(sent == [7, 8])));
+    let check: StateCheck = Box::new(|sent| Box::pin(ready(sent == versions(&[7, 8]))));
     let watch = watch("/api/v1/events?watch=1").unwrap();
     let reading = read(watch.relay(response, None, Some(check), ready(())));
     let got = tokio::time::timeout(100 * MIN_LIFETIME, reading).await;
     assert_eq!(got, Ok(((added(7) + &added(8)).into_bytes(), true)));
+}
+
+#[test]
+fn a_tables_state_can_be_checked_only_if_its_rows_name_their_objects() {
+    let named = r#"{"metadata":{"namespace":"n","name":"a"}}"#;
+    for (object, expected) in [
+        (named, Some(vec![VersionId::new(b"n", b"a", 7)])),
+        ("null", None),
+    ] {
+        let table =
+            format!(r#"{{"metadata":{{"resourceVersion":"7"}},"rows":[{{"object":{object}}}]}}"#);
+        let mut events = Events::new(watch("/api/v1/pods?watch=1").unwrap(), Framing::Lines);
+        events.whole_ones(format!("{{\"type\":\"ADDED\",\"object\":{table}}}\n").as_bytes());
+        assert_eq!(events.state, expected);
+    }
 }

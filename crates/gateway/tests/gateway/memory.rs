@@ -132,7 +132,7 @@ impl Memory for FakeMemory {
         self.0.lock().was_restored.into()
     }
 
-    fn is_reissued(&self, _: i64) -> bool {
+    fn may_be_from_before_restore(&self, _: i64) -> bool {
         self.0.lock().was_restored
     }
 
