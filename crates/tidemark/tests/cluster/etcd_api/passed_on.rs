@@ -283,7 +283,8 @@ async fn large_writes_that_wait_for_a_paused_member_keep_their_part_of_the_memor
     cluster.ready().await;
     let (etcd, value) = (cluster.caches[0].patient_etcd(), vec![0; 2 << 20]);
     let puts = (0..40).map(|_| etcd.try_put("/app/key", &value).boxed());
-    let (refusal, ..) = futures::future::select_all(puts).await;
+    // Dropping the others would cancel them, and so let those through that still wait for memory.
+    let (refusal, _, _others) = futures::future::select_all(puts).await;
     assert_eq!(refusal.unwrap_err().code(), Code::ResourceExhausted);
     // One client's share is 64 MiB.
     assert_eq!(arrived.load(SeqCst), 31);
