@@ -1,7 +1,7 @@
 # A balancer that does not slow a restart
 
 `deploy/haproxy.cfg` holds connections while no cache listens, sends the dials of one node to one cache, and has no limit of its own on
-connections. With 2,000 dials in an outage, the file of `c3b6403` closed all of them. This one closed 9 to 22, and sent the rest on when a cache listened.
+connections. With 2,000 dials in an outage, the file of `c3b6403` closed all of them. Its successor closed 9 to 22, and sent the rest on when a cache listened. [A later fix](bugs/balancer_closes_first_dials.md) holds those too.
 
 **Holding alone does not make a restart of real nodes shorter.** Every held dial becomes a handshake: 22 for each node, where the old file's closed connections
 left 8. It pays only with a cache that makes each node's first handshake before anybody's second.
@@ -24,7 +24,7 @@ are worth reading.
 | **A queue** | 9 to 22 | 0 to 1; 3 to 9 | 2.5%, for 1,980 |
 
 Retrying is simpler, but costs in proportion to the fleet: 8,000 real nodes would make 700,000 futile dials a second. Its closed dials are those that came before the health check
-had noticed. The new file marks a cache down after ten failed connections in a row, and those few are the ones that it still closes. With caches that started 150 ms apart, the queue
+had noticed. The new file marks a cache down after ten failed connections in a row, and those few were the ones that it still closed. With caches that started 150 ms apart, the queue
 was shared out as when they started together (740, 643 and 608 dials), because a client tries its own cache twice before another.
 
 `real-nodes --scale 0.04` on the servers of `c3b6403`, one run of each file side by side at a load of about 300:

@@ -309,6 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM cut the last bytes of a slow reader's list](stop_cuts_end_of_slow_list.md)
 - [A steady HTTP/2 reader had its lists reset as stalled](many_lists_on_one_connection.md)
 - [A steady WebSocket reader was cut off inside a large event](slow_websocket_is_dropped.md)
+- [The balancer closed the first dials of an outage](balancer_closes_first_dials.md)
 - [Some held clients never reached the one cache that was back](balancer_misses_only_cache.md)
 - [A node could tell whether another node's object exists](node_probes_others_objects.md)
 - [Some requests were neither audited nor counted as lost](own_paths_are_not_audited.md)
