@@ -85,5 +85,5 @@ Outlines are in no file: a member makes them again as it loads. Caches keep none
 ## Small values
 
 `--history-bytes` and `--window-bytes` counted events and not the tree nodes that checkpoints keep. For 200,000 scattered writes of 16 bytes, 54 MB were
-counted and 125 MB allocated. Each event now counts 384 bytes more (1de1474). Spacing checkpoints further apart would have removed that cost, but a read of
+counted and 125 MB allocated. Each event then counted 384 bytes more (1de1474), and [now 512](bugs/small_values_pass_sizing.md). Spacing checkpoints further apart would have removed that cost, but a read of
 the past would then undo up to 150,000 events.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Each event counts 512 bytes for its part of a checkpoint, and no longer 384.
 
-**Test.** Only `bugs/scripts/small_values_pass_sizing.py`, which takes 95 s. There is no quick test.
+**Test.** `crates/history/tests/memory.rs` compares the charge with the blocks that mimalloc hands out. At the old charge it counted 656 bytes for an event that takes 671. It used to count only the bytes asked for, and so passed. The script is `bugs/scripts/small_values_pass_sizing.py`, which takes 95 s.
 
 **Cost.** A window or a history of the same size holds about a sixth fewer small events, and 2% fewer of 5 KB.
