@@ -12,4 +12,6 @@ Status: fixed.
 
 **Test.** `an_exported_store_refuses_writes_at_every_member_and_its_backup_does_not`, and `bugs/scripts/exported_store_renews_leases.py`.
 
-**Cost.** None. An etcd that was imported still answers renewals under its alarm, which we cannot change.
+**Cost.** None.
+
+**What is left.** An etcd that was imported still answers renewals under its alarm, and has no call that stops them. That breaks no promise. The manual has the operator cut every writer off before the import and stop etcd after it. The alarm is a safeguard for a client that was forgotten all the same, and promises only that it loses no write.

@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix.** Every lease that is excused is ended in the copy. An import checks the source's events once more before it writes, so that it knows them all.
 
-**Test.** `an_import_fails_unless_it_was_only_the_expiry_of_a_lease` in `crates/tidemark/tests/cluster/store/late_writes.rs`. No test covers the export's side.
+**Test.** `an_import_fails_unless_it_was_only_the_expiry_of_a_lease` in `crates/tidemark/tests/cluster/store/late_writes.rs`. `an_export_ends_a_lease_in_the_copy_that_has_ended_at_the_source` covers the export.
 
 **Cost.** One more look at the source.
 
-**Tried and failed.** A lease that ends while the import writes its snapshot, later than the time it had left when it was read, still starts afresh in the store. Ending it would mean writing the snapshot again, which never finishes while leases keep expiring. [A later fix](move_misses_later_write.md) stops leases from ending at the source by then.
+**Tried and failed.** Ending a lease that runs out while the import writes its snapshot. That would mean writing the snapshot again, which never finishes while leases keep expiring. Since [a later fix](move_misses_later_write.md), no lease ends at the source by then. Only a rehearsal with `--keep-source-writable` is left, whose copy is not meant for use and may lack the source's last changes.

@@ -12,6 +12,8 @@ Status: fixed.
 
 **Test.** `a_leader_without_a_majority_ends_no_lease` in `crates/tidemark/tests/cluster/store/leases.rs`.
 
-**Cost.** Two small commits a second while any lease exists, and one commit's delay for each expiry. An outage of under a second can still count. Older members apply the empty command as it is.
+**Cost.** Two small commits a second while any lease exists, and one commit's delay for each expiry. Older members apply the empty command as it is.
+
+**What is left.** A stall that delays no empty expiry by 500 ms goes unnoticed, so up to a second of it counts. That ends no lease early, since a whole TTL has still passed since the last renewal. A renewal that reached the leader during the stall is also ahead of the expiry in the log, and voids it.
 
 **Tried and failed.** Nothing.

@@ -121,6 +121,44 @@ async fn an_export_fails_if_a_lease_ends_in_the_copy_during_the_comparison() {
 }
 
 #[tokio::test]
+async fn an_export_ends_a_lease_in_the_copy_that_has_ended_at_the_source() {
+    let source = stores(1, &["--first-revision=1"]).await;
+    let target = stores(1, &[]).await;
+    let (etcd, copy) = (source.stores[0].etcd(), target.stores[0].etcd());
+    let id = etcd.grant(1000).await;
+    put_on_lease(&etcd, "/late", id).await;
+    // It is revoked after it was copied, and looks as if its time had been up.
+    let url = go_between(&source, move |request| {
+        if !request.uri().path().ends_with("/LeaseTimeToLive") {
+            return Continue(request);
+        }
+        let etcd = etcd.clone();
+        let last_second =
+            tower::service_fn(move |_: tonic::Request<pb::LeaseTimeToLiveRequest>| {
+                let etcd = etcd.clone();
+                async move {
+                    let answer = time_to_live(&etcd, id).await;
+                    if answer.granted_ttl > 0 {
+                        REVOKE(etcd, id).await;
+                    }
+                    let ttl = answer.ttl.min(0);
+                    Ok(tonic::Response::new(pb::LeaseTimeToLiveResponse {
+                        ttl,
+                        ..answer
+                    }))
+                }
+            });
+        let mut server = tonic::server::Grpc::new(tonic_prost::ProstCodec::default());
+        Break(async move { server.unary(last_second, request).await }.boxed())
+    })
+    .await;
+    let etcd = &target.stores[0].url;
+    let export = ["export", "--endpoints", &url, "--etcd-servers", etcd];
+    tidemark(export).await.success();
+    assert_eq!(copy.get("/late").await, None);
+}
+
+#[tokio::test]
 async fn a_write_just_before_the_fence_fails_the_move_and_leaves_the_source_writable() {
     const GRANT: Write = |etcd, _| async move { _ = etcd.grant(1000).await }.boxed();
     for (write, complaint) in [(PUT, "/late changed"), (GRANT, "was granted")] {
