@@ -96,6 +96,11 @@ pub trait Backend: Send + Sync + 'static {
         0
     }
 
+    /// The same for members of the store that have restarted in turn. Zero says nothing.
+    fn cluster_run_id(&self) -> u64 {
+        0
+    }
+
     /// Whether it is a cache that has keys, and misses no objects among them.
     fn has_right_prefix(&self) -> bool {
         false

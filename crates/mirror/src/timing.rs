@@ -30,7 +30,7 @@ pub const SENTINEL_KEEP_ALIVE: Duration = Duration::from_secs(5);
 pub const REPLAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the mirror tries its home member again, and connects to those that it has lost.
 pub const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
-/// How often it checks its connections to the members that it is not using. No member restarts sooner.
+/// How often it checks its connections to the members that it is not using.
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// How often it reads the cluster's members. One of them must outlast the next change.
 pub const ROSTER_INTERVAL: Duration = Duration::from_secs(1);

@@ -4,6 +4,7 @@
 //! member adds no delay. Each submodule adds one concern to [`Engine`].
 
 mod cached_log;
+mod cluster_run;
 mod comparison;
 mod election;
 mod generations;
@@ -151,6 +152,8 @@ pub struct Engine<R: Send + 'static> {
     incarnation: u64,
     /// The tick at which this incarnation began.
     incarnated_at: u64,
+    /// Zero until it is known. See [`crate::Status::cluster_run_id`].
+    cluster_run_id: u64,
     generations: Generations,
     /// The number of ticks so far. However long this process stalls, that counts as one tick, so it
     /// does not mistake its own stall for silence from a peer.
@@ -236,6 +239,7 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation: random_id(&mut random),
             incarnated_at: 0,
+            cluster_run_id: 0,
             generations: Generations::default(),
             now: 0,
             raft: raft.expect("the settings are valid"),
@@ -415,6 +419,7 @@ impl<R: Send + 'static> Engine<R> {
         self.flush_proposals();
         self.replicate();
         self.update_readiness();
+        self.join_cluster_run();
         if std::mem::take(&mut self.reports_due) {
             self.send_reports();
         }
@@ -463,6 +468,7 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.status.send_modify(|status| {
             status.id = self.id;
             status.history = self.membership.history;
+            status.cluster_run_id = self.cluster_run_id;
             status.predecessors = self.membership.superseded.clone();
             let members = self.membership.members.iter();
             status.members = Vec::from_iter(members.map(|member| Member {

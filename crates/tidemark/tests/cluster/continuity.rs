@@ -181,6 +181,67 @@ async fn a_rolling_restart_costs_no_comparison() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_sleeps_through_a_rolling_restart_compares_nothing() {
+    let cluster = Cluster::start(3, 1).await;
+    let cache = &cluster.caches[0];
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["a"]);
+    cache.pause();
+    for store in cluster.stores.iter().chain(&cluster.stores) {
+        store.restart().await;
+    }
+    cluster.stores[0].etcd().put_eventually("/other", "").await;
+    cache.resume();
+    assert_eq!(names_once_served(cache).await, ["a"]);
+    assert!(!cache.log().contains("comparing"), "{}", cache.log());
+}
+
+/// Some member runs at every moment, but none that has the cache's history.
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_go_back_to_older_disks_in_turn_do_not_pass_for_a_rolling_restart() {
+    let cluster = Cluster::start(3, 1).await;
+    let (stores, cache) = (&cluster.stores, &cluster.caches[0]);
+    stores[0].etcd().put_pod("old", "n1").await;
+    stores.iter().for_each(Node::kill);
+    let disks = Vec::from_iter(stores.iter().map(Node::copy_disk));
+    stores.iter().for_each(Node::start);
+    cluster.ready().await;
+    stores[0].etcd().put_eventually(&pod_key("lost"), "").await;
+    eventually("the cache to have it", async || {
+        cache.etcd().try_get(&pod_key("lost")).await.ok()?
+    })
+    .await;
+    cache.pause();
+    stores[..2].iter().for_each(Node::kill);
+    for (store, disk) in stores.iter().zip(&disks) {
+        if store.is_running() {
+            store.kill();
+        }
+        store.restore_disk(disk);
+        if store.ip == stores[0].ip {
+            store.start();
+            until("it to have heard the last member", async || {
+                let reply = store.http().try_get("/readyz").await;
+                reply
+                    .is_ok_and(|it| it.text().contains("store-2") && !it.text().contains("store-3"))
+            })
+            .await;
+        }
+    }
+    stores[1..].iter().for_each(Node::start);
+    futures::future::join_all(stores.iter().map(Node::ready)).await;
+    for _ in 0..10 {
+        stores[0].etcd().put_eventually("/other", "").await;
+    }
+    cache.resume();
+    until("the refusal", async || {
+        cache.log().contains("is not the one")
+    })
+    .await;
+    assert_eq!(cache.http().get(PODS).await.status, 429);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cache_with_a_wider_prefix_learns_that_the_one_before_it_has_started_over() {
     let mut cluster = start_as_if_on_etcd(&[]).await;
     let disk = old_disk(&cluster).await;

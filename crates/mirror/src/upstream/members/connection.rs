@@ -54,7 +54,9 @@ pub struct Connection {
     pub greeted: ProbeResponse,
     /// The mirror's era and the server's run, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(Era, Run)>>,
-    /// The same, when its contents were found to differ from the mirror's.
+    /// What the member called the run of its cluster in that answer, or zero.
+    pub cluster_run_id: AtomicU64,
+    /// The same as `trusted_at`, when its contents were found to differ from the mirror's.
     pub differed_at: Mutex<Option<(Era, Run)>>,
     /// How long each step of a comparison may take.
     pub patience: Mutex<Patience>,
@@ -99,6 +101,7 @@ impl Connection {
             serial: connections.fetch_add(1, SeqCst) + 1,
             greeted,
             trusted_at: Mutex::default(),
+            cluster_run_id: 0.into(),
             differed_at: Mutex::default(),
             patience: Mutex::new(patience),
             roster: Mutex::default(),

@@ -34,6 +34,8 @@ pub struct Answer {
     pub is_cache: bool,
     pub member_id: u64,
     pub run: Run,
+    /// Alike on members that have restarted in turn. Zero says nothing.
+    pub cluster_run_id: u64,
     pub round_trip: Duration,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
@@ -123,6 +125,7 @@ impl Member {
     /// Notes that `answer` has come over `connection` from the history of `era`.
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
         *connection.trusted_at.lock() = Some((era, answer.run));
+        (connection.cluster_run_id).store(answer.cluster_run_id, Relaxed);
         *self.last_trusted.lock() = Some(connection.clone());
         self.has_diverged.store(false, Relaxed);
         self.note_seat(connection, answer.member_id);
@@ -265,6 +268,7 @@ impl Member {
                 is_cache,
                 member_id: header.member_id,
                 run,
+                cluster_run_id: answer.cluster_run_id,
                 round_trip,
                 is_replaced: false,
             };

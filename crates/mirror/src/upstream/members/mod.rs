@@ -185,7 +185,8 @@ impl Members {
     }
 
     /// Connects to each member soon after it has been restarted, and has a probe `vouch` for it. A rolling
-    /// restart would otherwise end with no known server, and a comparison of the whole state.
+    /// restart of caches, of etcd or of members before 0.5.0 would otherwise end with no known server,
+    /// and a comparison of the whole state.
     pub async fn stay_connected(&self, vouch: impl Fn()) -> Infallible {
         let vouch = &vouch;
         let keeping = self.all.iter().map(|member| {

@@ -1,10 +1,10 @@
 //! Decides whether an answer comes from the history that the mirror holds.
 //!
 //! A history is replaced only while its servers are down, so one run of a server has one history. A
-//! run is trusted if a trusted one answers a probe after it was seen, or else once it has shown that it
-//! has all that the mirror holds. A single member can also split off while the others run. Ours then
-//! has another identity. etcd may not, so it must also list the cluster's members. journal/trust.md
-//! has the argument.
+//! run is trusted if a trusted one answers a probe after it was seen, or if it says that its cluster has
+//! not been down since a trusted one answered. Otherwise it must show that it has all that the mirror
+//! holds. A single member can also split off while the others run. Ours then has another identity. etcd
+//! may not, so it must also list the cluster's members. journal/trust.md has the argument.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -157,7 +157,9 @@ impl Members {
         // It has had another history under this identity, so running beside the others proves nothing.
         let is_suspect =
             member.has_diverged.load(Relaxed) || (member.is_stray() && !answer.names_history);
-        if !is_suspect && self.is_vouched(connection, probe.era, answer.run) {
+        let ran_beside = self.is_vouched(connection, probe.era, answer.run)
+            || self.is_trusted_cluster_run(probe.era, answer.cluster_run_id);
+        if ran_beside && !is_suspect {
             return Ok(true);
         }
         // All members would otherwise send their whole state at once.
@@ -278,6 +280,10 @@ impl Members {
         vouched.era == era
             && (vouched.after + 1..=vouched.through).contains(&connection.serial)
             && Run::of(&connection.greeted) == run
+    }
+
+    fn is_trusted_cluster_run(&self, era: Era, id: u64) -> bool {
+        id != 0 && (self.trusted(era)).any(|(it, _)| it.cluster_run_id.load(Relaxed) == id)
     }
 
     /// Whether a cluster with these members lacks most members of the mirror's.
