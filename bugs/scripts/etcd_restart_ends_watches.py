@@ -1,7 +1,9 @@
 """A rolling restart of etcd ends no watch and fails no lock waiter at a cache: the stream ends with Unavailable, and is resumed.
 
 etcd has TLS on its client port, as under kubeadm, and each member gets SIGTERM in turn. etcdctl watches a key outside --prefix and waits
-for a lock there, at the cache and, for comparison, at etcd. Another etcdctl watches a cached key. CONTROL=1 uses SIGKILL instead.
+for a lock there, at the cache. Another etcdctl watches a cached key. All three must still work afterwards. CONTROL=1 uses SIGKILL instead.
+
+A watch straight at etcd is no control: etcdctl gives it up if it resumes on a member that knows no leader at that moment.
 """
 
 import os
@@ -38,8 +40,10 @@ def check(rig):
         )  # fmt: skip
 
     def ask(*args):
-        run = lambda: subprocess.run([*map(str, AT_ETCD), *args], cwd=rig.dir, capture_output=True).returncode == 0
-        need(until(run, 30), f"etcdctl {args[0]} failed")
+        run = lambda: subprocess.run([*map(str, AT_ETCD), *args], cwd=rig.dir, capture_output=True, text=True)
+        answer = until(lambda: (done := run()).returncode == 0 and done, 30)
+        need(answer, f"etcdctl {args[0]} failed")
+        return answer.stdout
 
     members = {port: member(port) for port in ETCDS}
     ask("put", "/registry/a", "1")
@@ -48,13 +52,18 @@ def check(rig):
     rig.ready(FULL)
     ask("put", "/app/lock/holder", "")
     clients = {
-        "the watch at etcd": launch(rig, "the watch at etcd", *AT_ETCD, "watch", "/app/a"),
-        "the lock waiter at etcd": launch(rig, "the lock waiter at etcd", *AT_ETCD, "lock", "--ttl", 120, "/app/lock"),
         "the watch of a passed-on key": launch(rig, "the watch of a passed-on key", *AT_CACHE, "watch", "/app/a"),
         "the watch of a cached key": launch(rig, "the watch of a cached key", *AT_CACHE, "watch", "/registry/a"),
         "the lock waiter": launch(rig, "the lock waiter", *AT_CACHE, "lock", "--ttl", 120, "/app/lock"),
     }
-    time.sleep(2)
+    log = lambda name: (rig.dir / f"{name}.log").read_text()
+
+    def both_watches_get(value):
+        ask("put", "/app/a", value), ask("put", "/registry/a", value)
+        return all(value in log(name) for name in clients if "watch" in name)
+
+    need(until(lambda: both_watches_get("before"), 30), "the watches did not open")
+    need(until(lambda: len(ask("get", "--prefix", "--keys-only", "/app/lock/").split()) == 2, 30), "nobody waits for the lock")
     # The stream may also be cut before etcd ends it, which does no harm. So there are two rounds.
     for port in ETCDS * 2:
         members[port].kill() if os.environ.get("CONTROL") else members[port].terminate()
@@ -63,10 +72,13 @@ def check(rig):
         ask("endpoint", "health")
         time.sleep(1)
         if ended := [name for name, client in clients.items() if client.poll() is not None]:
-            need(not any(name.endswith("at etcd") for name in ended), f"{ended} ended, also without a cache")
-            said = lambda name: next(it for it in (rig.dir / f"{name}.log").read_text().splitlines() if it[:1] != "{")[:120]
+            said = lambda name: " ".join(log(name).splitlines()[-2:])[:120]
             return [f"{name} ended for good: {said(name)}" for name in ended]
-    return []
+    if not until(lambda: both_watches_get("afterwards"), 30):
+        return ["a watch gets no more events"]
+    ask("del", "/app/lock/holder")
+    has_lock = lambda: any(line.startswith("/app/lock/") for line in log("the lock waiter").splitlines())
+    return ["the waiter does not get the free lock"] * (not until(has_lock, 30))
 
 
 main(check)
