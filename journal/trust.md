@@ -12,11 +12,12 @@ histories that it takes on. So trust is given to a *run*: a process, and that co
 | --- | --- |
 | The run was trusted before | The assumption. Tidemark's servers name their run in each answer, so a new connection or a proxy changes nothing |
 | A trusted run answered a probe after this run was seen | A history is replaced only while its servers are down. Both ran at one time, in one cluster |
+| It names the same run of its cluster as a trusted run did | The same argument, with the members as witnesses. A member takes that id only once it has caught up, from a voter of its history that it hears at that time |
 | It has the cache's latest events, and at the cache's revision every key, revision and value of its state | The feed then goes on from a state that this history really had |
 
 "One cluster" is the identity, for our store. An etcd that splits off can keep that, so it must also list at least half of the known members. A cache in front of etcd is asked for that list too.
 
-Every 0.2 s the cache connects to the members that have been restarted, so a rolling restart stays within the second case.
+A rolling restart of our store stays within the third case. Other servers name no run of a cluster, so every 0.2 s the cache connects to those that have been restarted, which keeps it within the second.
 
 etcd names no run. There each connection for probes holds a watch open. A proxy can keep a connection open across a restart, but not a
 stream, and its reset arrives before any later answer.
@@ -43,7 +44,7 @@ majority. A voter's *seat* is taken by a history in two ways:
 - That history answers at the address where the voter last answered, or at the one that the cluster lists for it. An address loses its seat when its member is removed or moves.
 - That history lists the voter's address as a member. It has answered a linearizable read, so most of its members are up. Those outside the old cluster are subtracted.
 
-So a stray takes at most one seat, and former addresses take none, however many of `--upstream` they are. The history must also answer at a configured address, or [under the known ids](bugs/assumed_restore_strands_moved_cache.md). One member is still enough for a history that an overrule made from the cache's.
+So a stray takes at most one seat, and former addresses take none, however many of `--upstream` they are. The history must also answer at a configured address, or [under the known ids](bugs/assumed_restore_strands_moved_cache.md). One member is still enough for a history that an overrule made from the cache's, or [in its place](bugs/second_overrule_strands_caches.md).
 
 A cache that knows no voters counts the addresses in `--upstream`, silent ones too: at its start, behind caches, and if etcd hides its members.
 

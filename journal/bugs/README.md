@@ -59,6 +59,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch resumed across a change of its collection's definition](resume_across_new_definition.md)
 - [A cache leaves its store for an empty cluster at former addresses](caches_follow_former_addresses.md)
 - [A stray at the only address replaces the members that a cache knows](stray_wins_at_only_address.md)
+- [A stray behind an HTTP/2 proxy told a cache who the members were](stray_behind_proxy_names_the_members.md)
+- [A fork confirmed a renewal through a cache that was comparing its state](fork_confirms_renewal.md)
 - [A stray wins beside a cache that is starting](stray_wins_beside_starting_cache.md)
 - [Go's mutex could lose the key that it had taken over from a failed Lock call](go_mutex_loses_adopted_key.md)
 - [A cache follows a stray through another cache](stray_wins_through_a_cache.md)
@@ -192,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore, empty members joined the former history](restore_with_forgotten_member.md)
 - [A quick move of all members leaves a cache without its store](caches_miss_quick_move.md)
 - [A cache does not follow the overrule of a member of 0.3.0](overrule_during_upgrade.md)
+- [Caches did not follow a second overrule after the first one's founder had died](second_overrule_strands_caches.md)
 - [A stream with passed-on watches hung with no error](passed_on_watches_hang.md)
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
@@ -244,6 +247,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New members made a starting cache of 0.4.0 fail every node](old_cache_fails_all_nodes.md)
 - [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
 - [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
+- [A busy cache still compared its state after a rolling restart](busy_cache_misses_rolling_restart.md)
+- [Writes through a cache wait while it compares its state](writes_wait_for_comparison.md) (a cost, and no bug)
 - [An empty member joined an interrupted overrule](empty_member_joins_abandoned_overrule.md)
 - [After an interrupted overrule, an empty member does not bring the store back](abandoned_overrule_waits_for_empty_member.md)
 - [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** A watcher that stalls inside such a revision holds up to 120 KiB instead of 60. A full cache copies each chunk for an edge once more.
 
-**Tried and failed.** The first fix changed only the full cache. Through an edge, 5 or 6 of about 80 chunks still ended badly on a release build.
+**Tried and failed.** Changing only the full cache. Through an edge, 5 or 6 of about 80 chunks then ended badly on a release build, until the edge too passed on only whole ones.

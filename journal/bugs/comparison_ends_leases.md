@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** The [comparison after losing touch](quiet_cache_misses_rollback.md) held back every call to a server that it had not yet cleared.
 
-**Fix.** Renewals go over the connection of the comparison (`Members::channel_for_renewals`). That server has shown the cache's identity and members, and a revision that is high enough. A renewal does no harm even at a wrong server. An answer that the lease has ended is not believed, and is asked for again in the usual way. A cache behind that cache uses the connection that it last trusted, whose probes time out meanwhile.
+**Fix.** Renewals go over the connection of the comparison (`Members::channel_for_renewals`). That server has shown the cache's identity, a revision that is high enough, and [that most voters stand behind it](fork_confirms_renewal.md). An answer that the lease has ended is not believed, and is asked for again in the usual way. A cache behind that cache uses the connection that it last trusted, whose probes time out meanwhile.
 
 **Test.** `leases_are_renewed_through_a_cache_that_is_comparing_its_state`, and `bugs/scripts/comparison_ends_leases.py`.
 
-**Cost.** If the comparison then fails, a holder may have been told of a renewal by that server, as its direct clients are. Writes still wait for the comparison, since a wrong server would lose them.
+**Cost.** None. [Writes still wait](writes_wait_for_comparison.md) for the comparison.
 
 **Considered and not built.** Sending renewals to every address. A fork that no probe has met yet could then confirm one.

@@ -12,7 +12,7 @@ Status: fixed.
 
 **Test.** `etcd_api::passed_on::a_passed_on_watch_that_ends_with_no_status_can_be_resumed` failed without the fix. The script is `bugs/scripts/etcd_restart_ends_watches.py`.
 
-Since the fix that script has given no verdict in five runs, because its own comparison, a watch straight at etcd, ended first. Without its two clients at etcd it passed twice, and failed on 0.4.0.
+That script first had two more clients straight at etcd, and gave no verdict if one of them ended. etcdctl gives a watch up if it resumes on a member that knows no leader at that moment, which is likely on a busy machine. They could only excuse a fault, and are gone. The script now also checks that the watches get events and the waiter its lock afterwards. It fails on 0.4.0.
 
 **Cost.** None.
 

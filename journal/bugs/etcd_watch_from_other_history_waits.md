@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A watch from a future revision waits, as in etcd. Our first revision comes from the clock, so another history can be billions ahead.
 
-**Fix.** A watch that starts over a million revisions beyond a head that has just been proven is cancelled as compacted. A nearer one still waits. It may come from a cluster that was founded under a second later, but a bare revision cannot tell that from a watch that is meant to wait.
+**Fix.** A watch that starts over a million revisions beyond a head that has just been proven is cancelled as compacted. A nearer one waits, as etcd's API promises, and then gets every change of this store after its revision. A bare revision cannot tell it from one of a cluster that was founded under a second later. No client of this store holds such a revision, since a restore, an import and an overrule all go on at a higher one.
 
 **Test.** `etcd_api::stream_requests::a_watch_from_far_beyond_the_store_is_cancelled_and_one_from_just_beyond_it_waits` hung without the fix. The script is `bugs/scripts/etcd_watch_from_other_history_waits.py`.
 

@@ -14,6 +14,8 @@ Status: fixed.
 
 **Test.** `upstream_watch::a_filled_cache_stops_asking_for_previous_versions_before_the_next_write`.
 
+**Cost.** None. The cache opens the same second watch, only sooner.
+
 **Tried and failed.** Waiting longer for an etcd that is alive. With 1.5 s of silence allowed, nothing changed. With 5 s, the cache took 7 to 8 s instead of 4 to 5, since it now waited for the previous versions. That showed the cause. The longer wait was taken out again, and with it its test, `an_etcd_that_answers_probes_is_not_left_while_it_builds_a_response`. A silent etcd is left after 0.3 s, as in 0.4.0.
 
 ## An old resume stalls etcd's writes
@@ -26,7 +28,7 @@ True, and no bug. It happens if the edge loses its window or the slice before th
 
 ## The simulation fails with many large objects and slow readers
 
-With 60% of objects large and nine readers in ten slow, 24 of 200 seeds stopped because the simulation's own etcd client took no answer over 4 MiB. It now takes any, as etcd's client does. Of seeds 200..600, none then got a wrong answer, and six had a late reader:
+With 60% of objects large and nine readers in ten slow, 24 of 200 seeds stopped because the simulation's own etcd client took no answer over 4 MiB. It now takes any, as etcd's client does. Of seeds 200..600, none then got a wrong answer, and six had a late reader. Each was held up by the simulation's own client or links, and a delay breaks no promise:
 
 | Seeds | What the late reader met |
 | --- | --- |

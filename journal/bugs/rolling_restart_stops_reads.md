@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A cache connected to a restarted member only every 10 to 20 s. When its own member went last, it knew none of the processes.
 
-**Fix.** It checks its idle connections every 0.2 s, replaces a broken one, and sends a probe at once, which vouches for it.
+**Fix.** It checks its idle connections every 0.2 s, replaces a broken one, and sends a probe at once, which vouches for it. That left a race, which members now [remove themselves](busy_cache_misses_rolling_restart.md).
 
 **Test.** `continuity::a_rolling_restart_costs_no_comparison`.
 

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `crates/tidemark/tests/cluster/needless_relists.rs`: `in_front_of_etcd_the_current_revision_can_be_watched_although_it_is_compacted`, and `a_history_that_lies_above_the_replaced_one_is_served_from_further_back` in `crates/mirror/src/phase.rs`.
 
-**Cost.** Each such watch holds a stream on etcd for as long as it lasts. After a restore without `--bump-revision` the watch is still cancelled until the next write.
+**Cost.** Each such watch holds a stream on etcd for as long as it lasts. After a restore without `--bump-revision`, which the promises exclude, the watch is cancelled until the next write. That is the right answer there: the replaced history had that revision too, so the client may be resuming from it.
 
 **Tried and failed.** Nothing.

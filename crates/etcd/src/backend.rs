@@ -158,7 +158,8 @@ pub trait Upstream: Send + Sync + 'static {
     /// the shared connection's flow-control window.
     fn dedicated_channel(&self) -> Channel;
 
-    /// While [`Upstream::channel`] leads nowhere, a connection to a server that is most likely the store.
+    /// While [`Upstream::channel`] leads nowhere, a connection to a server beside which no other
+    /// can be the store.
     fn channel_for_renewals(&self) -> Option<Channel> {
         None
     }

@@ -200,7 +200,7 @@ async fn renew<B: Backend>(
             if call.route.spares_secrets && !call.front.backend.names_history() {
                 require_no_secret(call, &**upstream, request.id).await?;
             }
-            // A renewal does no harm at a wrong server. But only the store may say that a lease has ended.
+            // Only a server whose history is known to be the cache's may say that a lease has ended.
             if let Some(channel) = upstream.channel_for_renewals()
                 && let Ok(answer @ LeaseKeepAliveResponse { ttl: 1.., .. }) =
                     call.ask_once(channel, call.method.path, request).await

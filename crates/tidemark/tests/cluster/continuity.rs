@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::pending;
 use tempfile::TempDir;
+use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, PutRequest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::harness::*;
 use crate::strays::names_once_served;
@@ -351,19 +352,25 @@ async fn a_cache_that_loses_etcd_while_it_copies_assumes_no_restore() {
     assert_eq!(event["object"]["metadata"]["name"], "b", "{event}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn leases_are_renewed_through_a_cache_that_is_comparing_its_state() {
-    let mut cluster = Cluster::start(1, 0).await;
+/// Like [`resettable`] for the first store, with a switch that leaves reads unanswered.
+async fn stalling_comparisons(cluster: &Cluster) -> (String, Arc<Notify>, Arc<AtomicBool>) {
     let holds_pages = Arc::new(AtomicBool::new(false));
     let holds = holds_pages.clone();
-    let server = go_between(&cluster, move |request| {
+    let server = go_between(cluster, move |request| {
         match request.uri().path().ends_with("KV/Range") && holds.load(SeqCst) {
             true => Break(pending().boxed()),
             false => Continue(request),
         }
     })
     .await;
-    let (url, reset) = resettable(&cluster, &server).await;
+    let (url, reset) = resettable(cluster, &server).await;
+    (url, reset, holds_pages)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leases_are_renewed_through_a_cache_that_is_comparing_its_state() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (url, reset, holds_pages) = stalling_comparisons(&cluster).await;
     let upstream = cluster.add_cache(&url, &[]).proxied_etcd_url.clone();
     cluster.add_cache(&upstream, &[]);
     cluster.caches.iter().for_each(Node::start);
@@ -384,4 +391,64 @@ async fn leases_are_renewed_through_a_cache_that_is_comparing_its_state() {
         assert_eq!(cache.etcd().renew(lease).await, Some(600));
     }
     assert_eq!(first.etcd().renew(lease + 1).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_waits_for_the_comparison_for_a_limited_time_and_is_never_applied_once_refused() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (url, reset, holds_pages) = stalling_comparisons(&cluster).await;
+    cluster.add_cache(&url, &[]).start();
+    cluster.ready().await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    holds_pages.store(true, SeqCst);
+    store.kill();
+    reset.notify_waiters();
+    store.restart().await;
+    until("the comparison", async || cache.log().contains("comparing")).await;
+    let put = PutRequest {
+        key: "/refused".into(),
+        ..PutRequest::default()
+    };
+    let mut kv = cache.patient_etcd().kv();
+    let refusal = patiently("a refusal", kv.put(put)).await.unwrap_err();
+    assert_eq!(refusal.code(), Code::Unavailable, "{refusal}");
+    holds_pages.store(false, SeqCst);
+    reset.notify_waiters();
+    cache.etcd().put_eventually("/later", "").await;
+    assert_eq!(store.etcd().get("/refused").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_is_being_compared_confirms_no_renewal() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let lease = cluster.stores[0].etcd().grant(600).await;
+    let disk = old_disk(&cluster).await;
+    let first = format!("store-1={}", cluster.stores[0].proxied_url);
+    let added = cluster.add_store(&[]);
+    let members = format!("{first},{}={}", added.name, added.proxied_url);
+    added.arguments.lock().extend(["--members".into(), members]);
+    let (fork, added) = (&cluster.stores[0], &cluster.stores[1]);
+    let add = ["member", "add", &added.name, &added.proxied_url];
+    tidemark([&add[..], &["--endpoints", &fork.url]].concat())
+        .await
+        .success();
+    added.start();
+    added.ready().await;
+    fork.etcd()
+        .lease()
+        .lease_revoke(LeaseRevokeRequest { id: lease })
+        .await
+        .unwrap();
+    let (url, reset, holds_pages) = stalling_comparisons(&cluster).await;
+    cluster.add_cache(&url, &[]).start();
+    cluster.ready().await;
+
+    let (fork, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    holds_pages.store(true, SeqCst);
+    cluster.stores.iter().for_each(Node::kill);
+    reset.notify_waiters();
+    go_back(fork, &disk).await;
+    assert_eq!(fork.etcd().renew(lease).await, Some(600));
+    until("the comparison", async || cache.log().contains("comparing")).await;
+    assert_eq!(cache.patient_etcd().renew(lease).await, None);
 }

@@ -127,6 +127,23 @@ async fn a_stray_at_the_only_address_does_not_replace_the_members_that_a_cache_k
     assert_eq!(names_once_served(cache).await, ["a"]);
 }
 
+/// An HTTP/2 proxy keeps the paused cache's connection open.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stray_behind_a_proxy_does_not_tell_a_cache_who_the_members_are() {
+    let mut cluster = Cluster::start(3, 0).await;
+    cluster.stores[1].etcd().put_pod("a", "n1").await;
+    let proxy = go_between(&cluster, Continue).await;
+    cluster.add_cache(&proxy, &[]).start();
+    cluster.ready().await;
+    let (cache, good) = (&cluster.caches[0], &cluster.stores[1..]);
+    cluster.separate(cache, good, Link::Cut);
+    cache.pause();
+    split_off(&cluster).await;
+    cache.resume();
+    let list = cache.http().get(PODS).await;
+    assert_eq!(list.status, 429, "{}", list.text());
+}
+
 #[tokio::test]
 async fn a_cache_with_a_wider_prefix_starts_while_one_of_its_two_caches_is_down() {
     let mut cluster = Cluster::start(1, 2).await;
@@ -173,13 +190,7 @@ async fn a_cache_that_follows_a_stray_etcd_is_a_stray_too() {
     assert_eq!(outer.metric(STRAYS).await, 1.0);
 }
 
-#[tokio::test]
-async fn a_cache_follows_an_overrule_that_only_one_member_serves() {
-    let cluster = Cluster::start(3, 1).await;
-    let (survivor, cache) = (&cluster.stores[0], &cluster.caches[0]);
-    survivor.etcd().put_pod("a", "n1").await;
-    assert_eq!(cache.http().names(PODS).await, ["a"]);
-    cluster.stores[1..].iter().for_each(Node::kill);
+async fn overrule(survivor: &Node) {
     survivor.kill();
     survivor.start();
     survivor.listening().await;
@@ -191,6 +202,29 @@ async fn a_cache_follows_an_overrule_that_only_one_member_serves() {
     ];
     until("the overrule", async || tidemark(overrule).await.succeeded).await;
     survivor.ready().await;
+}
+
+#[tokio::test]
+async fn a_cache_follows_a_second_overrule_after_the_first_founder_has_died() {
+    let cluster = Cluster::start(3, 1).await;
+    let cache = &cluster.caches[0];
+    cluster.stores.iter().for_each(Node::kill);
+    for (founder, name) in cluster.stores.iter().zip(["first", "second"]) {
+        overrule(founder).await;
+        founder.etcd().put_pod(name, "n1").await;
+        assert_eq!(names_once_served(cache).await, [name]);
+        founder.kill();
+    }
+}
+
+#[tokio::test]
+async fn a_cache_follows_an_overrule_that_only_one_member_serves() {
+    let cluster = Cluster::start(3, 1).await;
+    let (survivor, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    survivor.etcd().put_pod("a", "n1").await;
+    assert_eq!(cache.http().names(PODS).await, ["a"]);
+    cluster.stores[1..].iter().for_each(Node::kill);
+    overrule(survivor).await;
     survivor.etcd().put_pod("b", "n1").await;
     assert_eq!(names_once_served(cache).await, ["a", "b"]);
 }

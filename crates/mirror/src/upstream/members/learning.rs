@@ -38,11 +38,11 @@ impl Member {
 }
 
 impl Members {
-    /// Reads the members from the one that was believed last. Call it only while proofs are fresh.
+    /// Reads the members from the one that was believed last. They count once it is believed again.
     pub async fn learn(&self) {
         let believed = self.believed.lock().clone();
-        if let Some(believed) = believed.filter(|it| it.roster.lock().is_some()) {
-            _ = believed.read_roster().await;
+        if let Some(believed) = believed.filter(|it| it.roster.is_some()) {
+            _ = believed.connection.read_roster().await;
         }
     }
 
@@ -104,7 +104,7 @@ impl Members {
 
     /// The cluster's members, if the mirror follows them itself and not through caches.
     pub(super) fn roster(&self) -> Option<Arc<Roster>> {
-        let believed = self.believed.lock().clone().filter(|it| !it.is_cache())?;
-        believed.roster.lock().clone()
+        let believed = self.believed.lock().clone()?;
+        believed.roster.filter(|_| !believed.connection.is_cache())
     }
 }

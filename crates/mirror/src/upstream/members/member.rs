@@ -1,7 +1,7 @@
 //! One upstream server: its connections, and its revision probe.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -15,6 +15,7 @@ use tonic::transport::Channel;
 
 use super::connection::{Connection, Run, explain, is_broken};
 use super::learning::Place;
+use super::trust::Candidate;
 use super::version::check_version;
 use crate::Era;
 use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
@@ -57,6 +58,8 @@ pub struct Member {
     pub(super) last_trusted: Control,
     /// The first unbroken connection to a member that records no overrules. See [`Member::was_overruled`].
     first_unrecorded: Control,
+    /// Its answer, for as long as that waits for a comparison.
+    pub(super) candidate: Mutex<Weak<Candidate>>,
     passing_on: Mutex<Channel>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
@@ -91,6 +94,7 @@ impl Member {
             control,
             last_trusted: Mutex::default(),
             first_unrecorded: Mutex::default(),
+            candidate: Mutex::default(),
             has_diverged: false.into(),
             is_stray: false.into(),
             is_cache: false.into(),

@@ -25,12 +25,11 @@ use tidemark_history::{HistoryId, KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
 
-use self::connection::Connection;
 pub use self::connection::greet;
 pub use self::member::{Answer, Member};
-use self::trust::Vouched;
+use self::probing::Believed;
+use self::trust::{Candidate, Vouched};
 use self::witness::Witness;
 use crate::slices::{Slices, Sources};
 use crate::timing::{BULK_SILENCE, MISSED_HEARTBEAT, RECONNECT_INTERVAL, TRICKLE_FACTOR};
@@ -50,8 +49,7 @@ pub struct Members {
     /// The serial number of the latest connection to any member.
     connections: Arc<AtomicU64>,
     vouched: watch::Sender<Vouched>,
-    /// The connection whose answer was believed last.
-    believed: Mutex<Option<Arc<Connection>>>,
+    believed: Mutex<Option<Believed>>,
     /// The latest survey found that the history of this era is to be replaced.
     outvoted: Mutex<Era>,
     /// With the next two, what an unknown server is compared with.
@@ -61,8 +59,8 @@ pub struct Members {
     is_edge: bool,
     /// Held during such a comparison.
     comparing: tokio::sync::Mutex<()>,
-    /// Leads to the server that is being compared, if nothing speaks against it so far.
-    being_compared: Mutex<Weak<Channel>>,
+    /// The server that is being compared, if nothing speaks against it so far.
+    being_compared: Mutex<Weak<Candidate>>,
     /// See [`Members::doubts`].
     doubts: AtomicU64,
     /// How long the last few probes took that were believed.
@@ -169,7 +167,7 @@ impl Members {
     /// The histories that the mirror's has replaced, as far as upstream records them.
     pub fn predecessors(&self) -> Vec<HistoryId> {
         let believed = self.believed.lock().clone();
-        believed.map_or(Vec::new(), |it| it.predecessors.lock().clone())
+        believed.map_or(Vec::new(), |it| it.predecessors)
     }
 
     /// Connects to every member that has no connection for probes. The next probe vouches for those,

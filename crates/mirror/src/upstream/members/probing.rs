@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use futures::stream::select_all;
 use futures::{Stream, StreamExt};
+use tidemark_history::HistoryId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Members;
 use super::connection::Connection;
 use super::member::{Answer, Member};
+use super::roster::Roster;
 use super::vote::{Election, Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
@@ -26,6 +28,15 @@ pub(super) struct Reply {
     pub connection: Arc<Connection>,
     /// Which history it comes from, unless that is the mirror's.
     pub vote: Option<Vote>,
+}
+
+/// The connection whose answer was believed last, and what its server had said by then. Through a
+/// proxy, the same connection may lead to a stray later.
+#[derive(Clone)]
+pub(super) struct Believed {
+    pub connection: Arc<Connection>,
+    pub roster: Option<Arc<Roster>>,
+    pub predecessors: Vec<HistoryId>,
 }
 
 impl Members {
@@ -78,13 +89,14 @@ impl Members {
                     },
                 }
             }
-            let winner = self.winner_of(probe, &dissent, !was_tried.contains(&false));
+            let is_silent = began.elapsed() > PROBE_TIMEOUT;
+            let winner = self.winner_of(probe, &dissent, !was_tried.contains(&false), is_silent);
             if let (None, Some(stray)) = (winner, voter) {
                 self.try_elsewhere(stray);
             }
             match winner {
                 Some(winner) if !awaits_home => return Ok(self.adopt(probe, &dissent, winner)),
-                None if !has_warned && began.elapsed() > PROBE_TIMEOUT && !dissent.is_empty() => {
+                None if !has_warned && is_silent && !dissent.is_empty() => {
                     has_warned = true;
                     tracing::error!(
                         "too few members serve the same history, so none is believed; start the others, or restart this cache with an --upstream that names the right ones"
@@ -111,7 +123,7 @@ impl Members {
             reply.vote.is_some().then_some(reply)
         });
         let dissent = Vec::from_iter(join_all(asking).await.into_iter().flatten());
-        if self.winner_of(probe, &dissent, true).is_some() {
+        if self.winner_of(probe, &dissent, true, false).is_some() {
             *self.outvoted.lock() = probe.era;
         }
     }
@@ -187,19 +199,43 @@ impl Members {
     }
 
     /// All replies in `dissent` are votes.
-    fn winner_of(&self, probe: Probe, dissent: &[Reply], has_tried_all: bool) -> Option<usize> {
-        let roster = self.roster();
-        let election = Election {
+    fn winner_of(
+        &self,
+        probe: Probe,
+        dissent: &[Reply],
+        has_tried_all: bool,
+        is_silent: bool,
+    ) -> Option<usize> {
+        let votes = Vec::from_iter(dissent.iter().flat_map(|reply| &reply.vote));
+        self.count_votes(probe, &votes, |election| {
+            let silent_at = is_silent.then_some(probe.known);
+            Election {
+                has_tried_all,
+                silent_at,
+                ..election
+            }
+            .winner()
+        })
+    }
+
+    /// Has `judge` count the `votes` by what the mirror knows of its cluster.
+    pub(super) fn count_votes<T>(
+        &self,
+        probe: Probe,
+        votes: &[&Vote],
+        judge: impl FnOnce(Election) -> T,
+    ) -> T {
+        judge(Election {
             addresses: &Vec::from_iter(self.all.iter().map(|member| &*member.url)),
-            has_tried_all,
+            has_tried_all: false,
             held: (probe.era != Era::NONE).then(|| Lineage {
                 identity: probe.identity,
                 predecessors: self.predecessors(),
             }),
-            roster: roster.as_deref(),
-            votes: &Vec::from_iter(dissent.iter().flat_map(|reply| &reply.vote)),
-        };
-        election.winner()
+            silent_at: None,
+            roster: self.roster().as_deref(),
+            votes,
+        })
     }
 
     /// Takes on the history of the `winner`. The barrier begins a new era for its answer.
@@ -222,7 +258,12 @@ impl Members {
 
     fn believe(&self, member: &Member, reply: &Reply) -> Answer {
         self.preferred.store(member.position, Relaxed);
-        *self.believed.lock() = Some(reply.connection.clone());
+        let believed = Believed {
+            connection: reply.connection.clone(),
+            roster: reply.connection.roster.lock().clone(),
+            predecessors: reply.connection.predecessors.lock().clone(),
+        };
+        *self.believed.lock() = Some(believed);
         let mut round_trips = self.round_trips.lock();
         round_trips.rotate_right(1);
         round_trips[0] = reply.answer.round_trip;

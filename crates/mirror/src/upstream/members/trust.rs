@@ -39,6 +39,13 @@ pub struct Vouched {
     through: u64,
 }
 
+/// A server that has answered `probe` under the mirror's identity, and has yet to be compared.
+pub struct Candidate {
+    probe: Probe,
+    vote: Vote,
+    channel: Channel,
+}
+
 /// What the runs that were trusted before say now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Trusted {
@@ -80,7 +87,7 @@ impl Members {
     /// Whether the member that was believed last is of a release before 0.4.0. Such a one says that a
     /// restored key has been quiet since it was written, so a resume could cross the restore.
     pub fn may_hide_restore(&self) -> bool {
-        (self.believed.lock().as_ref()).is_some_and(|it| it.is_before_0_4())
+        (self.believed.lock().as_ref()).is_some_and(|it| it.connection.is_before_0_4())
     }
 
     /// Finds out whether an answer comes from the mirror's history, or is a vote for another.
@@ -109,18 +116,7 @@ impl Members {
             true => member.trust(&connection, probe.era, answer),
             false => *connection.trusted_at.lock() = None,
         }
-        let vote = (!is_same).then(|| Vote {
-            url: connection.url.clone(),
-            displaced: (member.place.lock().own.clone()).filter(|_| connection.url == member.url),
-            lineage: Lineage {
-                identity: answer.identity,
-                predecessors: connection.predecessors.lock().clone(),
-            },
-            revision: answer.revision,
-            is_cache: answer.is_cache,
-            member_id: answer.member_id,
-            roster: connection.roster.lock().clone(),
-        });
+        let vote = (!is_same).then(|| vote_of(member, &connection, answer));
         Ok(Reply {
             position: member.position,
             answer,
@@ -162,14 +158,22 @@ impl Members {
         if ran_beside && !is_suspect {
             return Ok(true);
         }
+        let candidate = (!is_suspect).then(|| {
+            Arc::new(Candidate {
+                probe,
+                vote: vote_of(member, connection, answer),
+                channel: connection.channel.clone(),
+            })
+        });
+        let while_it_waits = candidate.as_ref().map(Arc::downgrade).unwrap_or_default();
+        *member.candidate.lock() = while_it_waits.clone();
         // All members would otherwise send their whole state at once.
         let _turn = self.comparing.lock().await;
         let trusted = self.ask_trusted(probe).await;
         if trusted == Trusted::Vouch && !is_suspect {
             return Ok(true);
         }
-        let channel = (!is_suspect).then(|| Arc::new(connection.channel.clone()));
-        *self.being_compared.lock() = channel.as_ref().map(Arc::downgrade).unwrap_or_default();
+        *self.being_compared.lock() = while_it_waits;
         let (verdict, was_whole) = self.compare(connection, probe, answer, trusted).await?;
         match verdict {
             Verdict::Same => Ok(true),
@@ -202,12 +206,25 @@ impl Members {
         if preferred.probed_channel().is_some() {
             return None;
         }
-        if let Some(channel) = self.being_compared.lock().upgrade() {
-            return Some(Channel::clone(&channel));
+        let compared = self.being_compared.lock().upgrade();
+        if let Some(compared) = compared.filter(|it| self.would_win_vote(it)) {
+            return Some(compared.channel.clone());
         }
         let slow = preferred.last_trusted.lock().clone()?;
         let is_trusted = slow.trusted_at.lock().is_some();
         is_trusted.then(|| slow.channel.clone())
+    }
+
+    /// Whether so many servers stand behind `candidate` that the store cannot be running elsewhere. A
+    /// fork would confirm the renewal of a lease that the store ends.
+    fn would_win_vote(&self, candidate: &Candidate) -> bool {
+        let waiting = self
+            .all
+            .iter()
+            .filter_map(|it| it.candidate.lock().upgrade());
+        let others = Vec::from_iter(waiting.filter(|it| it.vote.url != candidate.vote.url));
+        let votes = Vec::from_iter(others.iter().map(|it| &it.vote).chain([&candidate.vote]));
+        self.count_votes(candidate.probe, &votes, |it| it.is_won_by(&candidate.vote))
     }
 
     /// The outcome for a server that lacks a part of the mirror's history.
@@ -289,7 +306,7 @@ impl Members {
     /// Whether a cluster with these members lacks most members of the mirror's.
     fn has_split_off(&self, theirs: Option<&Roster>) -> bool {
         let believed = self.believed.lock().clone();
-        let own = believed.and_then(|it| it.roster.lock().clone());
+        let own = believed.and_then(|it| it.roster);
         (theirs.zip(own)).is_some_and(|(theirs, own)| !theirs.continues(&own))
     }
 
@@ -378,6 +395,21 @@ impl Members {
         self.slices.with(|table| table.drop_contents());
         self.doubts.fetch_add(1, SeqCst);
         Ok(())
+    }
+}
+
+fn vote_of(member: &Member, connection: &Connection, answer: Answer) -> Vote {
+    Vote {
+        url: connection.url.clone(),
+        displaced: (member.place.lock().own.clone()).filter(|_| connection.url == member.url),
+        lineage: Lineage {
+            identity: answer.identity,
+            predecessors: connection.predecessors.lock().clone(),
+        },
+        revision: answer.revision,
+        is_cache: answer.is_cache,
+        member_id: answer.member_id,
+        roster: connection.roster.lock().clone(),
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Election<'a> {
     /// Whether each of them has answered, or has failed to.
     pub has_tried_all: bool,
     pub held: Option<Lineage>,
+    /// The last revision of `held`, if that has not answered for a while.
+    pub silent_at: Option<Revision>,
     /// The members of the cluster that serves `held`.
     pub roster: Option<&'a Roster>,
     /// At most one from each address.
@@ -65,9 +67,7 @@ impl Vote {
 impl Election<'_> {
     /// The position of the vote whose history the mirror takes on, if there is one.
     pub fn winner(&self) -> Option<usize> {
-        let succeeds_held = |vote: &Vote| {
-            (self.held.as_ref()).is_some_and(|it| vote.lineage.predecessors.contains(&it.identity))
-        };
+        let succeeds_held = |vote| self.succeeds_held(vote);
         (self.votes.iter().enumerate())
             .filter(|(_, vote)| succeeds_held(vote) || self.is_won_by(vote))
             // Should a stray pass for one of the cluster, it is the one that has fallen behind.
@@ -75,7 +75,22 @@ impl Election<'_> {
             .map(|(at, _)| at)
     }
 
-    fn is_won_by(&self, vote: &Vote) -> bool {
+    /// Whether an overrule made the history of `vote` from the mirror's, or in its place. The founder
+    /// of the mirror's may have died before another member had its state. The next overrule then ends
+    /// the history before it once more, and takes a higher revision from the clock.
+    fn succeeds_held(&self, vote: &Vote) -> bool {
+        let (Some(held), ended) = (&self.held, &vote.lineage.predecessors) else {
+            return false;
+        };
+        let is_rival = vote.lineage.identity != held.identity
+            && !held.predecessors.contains(&vote.lineage.identity)
+            && held.predecessors.iter().any(|it| ended.contains(it));
+        ended.contains(&held.identity)
+            || (is_rival && self.silent_at.is_some_and(|last| vote.revision > last))
+    }
+
+    /// Whether enough servers stand behind `vote` that no other history can be the store's.
+    pub fn is_won_by(&self, vote: &Vote) -> bool {
         let mut predecessors = self.held.iter().flat_map(|it| &it.predecessors);
         // Members that have not heard of an overrule must not lead the mirror back.
         if predecessors.any(|it| *it == vote.lineage.identity) {
@@ -209,6 +224,7 @@ mod tests {
             addresses: &URLS[..addresses],
             has_tried_all: true,
             held,
+            silent_at: None,
             roster: None,
             votes: &Vec::from_iter(votes),
         };
@@ -250,6 +266,32 @@ mod tests {
         assert_eq!(holding(lineage(7, &[]), &[new()]), None);
         assert_eq!(holding(lineage(2, &[1]), &[old(0), old(1)]), None);
         assert_eq!(holding(lineage(2, &[1]), &[0, 1, 2].map(old)), Some(0));
+    }
+
+    #[test]
+    fn a_later_overrule_of_the_same_history_wins_once_the_mirrors_own_is_silent() {
+        let wins = |lineage, revision, silent_at: Option<i64>| {
+            let vote = Vote {
+                revision: Revision(revision),
+                ..member(1, lineage, &[1])
+            };
+            let election = Election {
+                addresses: &URLS[..3],
+                has_tried_all: true,
+                held: Some(self::lineage(3, &[1, 2])),
+                silent_at: silent_at.map(Revision),
+                roster: Some(&roster(&[0])),
+                votes: &[&vote],
+            };
+            election.winner().is_some()
+        };
+        assert!(wins(lineage(4, &[1, 2]), 200, Some(100)));
+        assert!(wins(lineage(4, &[1]), 200, Some(100)));
+        assert!(!wins(lineage(4, &[1, 2]), 200, None));
+        assert!(!wins(lineage(4, &[1, 2]), 50, Some(100)));
+        assert!(!wins(lineage(4, &[9]), 200, Some(100)));
+        assert!(!wins(lineage(2, &[1]), 200, Some(100)));
+        assert!(!wins(lineage(3, &[1, 2]), 200, Some(100)));
     }
 
     #[test]
@@ -297,6 +339,7 @@ mod tests {
             addresses: &URLS[..2],
             has_tried_all: false,
             held: None,
+            silent_at: None,
             roster: None,
             votes: &[&cache(0, 2)],
         };

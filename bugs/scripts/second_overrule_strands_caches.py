@@ -1,0 +1,50 @@
+"""Right: after an overrule, "caches follow that one member" (storage.md), also if it is the second.
+
+All three members crash. The first is overruled, a cache and an edge follow it, and it dies before another member has copied its state.
+The second is then overruled. CONTROL=1: the caches are paused during the first overrule, so they never follow it.
+Case `hung`: the first only hangs, and wakes once the second is down. Its history was given up, so the caches must not go back to it.
+"""
+
+from alone import *
+from etcdrig import Kv, names
+
+ON_N1 = "/api/v1/pods?fieldSelector=spec.nodeName=n1"
+HANGS = sys.argv[1:] == ["hung"]
+
+
+def check(rig):
+    members = rig.three_stores()
+    caches = {FULL: rig.cache(FULL), EDGE: rig.cache(EDGE, "--edge")}
+    Kv(STORE).put("/registry/pods/d/a", pod("a"))
+    listed = lambda: [names(port, ON_N1, 5) for port in caches]
+    need(until(lambda: listed() == [["a"]] * 2, 30), "the caches do not serve")
+    for port in rig.stores:
+        need(Kv(port).call("KV/Range", f1="/registry/pods/d/a")[4], "a member lacks the pod")
+    rig.kill(*members)
+    start = lambda at: rig.spawn(rig.stores[at], *members[at].args[1:-2])
+
+    def overrule(at, name):
+        member, argv = start(at), [TIDEMARK, "overrule", "--accept-data-loss", "--endpoints", url(rig.stores[at])]
+        need(until(lambda: subprocess.run(argv, capture_output=True, timeout=60).returncode == 0, 30), "the overrule is refused")
+        rig.ready(rig.stores[at])
+        Kv(rig.stores[at]).put(f"/registry/pods/d/{name}", pod(name))
+        return member
+
+    paused = list(caches.values()) if os.environ.get("CONTROL") == "1" else []
+    [it.send_signal(signal.SIGSTOP) for it in paused]
+    first = overrule(0, "first")
+    need(paused or until(lambda: listed() == [["a", "first"]] * 2, 30), "the caches do not follow the first overrule")
+    first.send_signal(signal.SIGSTOP) if HANGS else rig.kill(first)
+    [it.send_signal(signal.SIGCONT) for it in paused]
+    second = overrule(1, "second")
+    if not until(lambda: listed() == [["a", "second"]] * 2, 30, 0.5):
+        return [f"the store serves, but 30 s later the cache and the edge list {listed()}"]
+    if not HANGS:
+        return []
+    rig.kill(second)
+    first.send_signal(signal.SIGCONT), rig.ready(STORE)
+    went_back = until(lambda: [it for it in listed() if it], 12, 0.5)
+    return [f"a cache went back to the first overrule, and lists {went_back}"] * bool(went_back)
+
+
+main(check)
