@@ -9,6 +9,9 @@ use tidemark_history::{HistoryId, Revision};
 use crate::barrier::{Holding, Probed};
 use crate::era::Era;
 
+/// No history counts through this many revisions, which take ten years at 3,000 writes a second.
+const LONGEST_HISTORY: i64 = 1_000_000_000_000;
+
 /// Each phase but the first follows the feed from the probe that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -69,6 +72,8 @@ pub struct Course {
     followed: Option<Followed>,
     /// The same as it stood when this era began.
     replaced: Option<Followed>,
+    /// How far the feed came in each earlier era.
+    ends: Vec<Revision>,
 }
 
 /// How far the feeds have come.
@@ -78,8 +83,8 @@ struct Followed {
     identity: HistoryId,
     /// The highest revision under that identity.
     last: Revision,
-    /// The highest revision under any.
-    highest: Revision,
+    /// Where the latest feed ended.
+    through: Revision,
 }
 
 impl Phase {
@@ -117,6 +122,7 @@ impl Course {
             first_served: Some(Revision(1)),
             followed: None,
             replaced: None,
+            ends: Vec::new(),
         }
     }
 
@@ -124,7 +130,7 @@ impl Course {
     /// history. `names_history` says whether the store takes a new identity for each history.
     pub fn oldest(&self, names_history: bool) -> Revision {
         let first = self.first_served.expect("it is asked only while serving");
-        match self.replaced.map(|replaced| replaced.highest) {
+        match self.highest_end() {
             // Such a store has compacted all that lies before its new history, and refuses it itself.
             Some(last) if last < first && names_history && self.is_renamed() => last + 1,
             // etcd's clients watch from the revision of a read, and expect that revision's events.
@@ -136,12 +142,22 @@ impl Course {
     /// The highest revision that a replaced history is known to have used, and that this one may use
     /// again. Histories with names of their own share no revisions.
     pub fn last_replaced(&self, names_history: bool) -> Revision {
-        let replaced = self.replaced.unwrap_or_default();
         match names_history {
             true if self.is_renamed() => Revision(0),
-            true => replaced.last,
-            false => replaced.highest,
+            true => self.replaced.unwrap_or_default().last,
+            false => self.highest_end().unwrap_or_default(),
         }
+    }
+
+    /// The furthest end of a replaced history that can have revisions in common with this one. A store
+    /// that counted from the clock has none with the etcd that it was imported from.
+    fn highest_end(&self) -> Option<Revision> {
+        let start = self.phase.start()?.revision;
+        let near = self
+            .ends
+            .iter()
+            .filter(|end| end.0 - start.0 < LONGEST_HISTORY);
+        near.max().copied()
     }
 
     fn is_renamed(&self) -> bool {
@@ -154,7 +170,7 @@ impl Course {
         self.followed = Some(Followed {
             identity,
             last: through.max(same.unwrap_or_default().last),
-            highest: through.max(self.followed.unwrap_or_default().highest),
+            through,
         });
     }
 
@@ -166,6 +182,7 @@ impl Course {
                 let is_new_era = std::mem::replace(&mut self.era, start.era) != start.era;
                 if is_new_era {
                     (self.first_served, self.replaced) = (None, self.followed);
+                    self.ends.extend(self.followed.map(|it| it.through));
                 }
                 self.phase = match (self.is_edge, has_state) {
                     (true, _) => Phase::Edge(start),
@@ -301,6 +318,33 @@ mod tests {
         assert_eq!([15, 21, 90].map(|at| oldest(8, at, true)), [15, 21, 21]);
         assert_eq!([15, 21, 90].map(|at| oldest(8, at, false)), [15, 21, 89]);
         assert_eq!([15, 21, 90].map(|at| oldest(7, at, true)), [15, 21, 89]);
+    }
+
+    #[test]
+    fn a_history_that_counted_from_the_clock_shares_no_revision_with_etcds() {
+        let mut course = Course::new(true);
+        let clock = 1_800_000_000_000_000;
+        let mut doubted = Vec::new();
+        // etcd, its import, an older etcd, and an export that is older than the store.
+        let histories = [
+            (7, 5, 20),
+            (8, clock, clock + 9),
+            (7, 15, 16),
+            (9, clock, clock),
+        ];
+        for (era, (identity, start, end)) in (1..).zip(histories) {
+            let probed = Input::Probed(Probed {
+                era: Era(era),
+                identity: HistoryId(identity),
+                revision: Revision(start),
+                ..Probed::default()
+            });
+            course.step(probed);
+            course.step(probed);
+            doubted.push(course.last_replaced(identity == 8).0);
+            course.note_followed(HistoryId(identity), Revision(end));
+        }
+        assert_eq!(doubted, [0, 0, 20, clock + 9]);
     }
 
     #[test]
