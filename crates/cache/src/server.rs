@@ -212,5 +212,11 @@ async fn check_ready(
     if cache.http().definitions.hold_up_reads() {
         return Err("the cache is comparing its collections with those of other caches".to_owned());
     }
+    // etcd's clients need no definitions.
+    if let Some(why) = cache.http().definitions.denial()
+        && !cache.http().serves_etcd()
+    {
+        return Err(why);
+    }
     gateway.map_or(Ok(()), |gateway| gateway.check_ready())
 }

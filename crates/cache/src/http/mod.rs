@@ -102,6 +102,11 @@ impl HttpApi {
         }
     }
 
+    /// Whether the cache has an etcd port too.
+    pub(crate) fn serves_etcd(&self) -> bool {
+        self.settings.mirror.serves_etcd
+    }
+
     /// Asks every connection that carries an answer to close after it, which ends its watches.
     pub(crate) fn close_connections(&self) {
         self.transfers.close_all();

@@ -1,6 +1,7 @@
 //! Reads and amends the record in the store, and renews the cache's lease with each look.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,8 +31,9 @@ enum Outcome {
     Recorded(Record, Revision),
     /// Another cache wrote first.
     Overtaken,
-    /// The store is full or denies the key, or its value is no record. This much could be read.
-    Refused(Record, String),
+    /// The store takes no write of the key, or its value is no record. This much could be read, and
+    /// nothing if the store denies that too.
+    Refused(Option<Record>, String),
 }
 
 /// Since when the other caches are bound to reckon with this one's meanings.
@@ -59,7 +61,9 @@ impl Standing {
             .is_none_or(|start| start + DEFINITIONS_LEASE <= now && drops != self.drops);
         let is_unheard = has_unheard(limits);
         let is_heard_again = std::mem::replace(&mut self.was_unheard, is_unheard) && !is_unheard;
-        let (previous, is_disputed) = (self.looked.replace(looked), has_dispute(limits));
+        // Nothing is served under a meaning that is unheard, so there is nothing to wait for either.
+        let is_disputed = has_dispute(limits) && !is_unheard;
+        let previous = self.looked.replace(looked);
         self.drops = drops;
         self.announced = ((may_be_new || is_heard_again)
             .then_some(now)
@@ -120,14 +124,16 @@ impl Definitions {
         let began = Instant::now();
         let mut answer = match self.read(mirror).await {
             Err(why) if why.code() == Code::PermissionDenied => {
-                return Ok(Outcome::Refused(Record::default(), why.message().into()));
+                return Ok(Outcome::Refused(None, why.message().into()));
             }
             answer => answer?,
         };
         let revision = Revision(answer.header.unwrap_or_default().revision);
         let stored = answer.kvs.pop();
         let found = match stored.as_ref().map(|it| serde_json::from_slice(&it.value)) {
-            Some(Err(why)) => return Ok(Outcome::Refused(Record::default(), why.to_string())),
+            Some(Err(why)) => {
+                return Ok(Outcome::Refused(Some(Record::default()), why.to_string()));
+            }
             Some(Ok(found)) => found,
             None => Record::default(),
         };
@@ -166,22 +172,15 @@ impl Definitions {
             }
         }
         Ok(match answer {
-            Err(why) if is_refusal(&why) => Outcome::Refused(found, why.message().into()),
+            Err(why) if is_refusal(&why) => Outcome::Refused(Some(found), why.message().into()),
             Ok(answer) if !answer.get_ref().succeeded => Outcome::Overtaken,
             answer => answer.map(|_| Outcome::Recorded(amended, revision))?,
         })
     }
 
-    fn limits_in(
-        &self,
-        record: &Record,
-        started: Revision,
-        is_refused: bool,
-    ) -> Vec<(usize, Validity)> {
-        let all = self
-            .own
-            .iter()
-            .map(|own| record.validity(own, started, is_refused));
+    fn limits_in(&self, record: Option<&Record>, is_refused: bool) -> Vec<(usize, Validity)> {
+        let validity = |own| record.map_or(Validity::UNKNOWN, |it| it.validity(own, is_refused));
+        let all = self.own.iter().map(validity);
         all.enumerate()
             .filter(|(_, it)| *it != Validity::default())
             .collect()
@@ -201,8 +200,8 @@ impl HttpApi {
         if definitions.own.is_empty() {
             return;
         }
-        let first = (mirror.history()).wait_until(|view| view.indexes.era != Era::NONE);
-        let started = first.await.revision().max(mirror.probed_revision());
+        let has_begun = |view: &View| view.indexes.era != Era::NONE;
+        mirror.history().wait_until(has_begun).await;
         // A cache that holds only other keys, for etcd's clients, need not ask the store every second.
         if definitions.are_built_in() && !mirror.is_edge() {
             tokio::select! {
@@ -218,10 +217,10 @@ impl HttpApi {
                 (Instant::now(), mirror.era(), definitions.takes_part());
             let look = definitions.look(mirror, takes_part.then_some(&mut seen));
             let (record, read_at) = match timeout(DEFINITIONS_TIMEOUT, look).await {
-                Ok(Ok(Outcome::Recorded(record, read_at))) => (record, Some(read_at)),
+                Ok(Ok(Outcome::Recorded(record, read_at))) => (Some(record), Some(read_at)),
                 Ok(Ok(Outcome::Refused(record, why))) => {
-                    if !definitions.are_built_in() && !std::mem::replace(&mut has_warned, true) {
-                        tracing::warn!(key = ?definitions.key, why, "cannot record the definitions of the collections, so watches of those that are not recorded cannot resume from before this cache's start");
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(key = ?definitions.key, why, "cannot record the definitions of the collections, so lists and watches get 429 unless the key has their definition and no other");
                     }
                     (record, None)
                 }
@@ -239,7 +238,8 @@ impl HttpApi {
                     continue;
                 }
             };
-            let limits = definitions.limits_in(&record, started, read_at.is_none());
+            definitions.is_denied.store(record.is_none(), Relaxed);
+            let limits = definitions.limits_in(record.as_ref(), read_at.is_none());
             let next = Instant::now() + DEFINITIONS_INTERVAL;
             if has_dispute(&limits) && !takes_part {
                 standing = Standing::default();

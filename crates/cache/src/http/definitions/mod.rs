@@ -39,6 +39,8 @@ pub struct Definitions {
     is_used: AtomicBool,
     /// Whether any of the limits is unheard. Every write of a watcher reads it, so it takes no lock.
     has_unheard: AtomicBool,
+    /// Whether the store refused the last read of the record.
+    is_denied: AtomicBool,
     /// A client waits for the next look at the record.
     wanted: Notify,
     /// The lists under a disputed meaning or at a reissued revision, each with its connection. Only
@@ -74,6 +76,7 @@ impl Definitions {
             lease: Lease::new(),
             is_used: AtomicBool::new(false),
             has_unheard: AtomicBool::new(false),
+            is_denied: AtomicBool::new(false),
             wanted: Notify::new(),
             own,
             listed: Mutex::default(),
@@ -87,6 +90,14 @@ impl Definitions {
     /// Whether a list or a watch would have to wait for more than one read of the record.
     pub fn hold_up_reads(&self) -> bool {
         !self.are_known() && !self.are_built_in()
+    }
+
+    /// Why the cache can serve no list or watch, if it may not read the record.
+    pub fn denial(&self) -> Option<String> {
+        let key = String::from_utf8_lossy(&self.key);
+        (self.is_denied.load(Relaxed)).then(|| {
+            format!("the store denies the cache the key {key:?}: let its user read and write that")
+        })
     }
 
     fn are_built_in(&self) -> bool {
@@ -107,7 +118,7 @@ impl Definitions {
         for (position, _) in limits
             .iter()
             .filter(is_new)
-            .filter(|(_, it)| it.is_disputed())
+            .filter(|(_, it)| it.is_disputed && !it.is_unheard)
         {
             tracing::warn!(
                 name = self.own[*position].name,
@@ -121,7 +132,7 @@ impl Definitions {
 }
 
 fn has_dispute(limits: &[(usize, Validity)]) -> bool {
-    limits.iter().any(|(_, validity)| validity.is_disputed())
+    limits.iter().any(|(_, validity)| validity.is_disputed)
 }
 
 fn has_unheard(limits: &[(usize, Validity)]) -> bool {
@@ -161,7 +172,7 @@ impl Call {
         let definitions = &self.api.definitions;
         if definitions.has_unheard.load(SeqCst) && self.validity()?.is_unheard {
             return Err(self.retry_later(format!(
-                "the store has another definition of {}, and the cache cannot record its own: the store is full, or denies it the key {:?}",
+                "the cache cannot record its definition of {}: the store is full or read-only, or denies it the key {:?}",
                 self.read.collection().resource(),
                 String::from_utf8_lossy(&definitions.key),
             )));
@@ -227,7 +238,7 @@ impl Call {
     /// Call before the client is sent a list at `revision`.
     pub async fn hand_out(&self, revision: Revision) -> Result<(), Status> {
         self.wait_until_cleared(revision).await?;
-        if revision <= self.validity()?.doubtful_through || self.api.mirror.is_reissued(revision) {
+        if self.validity()?.is_disputed || self.api.mirror.is_reissued(revision) {
             let mut listed = self.api.definitions.listed.lock();
             if listed.len() >= MAX_REMEMBERED_LISTS {
                 listed.clear();
@@ -241,7 +252,7 @@ impl Call {
     pub async fn require_same_definition(&self, revision: Revision) -> Result<(), Status> {
         self.wait_until_covered(revision).await?;
         let validity = self.validity()?;
-        let is_ours = revision > validity.doubtful_through || self.has_listed(revision);
+        let is_ours = !validity.is_disputed || self.has_listed(revision);
         match revision >= validity.since && is_ours {
             true => Ok(()),
             false => Err(Status::expired(format!(
@@ -286,8 +297,7 @@ impl Call {
             if own[*position].concerns(&self.read.selector) {
                 combined.is_unheard |= validity.is_unheard;
                 combined.since = combined.since.max(validity.since);
-                combined.doubtful_through =
-                    combined.doubtful_through.max(validity.doubtful_through);
+                combined.is_disputed |= validity.is_disputed;
             }
         }
         Ok(combined)

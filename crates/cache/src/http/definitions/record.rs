@@ -30,20 +30,20 @@ struct Entry {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Validity {
     pub since: Revision,
-    /// Up to here a revision may have come from a cache with another meaning, or from this one.
-    pub doubtful_through: Revision,
+    /// Whether any revision may have come from a cache with another meaning, or from this one.
+    pub is_disputed: bool,
     /// Caches with another meaning do not know of ours, or may drop it, since it cannot be written.
     /// They would go on from any revision that was served under it.
     pub is_unheard: bool,
 }
 
-const EVERY_REVISION: Revision = Revision(i64::MAX);
-
 impl Validity {
-    /// Whether other caches give the name another meaning at present.
-    pub fn is_disputed(self) -> bool {
-        self.doubtful_through == EVERY_REVISION
-    }
+    /// That of every meaning, for a cache that may not read the record.
+    pub const UNKNOWN: Self = Self {
+        since: Revision(0),
+        is_disputed: true,
+        is_unheard: true,
+    };
 }
 
 /// For each name and meaning, its count and when one cache first saw that.
@@ -104,18 +104,14 @@ impl Record {
         }
     }
 
-    /// `started` is the cache's first revision, which counts if `own` could not be recorded.
-    pub fn validity(&self, own: &Meaning, started: Revision, is_refused: bool) -> Validity {
-        let (since, doubtful_through) = match self.0.get(&own.name) {
-            None if own.is_built_in() => (0, Revision(0)),
-            None => (0, started),
-            Some(entry) if entry.meanings.keys().eq([&own.text]) => (entry.since, Revision(0)),
-            Some(entry) => (entry.since, EVERY_REVISION),
-        };
+    /// A meaning that the record lacks counts as disputed, since another cache may lack its own too.
+    pub fn validity(&self, own: &Meaning, is_refused: bool) -> Validity {
+        let entry = self.0.get(&own.name);
+        let is_disputed = !self.has(own) || entry.is_some_and(|it| it.meanings.len() > 1);
         Validity {
-            since: Revision(since),
-            doubtful_through,
-            is_unheard: is_refused && doubtful_through == EVERY_REVISION,
+            since: Revision(entry.map_or(0, |it| it.since)),
+            is_disputed,
+            is_unheard: is_refused && is_disputed,
         }
     }
 }

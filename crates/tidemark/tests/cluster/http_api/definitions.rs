@@ -13,7 +13,7 @@ use tonic::Status;
 use tower::ServiceExt;
 
 use super::*;
-use crate::harness::{Cluster, Http, Node, eventually, refuse, start_cache_behind};
+use crate::harness::{Cluster, Http, Node, eventually, refuse, start_cache_behind, until};
 
 const TASKS: &str = "/apis/example.com/v1/tasks";
 
@@ -165,6 +165,59 @@ async fn a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_
     for query in ["", "&watch=true&timeoutSeconds=1"] {
         let answer = http.get(&format!("{TASKS}?{ON_N1}{query}")).await;
         assert!(expect_status(&answer, 429).contains("cannot record"));
+    }
+}
+
+#[tokio::test]
+async fn a_kind_is_listed_only_once_its_definition_is_recorded() {
+    let mut cluster = Cluster::start(1, 0).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let (file, is_full) = (
+        declare(&cluster, "own", ""),
+        Arc::new(AtomicBool::new(true)),
+    );
+    let flag = is_full.clone();
+    start_cache_behind(&mut cluster, &[&file], move |request| {
+        match flag.load(SeqCst) && request.uri().path().ends_with("/Txn") {
+            true => refuse(Status::resource_exhausted("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let http = cluster.caches[0].http();
+    assert_eq!(http.names(PODS).await, ["a"]);
+    assert!(expect_status(&http.get(TASKS).await, 429).contains("cannot record"));
+    is_full.store(false, SeqCst);
+    until("a list", async || http.get(TASKS).await.status == 200).await;
+}
+
+#[tokio::test]
+async fn a_cache_that_may_not_read_the_record_lists_nothing_and_is_ready_only_for_etcds_clients() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let first = cluster.stores[0].etcd().put_pod("a", "n1").await;
+    start_cache_behind(
+        &mut cluster,
+        &["--allow-empty-prefix"],
+        |request| match request.uri().path().ends_with("/Range") {
+            true => refuse(Status::permission_denied("")),
+            false => Continue(request),
+        },
+    )
+    .await;
+    let upstream = cluster.caches[0].proxied_etcd_url.clone();
+    (cluster.add_edge_of(&upstream, &["--allow-empty-prefix"])).start();
+    for (cache, readiness) in cluster.caches.iter().zip([200, 503]) {
+        cache.listening().await;
+        let (http, key) = (cache.http(), "tidemark_definitions1_registry");
+        assert!(expect_status(&http.get(PODS).await, 429).contains(key));
+        let mut resumed = http.watch(&watch_path(first, "")).await;
+        assert_eq!(resumed.next().await["object"]["code"], 410);
+        until("its readiness", async || {
+            let answer = http.get("/readyz").await;
+            answer.status == readiness && (readiness == 200 || answer.text().contains(key))
+        })
+        .await;
     }
 }
 
