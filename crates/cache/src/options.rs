@@ -87,6 +87,12 @@ pub struct Settings {
     /// What it copies, and from where.
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
+    /// The first --prefix of this cache's tenant. Caches that share it serve the same clients, so
+    /// no watch resumes from one --prefix of theirs at another
+    // Nothing else tells a second tenant from a change of --prefix, so without it a cache takes every
+    // other prefix for a change. See journal/bugs/resume_across_new_prefix.md.
+    #[arg(long, default_value = "/registry/", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub tenant: String,
     /// The HTTP addresses of the full caches to which an edge passes on the reads that are too wide for it
     // It lets an edge answer a controller without copying the collection: the largest edge took 405 MB,
     // against 2,021 when it held such reads as slices. It is off because only the operator knows these

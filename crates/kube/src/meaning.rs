@@ -15,14 +15,14 @@ pub struct Meaning {
     pub name: String,
     /// Two caches with the same text select the same objects by that name.
     pub text: String,
-    /// The text that it has unless a declaration says otherwise, if Kubernetes has this name.
+    /// The text that it has unless a declaration or another root says otherwise, if Kubernetes has this name.
     pub built_in: Option<String>,
     collection: CollectionId,
     field: Option<FieldId>,
 }
 
 impl Meaning {
-    /// Whether no declaration has changed it.
+    /// Whether neither a declaration nor another root has changed it.
     pub fn is_built_in(&self) -> bool {
         self.built_in.as_ref() == Some(&self.text)
     }
@@ -35,7 +35,7 @@ impl Meaning {
 }
 
 impl Catalog {
-    /// The meanings of all that it serves on its own. Its keys lie under `root`.
+    /// The meanings of all that it serves on its own. The built-in ones have their keys under `root`.
     pub fn meanings(&self, root: &str) -> Vec<Meaning> {
         let mut all = Vec::new();
         for collection in self.collections().iter().filter(|it| !it.is_behind_gateway) {

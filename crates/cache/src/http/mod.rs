@@ -82,11 +82,11 @@ impl HttpApi {
         full_caches: FullCaches,
         seed: u64,
     ) -> Self {
-        let root = settings.mirror.root();
+        let (root, catalog) = (settings.mirror.root(), mirror.catalog());
         Self {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
-            definitions: Definitions::new(root, mirror.catalog().meanings(root)),
-            catalog: mirror.catalog(),
+            definitions: Definitions::new(&settings.tenant, root, &catalog),
+            catalog,
             settings,
             mirror,
             hand_off,

@@ -73,7 +73,7 @@ async fn keys_that_a_cache_holds_are_served_to_etcds_clients_although_no_collect
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_bookmark_passes_an_object_that_a_cache_holds_outside_its_collections() {
-    let cluster = store_with_caches(&["--prefix=/", "--window-age=1s"]).await;
+    let cluster = store_with_caches(&["--prefix=/", "--tenant=/", "--window-age=1s"]).await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let start = store.put("lock", "").await;
     cache.start();
@@ -152,7 +152,8 @@ async fn objects_are_found_below_a_directory_whose_own_keys_fill_a_page() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_store_is_served_and_no_bookmark_passes_the_first_object_elsewhere() {
-    let cluster = store_with_caches(&["--prefix=/registy", "--window-age=1s"]).await;
+    let arguments = ["--prefix=/registy", "--tenant=/registy", "--window-age=1s"];
+    let cluster = store_with_caches(&arguments).await;
     cluster.caches.iter().for_each(Node::start);
     cluster.ready().await;
     let store = cluster.stores[0].etcd();

@@ -203,7 +203,7 @@ impl HttpApi {
         let has_begun = |view: &View| view.indexes.era != Era::NONE;
         mirror.history().wait_until(has_begun).await;
         // A cache that holds only other keys, for etcd's clients, need not ask the store every second.
-        if definitions.are_built_in() && !mirror.is_edge() {
+        if !definitions.takes_part_from_start && !mirror.is_edge() {
             tokio::select! {
                 biased;
                 () = definitions.wanted.notified() => {}

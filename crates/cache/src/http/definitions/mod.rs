@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
-use tidemark_kube::{CollectionId, Meaning, Status, Verb, WatchStart};
+use tidemark_kube::{Catalog, CollectionId, Meaning, Status, Verb, WatchStart};
 use tidemark_mirror::{Era, Need};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ use self::record::Validity;
 use super::{Call, HttpApi};
 use crate::timing::BACKFILL_TIMEOUT;
 
-/// The root follows. The key has no slash, so it lies in no collection. The 1 is the record's format.
+/// The tenant follows. The key has no slash, so it lies in no collection. The 1 is the record's format.
 const KEY_PREFIX: &str = "tidemark_definitions1";
 const MAX_REMEMBERED_LISTS: usize = 100_000;
 const STILL_COMPARING: &str =
@@ -33,9 +33,12 @@ const STILL_COMPARING: &str =
 pub struct Definitions {
     key: Bytes,
     own: Vec<Meaning>,
+    /// Whether the cache records its meanings before a client asks for them. One that declares
+    /// nothing may be there only for etcd's clients, and another prefix than the tenant's may be mistyped.
+    takes_part_from_start: bool,
     knowledge: watch::Sender<Knowledge>,
     pub(super) lease: Lease,
-    /// Whether a list or a watch has been asked for.
+    /// Whether a list or a watch has been asked for, and not refused for a wrong prefix.
     is_used: AtomicBool,
     /// Whether any of the limits is unheard. Every write of a watcher reads it, so it takes no lock.
     has_unheard: AtomicBool,
@@ -68,10 +71,13 @@ impl Knowledge {
 }
 
 impl Definitions {
-    pub fn new(root: &str, own: Vec<Meaning>) -> Self {
-        let root = root.trim_end_matches('/').replace('/', "_");
+    /// The keys of `catalog` lie under `root`, and those of the tenant's first caches under `tenant`.
+    pub fn new(tenant: &str, root: &str, catalog: &Catalog) -> Self {
+        let own = catalog.meanings(tenant);
+        let [tenant, root] = [tenant, root].map(|it| it.trim_end_matches('/'));
         Self {
-            key: format!("{KEY_PREFIX}{root}").into(),
+            key: format!("{KEY_PREFIX}{}", tenant.replace('/', "_")).into(),
+            takes_part_from_start: root == tenant && !own.iter().all(Meaning::is_built_in),
             knowledge: watch::Sender::new(Knowledge::None),
             lease: Lease::new(),
             is_used: AtomicBool::new(false),
@@ -89,7 +95,7 @@ impl Definitions {
 
     /// Whether a list or a watch would have to wait for more than one read of the record.
     pub fn hold_up_reads(&self) -> bool {
-        !self.are_known() && !self.are_built_in()
+        !self.are_known() && self.takes_part_from_start
     }
 
     /// Why the cache can serve no list or watch, if it may not read the record.
@@ -100,13 +106,9 @@ impl Definitions {
         })
     }
 
-    fn are_built_in(&self) -> bool {
-        self.own.iter().all(Meaning::is_built_in)
-    }
-
-    /// A cache that has served only etcd's clients, and declares nothing, disputes nothing.
+    /// Until it does, a cache writes nothing and disputes nothing.
     fn takes_part(&self) -> bool {
-        self.is_used.load(Relaxed) || !self.are_built_in()
+        self.is_used.load(Relaxed) || self.takes_part_from_start
     }
 
     fn publish(&self, limits: Vec<(usize, Validity)>) {
@@ -122,7 +124,7 @@ impl Definitions {
         {
             tracing::warn!(
                 name = self.own[*position].name,
-                "another cache defines this differently, so its watchers have to list again instead of resuming; give every cache the same --collections"
+                "another cache defines this differently, so its watchers have to list again instead of resuming; give every cache the same --collections and --prefix, or each tenant its own --tenant"
             );
         }
         if before.limits().is_some_and(has_dispute) && !has_dispute(&limits) {
@@ -151,12 +153,11 @@ impl Call {
     /// Waits until the cache may serve lists and watches at all.
     pub async fn wait_for_definitions(&self) -> Result<(), Status> {
         let definitions = &self.api.definitions;
-        if !definitions.is_used.load(Relaxed) {
-            definitions.is_used.store(true, Relaxed);
-        }
         if !definitions.are_known() {
             // Boxed, because few reads get here and all would pay for its size.
             Box::pin(self.wait_for_first_knowledge()).await?;
+        } else if !definitions.is_used.load(Relaxed) {
+            definitions.is_used.store(true, Relaxed);
         }
         // A resume is told that it is too old, whichever cache its client lists at next.
         match self.read.verb {
@@ -187,6 +188,7 @@ impl Call {
             true => self.fresh_view(Need::Changes).await?,
             false => self.any_view(Need::Changes).await?,
         };
+        self.api.definitions.is_used.store(true, Relaxed);
         self.wait_for_look(|knowledge| knowledge.limits().is_some())
             .await
     }

@@ -106,6 +106,66 @@ async fn while_two_definitions_are_in_use_no_client_crosses_between_them() {
     assert!(has_expired(&cluster, new, ON_N1, from_old).await);
 }
 
+/// A store with a pod under each of two prefixes, and a cache of the first.
+async fn start_with_two_prefixes(second_cache: &[&str]) -> Cluster {
+    let mut cluster = Cluster::start(1, 1).await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    store.put_pod("a", "n1").await;
+    store.put("/moved/pods/default/b", "{}").await;
+    cluster.add_cache(&url, second_cache).start();
+    cluster.caches[1].listening().await;
+    cluster
+}
+
+/// Whether a client that lists pods at one cache gets a 410 when it resumes on a new connection.
+async fn pods_expire(cluster: &Cluster, from: &Node, at: &Node) -> bool {
+    let listed = revision_of(&from.http().json(PODS).await);
+    let mut watch = at.http().watch(&watch_path(listed, "")).await;
+    for key in ["/registry/pods/default/c", "/moved/pods/default/c"] {
+        cluster.stores[0].etcd().put(key, "{}").await;
+    }
+    watch.next_change().await["object"]["code"] == 410
+}
+
+#[tokio::test]
+async fn no_watch_resumes_across_a_change_of_prefix() {
+    let cluster = start_with_two_prefixes(&["--prefix=/moved/"]).await;
+    let (old, new) = (&cluster.caches[0], &cluster.caches[1]);
+    assert!(pods_expire(&cluster, old, new).await);
+    assert!(pods_expire(&cluster, new, old).await);
+    old.kill();
+    until("the dispute to end", async || {
+        !pods_expire(&cluster, new, new).await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cache_with_another_prefix_costs_nothing_if_it_has_its_own_tenant_or_serves_no_list() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "[[collection]]\nplural = 'pods'\nprefix = 'moved'").unwrap();
+    let file = format!("--collections={}", file.path().display());
+    for (arguments, status) in [
+        (["--prefix=/moved/", "--tenant=/moved"], 200),
+        (["--prefix=/registy/", &file], 429),
+    ] {
+        let cluster = start_with_two_prefixes(&arguments).await;
+        let (own, other) = (&cluster.caches[0], &cluster.caches[1]);
+        let before = revision_of(&own.http().json(PODS).await);
+        assert_eq!(other.http().get(PODS).await.status, status);
+        // Two looks at the record, of which the second began after that request.
+        let ranges = "tidemark_etcd_requests_total{method=\"Range\"}";
+        let reads = cluster.stores[0].metric(ranges).await;
+        until("further reads", async || {
+            cluster.stores[0].metric(ranges).await >= reads + 4.0
+        })
+        .await;
+        assert_eq!(revision_of(&own.http().json(PODS).await), before);
+        assert!(!pods_expire(&cluster, own, own).await);
+        assert!(status != 200 || !pods_expire(&cluster, other, other).await);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edge_passes_no_read_on_to_a_cache_that_takes_it_for_other_keys() {
     let mut cluster = Cluster::builder().tls().caches(0).start().await;
