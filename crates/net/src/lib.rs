@@ -36,6 +36,7 @@ mod security;
 mod server;
 mod socket;
 mod steering;
+mod suspension;
 mod task;
 pub mod threads;
 mod tls;
@@ -60,6 +61,7 @@ pub use security::{Security, SecurityArgs};
 pub use server::{Responding, Service, serve, serve_stream};
 pub use socket::Io;
 pub use steering::Steering;
+pub use suspension::time_suspended;
 pub use upgrade::Upgrade;
 pub use verifier::{Authorities, Chain, Subject};
 

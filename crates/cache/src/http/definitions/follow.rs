@@ -13,7 +13,7 @@ use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{
     Compare, PutRequest, RangeRequest, RangeResponse, RequestOp, TxnRequest,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
@@ -36,7 +36,7 @@ enum Outcome {
     Refused(Option<Record>, String),
 }
 
-/// Since when the other caches are bound to reckon with this one's meanings.
+/// Since when the other caches are bound to reckon with this one's meanings, by the lease's clock.
 #[derive(Default)]
 struct Standing {
     /// When the last look began.
@@ -53,8 +53,7 @@ struct Standing {
 
 impl Standing {
     /// Takes in a look that began at `looked`, and returns the start of the lease that it earns.
-    fn advance(&mut self, looked: Instant, limits: &[(usize, Validity)]) -> Instant {
-        let now = Instant::now();
+    fn advance(&mut self, looked: Instant, now: Instant, limits: &[(usize, Validity)]) -> Instant {
         let drops = limits.iter().map(|(position, it)| (*position, it.since));
         let drops = Vec::from_iter(drops.filter(|(_, since)| *since > Revision(0)));
         let may_be_new = (self.lease_start)
@@ -186,8 +185,9 @@ impl Definitions {
             .collect()
     }
 
-    /// Waits until the next look is `due`, or a client waits for it.
+    /// Waits until the next look is `due` by the lease's clock, or a client waits for it.
     async fn rest_until(&self, due: Instant) {
+        let due = Instant::now() + (due - self.lease.now());
         sleep(DEFINITIONS_RETRY_PAUSE).await;
         _ = timeout_at(due, self.wanted.notified()).await;
     }
@@ -213,8 +213,11 @@ impl HttpApi {
         let (mut seen, mut standing) = (Sightings::default(), Standing::default());
         let mut has_warned = false;
         loop {
-            let (looked, era, takes_part) =
-                (Instant::now(), mirror.era(), definitions.takes_part());
+            let (looked, era, takes_part) = (
+                definitions.lease.now(),
+                mirror.era(),
+                definitions.takes_part(),
+            );
             let look = definitions.look(mirror, takes_part.then_some(&mut seen));
             let (record, read_at) = match timeout(DEFINITIONS_TIMEOUT, look).await {
                 Ok(Ok(Outcome::Recorded(record, read_at))) => (Some(record), Some(read_at)),
@@ -240,17 +243,18 @@ impl HttpApi {
             };
             definitions.is_denied.store(record.is_none(), Relaxed);
             let limits = definitions.limits_in(record.as_ref(), read_at.is_none());
-            let next = Instant::now() + DEFINITIONS_INTERVAL;
+            let now = definitions.lease.now();
+            let next = now + DEFINITIONS_INTERVAL;
             if has_dispute(&limits) && !takes_part {
                 standing = Standing::default();
                 definitions.knowledge.send_replace(Knowledge::None);
                 definitions.rest_until(next).await;
                 continue;
             }
-            let lease_start = standing.advance(looked, &limits);
+            let lease_start = standing.advance(looked, now, &limits);
             if standing.announced.is_some() {
                 definitions.knowledge.send_replace(Knowledge::Announcing);
-                sleep_until(next).await;
+                sleep(DEFINITIONS_INTERVAL).await;
                 continue;
             }
             // A mirror hears of the record's revision only when it asks, and a list from before

@@ -4,6 +4,7 @@
 //! look holds for every revision that the store had reached by then, and for no later one.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_history::Revision;
@@ -11,6 +12,7 @@ use tidemark_mirror::{Era, Mirror};
 use tokio::time::Instant;
 
 pub struct Lease {
+    time_suspended: fn() -> Duration,
     origin: Instant,
     /// In milliseconds after `origin`. Every write of a watcher reads it, so it takes no lock.
     end: AtomicU64,
@@ -19,12 +21,20 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new() -> Self {
+    pub fn new(time_suspended: fn() -> Duration) -> Self {
         Self {
+            time_suspended,
             origin: Instant::now(),
             end: AtomicU64::new(0),
             covered: Mutex::default(),
         }
+    }
+
+    /// The time that the lease goes by. Other caches' clocks run on while this machine is suspended,
+    /// so it is ahead of the timers' by that much.
+    pub fn now(&self) -> Instant {
+        let suspended = (self.time_suspended)();
+        Instant::now() + suspended
     }
 
     pub fn extend_to(&self, end: Instant) {
@@ -32,7 +42,7 @@ impl Lease {
     }
 
     fn is_running(&self) -> bool {
-        (self.origin.elapsed().as_millis() as u64) < self.end.load(SeqCst)
+        ((self.now() - self.origin).as_millis() as u64) < self.end.load(SeqCst)
     }
 
     pub fn cover(&self, era: Era, revision: Revision) {
@@ -52,5 +62,18 @@ impl Lease {
     /// The store must have reached `revision` before this call.
     pub fn covers(&self, mirror: &Mirror, revision: Revision) -> bool {
         self.is_running() || (mirror.era(), revision) <= *self.covered.lock()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_runs_out_while_the_machine_is_suspended() {
+    static SECONDS_SUSPENDED: AtomicU64 = AtomicU64::new(100);
+    let lease = Lease::new(|| Duration::from_secs(SECONDS_SUSPENDED.load(SeqCst)));
+    for _ in 0..2 {
+        lease.extend_to(lease.now() + Duration::from_secs(4));
+        SECONDS_SUSPENDED.fetch_add(3, SeqCst);
+        assert!(lease.is_running());
+        SECONDS_SUSPENDED.fetch_add(1, SeqCst);
+        assert!(!lease.is_running());
     }
 }

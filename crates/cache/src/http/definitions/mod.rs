@@ -79,7 +79,7 @@ impl Definitions {
             key: format!("{KEY_PREFIX}{}", tenant.replace('/', "_")).into(),
             takes_part_from_start: root == tenant && !own.iter().all(Meaning::is_built_in),
             knowledge: watch::Sender::new(Knowledge::None),
-            lease: Lease::new(),
+            lease: Lease::new(tidemark_net::time_suspended),
             is_used: AtomicBool::new(false),
             has_unheard: AtomicBool::new(false),
             is_denied: AtomicBool::new(false),
