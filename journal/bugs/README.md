@@ -111,6 +111,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The search for misplaced objects skipped those below a directory of many keys](search_skips_objects_beside_flat_keys.md)
 - [A cache that woke from a freeze served under a definition that had been dropped](woken_cache_crosses_definition.md)
 - [On a full store, an open watch carried its client across a change of definition](full_store_lets_watch_cross_definition.md)
+- [A watch resumed across a change of `--prefix`](resume_across_new_prefix.md)
+- [A watch resumed across a change of definition that could not be recorded](unrecorded_definition_resumes.md)
+- [A cache whose machine was suspended served under a definition that had been dropped](suspended_cache_crosses_definition.md)
+- [A cache whose clocks all stopped serves under a definition that has been dropped](paused_machine_crosses_definition.md) (**open**)
 - [Suspicions about declared kinds](suspicions_about_declared_kinds.md)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
 - [A learner went on serving a fork](learner_keeps_serving_fork.md)

@@ -16,6 +16,6 @@ revision, or an earlier one, only after a list on its own connection.
 
 **Cost** Until the record can be written, those watchers list again instead of resuming. Caches with the recorded meaning do not hear of such a
 dispute, and would let a client resume from this cache's list. So it refuses the lists concerned meanwhile
-(`a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_it`). Where the record says nothing of a name, it still serves them.
+(`a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_it`). It has [since](unrecorded_definition_resumes.md) come to do the same where the record says nothing of a name.
 
 **Tried and failed** Nothing.

@@ -12,6 +12,8 @@ Status: fixed.
 
 **Test.** `a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision` and `no_list_begins_at_a_revision_of_another_definition` in `crates/tidemark/tests/cluster/http_api/definitions.rs`. I also ran two caches and an edge with two definitions under random freezes and kills for 270 s, while clients resumed across them. Before the fix 31 resumes crossed in one run, and after it none of 64,000 in three. A tester of this fix then read that the 5 s were counted from before the new meaning was written, so that after a slow write a lease could outlast the drop. They now count from after it (`a_definition_is_dropped_only_after_the_lease_of_a_look_that_missed_the_new_one`).
 
-**Cost.** After a freeze or an outage of over 3 s, the first answer waits for one more round trip. The record is read on the probes' connection, and again every half second while there is no answer, so that it fails only when they do. Each write of a watcher reads the clock once more. The lease needs a clock that runs while the cache is frozen, which that of a suspended machine may not.
+**Cost.** After a freeze or an outage of over 3 s, the first answer waits for one more round trip. The record is read on the probes' connection, and again every half second while there is no answer, so that it fails only when they do. Each write of a watcher reads the clock once more. The lease needs a clock that runs while the cache is frozen: see [a suspended machine](suspended_cache_crosses_definition.md).
+
+With the store killed or frozen, a full cache and an edge still answer a list with `resourceVersion=0` at once. Unlike 0.4.0 they hold it for 10 s and answer 429 in two cases, which I ran against both releases. One is a cache that was frozen for 4.5 s, and took in a write as it woke with the store away. The other is a cache that has never held an object or been asked for a list. That breaks no promise: the manual says only that such a list states its true revision, and that a cache may refuse in a partition. The changelog lists it as a break.
 
 **Tried and failed.** At first a watch that could not go on ended cleanly, but with no bookmark, which a check of recorded requests caught. It now ends with a 429. I set aside ending the new cache's watches when the dispute returns. The old cache may die before it has told anybody.
