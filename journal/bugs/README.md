@@ -346,6 +346,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Overwrites took the live data to twice the quota](overwrites_pass_quota.md)
 - [A passed-on watch of events was broken off after its state](watch_of_events_breaks_off.md)
 - [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
+- [A cache with `--prefix /services/` did not start](prefix_named_services_stops_cache.md)
 - [kube-apiserver's prefix without a slash leaves the cache empty](etcd_prefix_without_slash.md)
 - [A revision left in the settings started a second history at the same number](leftover_revision_is_reused.md)
 - [A failed renewal had already replaced the key](certs_loses_working_key.md)

@@ -194,7 +194,8 @@ impl Definition {
     pub(crate) fn check_prefix(&self, root: &str) -> Result<(), String> {
         let prefix = self.full_prefix();
         let last_of_root = root.trim_end_matches('/').rsplit('/').next();
-        let repeats_root = matches!(prefix.split_once('/'), Some((first, rest)) if Some(first) == last_of_root && !rest.is_empty());
+        let repeats_root = last_of_root == Some("registry")
+            && matches!(prefix.split_once('/'), Some(("registry", rest)) if !rest.is_empty());
         if prefix.starts_with('/') || (repeats_root && self.prefix.is_some()) {
             return Err(format!(
                 "prefix must be relative to {root:?}, and not empty"

@@ -209,6 +209,16 @@ fn secrets_need_the_grant_under_any_name() {
 }
 
 #[test]
+fn a_prefix_may_begin_with_the_last_part_of_a_root_of_the_users_own() {
+    let things = declare("example.com", "things", "prefix = 'services/things'");
+    let catalog = Catalog::new("/prod/services/", &things).unwrap();
+    for (directory, plural) in [("specs", "services"), ("things", "things")] {
+        let key = format!("/prod/services/services/{directory}/a/b");
+        assert_eq!(plural_of(&catalog, &key), Some(plural));
+    }
+}
+
+#[test]
 fn secrets_need_the_grant_under_any_root() {
     let innocents = |prefix| declare("example.com", "innocents", &format!("prefix = {prefix:?}"));
     for (root, declared) in [
