@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `etcd_api::passed_on::passed_on_watches_with_a_long_way_to_go_take_little_memory_and_do_not_stop_their_stream` failed without the fix. The script is `bugs/scripts/passed_on_watches_hang.py`.
 
-**Cost.** A passed-on answer moves at most 192 KiB in each round trip, where it moved 8 MiB. By arithmetic that is 190 MB/s at 1 ms, and 4 MB/s at 50 ms.
+**Cost.** A passed-on answer moves at most 192 KiB in each round trip, where it moved 8 MiB. By arithmetic that is 190 MB/s at 1 ms, and 4 MB/s at 50 ms. Controllers behind edges [load their state in 10 s, where it took 6](../cost-of-fixes.md).
 
 **Tried and failed.** Nothing.

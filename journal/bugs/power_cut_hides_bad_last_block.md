@@ -12,7 +12,7 @@ Status: fixed.
 
 **Test.** `an_only_voter_reports_a_bad_end_of_its_log_after_a_power_cut` in `crates/consensus/tests/cluster/disks.rs`.
 
-**Cost.** A second sync for each group of writes at an only voter. The median of 1,500 sequential puts went from 0.5–0.6 ms to 0.9–1.5 ms (three runs each, a release build against a debug build, on a 32-core machine with a load of 87).
+**Cost.** A second sync for each group of writes at an only voter. Such a store takes [a sixth fewer writes](../cost-of-fixes.md).
 
 The slower commits failed `leases_still_end_on_a_disk_that_is_always_slow`, because only 500 ms of each slow commit counted against a lease. After two slow commits in a row, the shorter one now counts, up to 2 s.
 

@@ -1,0 +1,29 @@
+# What the fixes of 0.5.0 cost
+
+0.5.0 only fixes bugs, and a fix was kept whatever it cost. [The manual](../docs/performance.md) has the two main fleets. These are the other workloads that the fixes were likely to slow.
+
+The servers of 0.4.0 (`a20595f`) and of `1ac2391` ran in turn under the latter's simulator, three times each with seed 1, on an idle machine with 32 cores. Each figure is the median, with the best and the worst run.
+Every answer was checked, and none was wrong.
+
+| `tidemark bench` | Figure | `1ac2391` | 0.4.0 |
+| --- | --- | --- | --- |
+| `failover` | Longest pause in writes when the leader is killed, ms | 235 (215–311) | 259 (197–274) |
+| | The same when it is frozen, ms | 806 (795–892) | 899 (863–909) |
+| | A restarted follower is ready, s | 3.15 (3.08–3.17) | 3.11 (2.87–3.44) |
+| `lag` | A cache catches up after a freeze of 20 s, s | 1.10 (0.98–1.27) | 1.21 (0.98–1.39) |
+| `rolling` | An agent's break, p99, ms | 5.0 (4.5–6.0) | 6.7 (5.1–6.8) |
+| `restarts --edges 4` | Resume: agents' p99, s | 0.34 (0.28–0.40) | 0.27 (0.27–0.32) |
+| | Resume: controllers, s | **0.76** (0.69–0.83) | 0.57 (0.55–0.63) |
+| | Relist: agents' p99, s | 0.90 (0.80–1.06) | 0.79 (0.77–0.87) |
+| | Relist: controllers, s | **10.2** (10.0–11.2) | 6.1 (6.0–6.1) |
+| | Relist: the full caches' CPU, core-seconds | **69** (68–74) | 46 (46–47) |
+| | No fault: write to event, p99, ms | 11.3 (10.5–16.9) | 7.6 (7.1–116) |
+| `writes-small --set stores=1` | Write p99 at 15,000 a second, ms | 4.4 (4.0–4.9) | 3.9 (3.3–4.3) |
+| | Writes a second, flat out | **66,800** (65,100–72,000) | 80,200 (79,100–81,700) |
+
+**Controllers behind edges load their state in 10 s, where it took 6.** An edge passes their reads on, and such an answer now [moves 192 KiB in a round trip](bugs/stalled_lists_freeze_edge.md), so that a stalled reader
+harms nobody. That is the likely cause. No run had only that fix taken out.
+
+**A store of one member takes a sixth fewer writes,** since it [syncs twice](bugs/power_cut_hides_bad_last_block.md). On a disk whose syncs are slower it loses more, up to half.
+
+Not measured: a restart of all members at once, after which each cache [compares its state](bugs/writes_wait_for_comparison.md), since the simulator has no such fault.
