@@ -203,6 +203,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
 - [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
+- [After an overrule, `member replace` left the store with one voter](replace_after_overrule_gives_no_vote.md)
+- [A failed import left etcd read-only when its member died](failed_import_leaves_etcd_read_only.md)
 - [A move that failed could leave its source read-only](failed_move_leaves_source_read_only.md)
 - [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
@@ -319,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM cut the last bytes of a slow reader's list](stop_cuts_end_of_slow_list.md)
 - [A steady HTTP/2 reader had its lists reset as stalled](many_lists_on_one_connection.md)
 - [A steady WebSocket reader was cut off inside a large event](slow_websocket_is_dropped.md)
+- [After an overrule, an export failed at its end](export_needs_every_member.md)
 - [The balancer closed the first dials of an outage](balancer_closes_first_dials.md)
 - [Some held clients never reached the one cache that was back](balancer_misses_only_cache.md)
 - [A node could tell whether another node's object exists](node_probes_others_objects.md)

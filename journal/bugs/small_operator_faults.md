@@ -8,7 +8,7 @@ Status: fixed.
 | --- | --- | --- |
 | `data-dir = "~/data"` in a settings file made a directory called `~` | `~/` in a path is the home directory. A directory that was made the old way is still used | `a_tilde_is_the_home_directory_in_a_path_and_nowhere_else` |
 | `certs --node h9 --secrets` succeeded and granted nothing | It is refused | `a_grant_of_secrets_to_nobody_is_refused` |
-| `member replace` gave a learner's successor a vote | It stays a learner, unless the old one never started, since a future voter is then listed alike | `a_learner_is_replaced_by_a_learner` |
+| `member replace` gave a learner's successor a vote | It stays a learner. A future voter is listed alike, which took [another fix](replace_after_overrule_gives_no_vote.md) | `a_learner_is_replaced_by_a_learner` |
 
 **Cause.** None of these inputs had been thought of.
 

@@ -187,6 +187,7 @@ impl From<&MemberRecord> for Member {
             name: member.name.clone(),
             url: member.url.clone(),
             is_learner: !member.votes(),
+            stays_learner: member.role() == Role::Learner,
         }
     }
 }

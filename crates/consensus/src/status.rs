@@ -16,6 +16,8 @@ pub struct Member {
     pub url: String,
     /// Whether it receives the log without voting.
     pub is_learner: bool,
+    /// Whether it goes on so until it is promoted. Any other learner votes once it has caught up.
+    pub stays_learner: bool,
 }
 
 /// How far a member has come since it started.

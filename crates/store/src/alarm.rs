@@ -24,7 +24,7 @@ pub(crate) async fn answer(
         (Ok(AlarmAction::Activate), AlarmType::Corrupt) => {
             if member.status.borrow().lowest_version < READ_ONLY_VERSION {
                 return Err(Status::failed_precondition(
-                    "tidemark: a member is older than 0.5.0, or has not been heard from",
+                    "tidemark: a member is older than 0.5.0, or has not been heard from; upgrade, start or remove it",
                 ));
             }
             member.propose(Command::ReadOnly(true)).await??;

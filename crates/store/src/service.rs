@@ -617,5 +617,6 @@ fn describe(member: &consensus::Member) -> pb::Member {
         peer_ur_ls: vec![member.url.clone()],
         client_ur_ls: vec![member.url.clone()],
         is_learner: member.is_learner,
+        stays_learner: member.stays_learner,
     }
 }

@@ -213,9 +213,11 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
         Member::Replace { lost, newcomer } => {
             let (mut members, id) = lost.find().await?;
             members.check_is_new(&newcomer, Some(id))?;
-            // One that never started is listed as a learner even if it was added to vote.
-            let is_learner = |it: &pb::Member| it.id == id && it.is_learner && !it.name.is_empty();
-            let was_learner = members.list.iter().any(is_learner);
+            // One that has yet to get its vote, as after an overrule, is listed as a learner too.
+            let was_learner = members
+                .list
+                .iter()
+                .any(|it| it.id == id && it.stays_learner);
             members.remove(id).await?;
             let added = members.add(newcomer, was_learner).await;
             added.context("the old member is removed; finish with `tidemark member add`")

@@ -465,6 +465,8 @@ impl<R: Send + 'static> Engine<R> {
     /// Lets the rest of the process, and the links, follow the membership.
     fn announce_membership(&mut self) {
         *self.shared.membership.lock() = Some(self.membership.clone());
+        // The status outlives an engine, and after an overrule no peer is left to tell of versions.
+        let earlier = self.shared.status.borrow().clone();
         self.shared.status.send_modify(|status| {
             status.id = self.id;
             status.history = self.membership.history;
@@ -477,6 +479,10 @@ impl<R: Send + 'static> Engine<R> {
             }));
         });
         self.link_members();
+        self.note_versions(
+            earlier.members.iter().map(|it| it.id),
+            earlier.lowest_version,
+        );
         self.publish_lowest_version();
     }
 

@@ -314,10 +314,10 @@ impl<R: Send + 'static> Engine<R> {
             .fold(self.shared.config.version, u32::min)
     }
 
-    /// Takes a peer's word that every one of `members` has reached `version`.
-    fn note_versions(&mut self, members: &[MemberRecord], version: u32) {
-        for member in members {
-            if let Some(peer) = self.peers.get_mut(&member.id) {
+    /// Notes that every one of `members` is known to have reached `version`.
+    pub(super) fn note_versions(&mut self, members: impl Iterator<Item = MemberId>, version: u32) {
+        for id in members {
+            if let Some(peer) = self.peers.get_mut(&id) {
                 peer.version_by_hearsay = peer.version_by_hearsay.max(version);
             }
         }
@@ -445,7 +445,7 @@ impl<R: Send + 'static> Engine<R> {
         }
         peer.report = Some(report.clone());
         if is_compatible {
-            self.note_versions(&membership.members, lowest_version);
+            self.note_versions(membership.members.iter().map(|it| it.id), lowest_version);
         }
         self.publish_lowest_version();
         if has_restarted {

@@ -167,6 +167,32 @@ async fn a_learner_is_replaced_by_a_learner() {
 }
 
 #[tokio::test]
+async fn a_voter_that_an_overrule_has_left_without_its_vote_is_replaced_by_a_voter() {
+    let cluster = stores(2, &[]).await;
+    let [survivor, lost] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    lost.wipe();
+    let at_survivor = ["--endpoints", &survivor.url];
+    let overrule = [&["overrule", "--accept-data-loss"], &at_survivor[..]].concat();
+    until("the overrule", async || tidemark(&overrule).await.succeeded).await;
+    let replace = [
+        "member",
+        "replace",
+        &lost.name,
+        &lost.name,
+        &lost.proxied_url,
+    ];
+    tidemark([&replace[..], &at_survivor].concat())
+        .await
+        .success();
+    lost.restart().await;
+    // A member that is to vote is not ready before it does.
+    let listed = cluster.cli(&["member", "list"]).await.success();
+    assert!(!listed.contains("learner"), "{listed}");
+}
+
+#[tokio::test]
 async fn a_mistaken_change_is_refused_and_says_why() {
     let cluster = stores(1, &[]).await;
     let only = &cluster.stores[0];
