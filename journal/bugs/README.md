@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
+- [A corrected clock hid writes since an overrule](overrule_outlives_corrected_clock.md)
 - [An upgraded member could give up writes that 0.4.0 had logged after an overrule](upgrade_hides_writes_since_overrule.md)
 - [An overrule took a member that refused its certificate for gone](overrule_takes_refusal_for_silence.md)
 - [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)
@@ -29,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`--cluster` lost to endpoints from the environment](flag_loses_to_environment.md)
 - [`certs` replaced an authority in silence](certs_replaces_authority.md)
 - [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
+- [Clocks that were all behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md) (**open**)
 - [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
 - [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)
 - [A replaced process counted again after the others had restarted](replaced_process_counts_after_restarts.md)
@@ -116,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache whose machine was suspended served under a definition that had been dropped](suspended_cache_crosses_definition.md)
 - [A cache whose clocks all stopped serves under a definition that has been dropped](paused_machine_crosses_definition.md) (**open**)
 - [Suspicions about declared kinds](suspicions_about_declared_kinds.md)
+- [What can give a member a wrong state](faults_leave_states_equal.md)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
 - [A learner went on serving a fork](learner_keeps_serving_fork.md)
 - [A cache on a node that was cut off streamed a stale list](cut_off_node_streams_stale_state.md)

@@ -14,7 +14,7 @@ Status: fixed.
 
 **Cost.** Every client lists again when a member is outvoted. That member exits up to 15 s later if it cannot reach the others, or if they run 0.4.0. It then says to restart the caches.
 
-**Tried and failed.** Two related limits stay, and both are in the manual.
+**Tried and failed.** Two related limits stay. Both are in the manual, and [no fault that the store is built for](faults_leave_states_equal.md) reaches them.
 
 - A member answers from a wrong state until the digest reaches that key. Only a comparison of every answer among a majority would prevent that, since nothing on the member itself shows the error.
 - The notes beside damaged values are in no digest. Releases keep different notes for the same writes, and a note lasts until its key is overwritten. After a rolling upgrade, healthy members would so differ and be stopped.

@@ -1,0 +1,24 @@
+# Clocks that were all behind hide writes since an overrule
+
+Status: open.
+
+A cut-off majority moves writes that it confirmed after an overrule to `aside-*` unasked, if every clock that it knew was behind, and both sides have restarted with the right time since.
+
+**Found by** the model that fixed [the cases with one right clock](overrule_outlives_corrected_clock.md).
+
+**How it showed.** Three members ran with clocks that were a minute behind. One was cut off, restarted with the right time, and overruled. The others confirmed a write, were restarted with the right time too, and joined it.
+
+**Cause.** Two runs leave the same disks and the same reports.
+
+| Lawful | Faulty |
+|---|---|
+| The clocks are right. The majority confirms a write and dies. A minute later the third member is overruled. The majority comes back | The majority's clocks are a minute behind. The third member is overruled. The majority confirms a write, and restarts with the right time |
+
+In the first the operator has accepted the loss, and the manual promises that the majority joins by itself.
+
+**Fix.** None. The writes are in `aside-*`, which no member deletes.
+
+**Test.** `bugs/scripts/slow_clocks_hide_writes_since_overrule.py`.
+
+**Tried and failed.** Noting writes by the peers' clocks too closed every case in which the majority has heard a right one. The only rule without clocks is that no member with a longer log ever joins by itself after a restart.
+That was not built: it would keep out the usual returning member, a dead leader with a few more entries, which 0.4.0 takes back.
