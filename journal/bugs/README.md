@@ -267,6 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [While definitions differed, a wide read at an edge could never watch](edge_refuses_wide_watch_while_definitions_differ.md)
 - [After the way back from an import, a running cache refused every resume](way_back_from_import_expires_resumes.md)
 - [An idle store compacted a revision that had just been current](idle_store_compacts_current_revision.md)
 - [A cache that had followed a restore cancelled every etcd watch from a future revision](future_watch_cancelled_after_restore.md)

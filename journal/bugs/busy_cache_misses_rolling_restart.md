@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The members keep the proof. They share an id for the run of their cluster, which a member takes from a running voter once it has caught up. After all voters were down, the leader makes a new one. A cache trusts a process that names the id of one that it has trusted. [The argument](../trust.md#is-this-still-my-history).
 
-**Test.** `continuity::a_cache_that_sleeps_through_a_rolling_restart_compares_nothing` failed without the fix. `members_that_go_back_to_older_disks_in_turn_do_not_pass_for_a_rolling_restart` guards the other side. The script is `bugs/scripts/busy_cache_misses_rolling_restart.py`.
+**Test.** `continuity::a_cache_that_sleeps_through_a_rolling_restart_compares_nothing` failed without the fix. `members_that_go_back_to_older_disks_in_turn_do_not_pass_for_a_rolling_restart` guards the other side, and fails if a member takes the id before it has caught up. The script is `bugs/scripts/busy_cache_misses_rolling_restart.py`.
 
 **Cost.** One more field in members' reports and in the answers to probes, and nothing on disk. etcd, caches and members before 0.5.0 name no such id. A cache that has lost all its connections to those compares, as the manual says.
 

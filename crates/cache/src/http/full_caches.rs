@@ -85,11 +85,10 @@ struct FullCache {
 pub struct WideRead<'a> {
     pub request: &'a Parts,
     peer: &'a Peer,
-    transfer: Arc<Transfer>,
-    pub may_gzip: bool,
+    call: &'a Call,
     pub is_watch: bool,
-    /// Whether the caller may be told the names of objects that it has not selected.
-    may_name_others: bool,
+    /// See [`Call::channel_of_list`].
+    channel_of_list: Option<Arc<Channel>>,
     keys: HeaderValue,
     /// Cancelled once the read is over. A request whose body is open would keep its stream alive.
     ended: CancellationToken,
@@ -136,6 +135,9 @@ impl FullCaches {
         share: f64,
         failures: &Counter,
     ) -> Result<Answer, Failure> {
+        if let Some(channel) = &read.channel_of_list {
+            return self.ask_again(read, channel).await;
+        }
         let mut candidates = Vec::from_iter(&self.caches);
         candidates.rotate_left((share * self.caches.len() as f64) as usize);
         let (mut failure, mut declined) = (Failure::Busier, 0);
@@ -181,6 +183,25 @@ impl FullCaches {
             }
         }
         Err(failure)
+    }
+
+    /// Asks the cache that `channel` leads to, however busy it is.
+    async fn ask_again(
+        &self,
+        read: &WideRead<'_>,
+        channel: &Arc<Channel>,
+    ) -> Result<Answer, Failure> {
+        let has_it = |cache: &&FullCache| cache.channels.iter().any(|it| Arc::ptr_eq(it, channel));
+        let cache = self
+            .caches
+            .iter()
+            .find(has_it)
+            .expect("it is one of theirs");
+        tokio::select! {
+            biased;
+            outcome = cache.ask(read.upstream_request(None, &self.name), read, None) => outcome,
+            () = cache.falls_unready() => Err(Failure::Unreachable(format!("{} is not ready", cache.url))),
+        }
     }
 }
 
@@ -228,7 +249,7 @@ impl FullCache {
         read: &WideRead<'_>,
         limit: Option<usize>,
     ) -> Result<Answer, Failure> {
-        let channel = self.least_used_channel();
+        let channel = (read.channel_of_list.clone()).unwrap_or_else(|| self.least_used_channel());
         let response = Channel::clone(&channel).oneshot(request);
         let response = response.await.map_err(|why| {
             Failure::Unreachable(format!("{}: {:#}", self.url, anyhow::Error::new(why)))
@@ -247,7 +268,7 @@ impl FullCache {
             StatusCode::CONFLICT => unsuitable(
                 "takes this collection for other keys: give it the same --prefix and --collections",
             ),
-            _ if load.is_none() && !read.may_name_others => {
+            _ if load.is_none() && !read.call.may_name_others() => {
                 unsuitable("is too old to answer on behalf of a node")
             }
             StatusCode::TOO_MANY_REQUESTS => Err(Failure::Overloaded((response, channel).into())),
@@ -265,14 +286,18 @@ fn load_in(headers: &HeaderMap) -> Option<usize> {
 }
 
 impl<'a> WideRead<'a> {
-    pub fn of(call: &Call, peer: &'a Peer, request: &'a Parts) -> Self {
+    pub fn of(
+        call: &'a Call,
+        peer: &'a Peer,
+        request: &'a Parts,
+        channel_of_list: Option<Arc<Channel>>,
+    ) -> Self {
         Self {
             request,
             peer,
-            transfer: call.transfer.clone(),
-            may_gzip: call.may_gzip,
+            call,
             is_watch: matches!(call.read.verb, Verb::Watch { .. }),
-            may_name_others: call.may_name_others(),
+            channel_of_list,
             keys: keys_of(&call.read),
             ended: CancellationToken::new(),
         }
@@ -301,7 +326,7 @@ impl<'a> WideRead<'a> {
         *request.uri_mut() = self.request.uri.clone();
         let (headers, given) = (request.headers_mut(), &self.request.headers);
         headers.extend(given.get(ACCEPT).map(|accept| (ACCEPT, accept.clone())));
-        if self.may_gzip {
+        if self.call.may_gzip {
             headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
             // The full cache goes by it to decide whether a watch may be compressed.
             headers.extend(
@@ -311,7 +336,7 @@ impl<'a> WideRead<'a> {
             );
         }
         let name = match self.peer.caller.is_anonymous() {
-            true => self.transfer.client.to_string(),
+            true => self.call.transfer.client.to_string(),
             false => self.peer.caller.name().to_owned(),
         };
         let name = STANDARD.encode(name).try_into().expect("it is base64");
@@ -440,7 +465,7 @@ impl HttpApi {
         }
         let retry_later =
             |why| Status::too_many_requests(why, self.jitter(RETRY_AFTER).as_secs() as u32);
-        if read.is_watch && !self.transfers.has_room_for_watch(read.transfer.client) {
+        if read.is_watch && !self.transfers.has_room_for_watch(read.call.transfer.client) {
             let why = "too many watches are open; the limit is set by --max-watches";
             return Err(retry_later(why.into()));
         }
@@ -457,6 +482,12 @@ impl HttpApi {
             {
                 Ok(answer) => break answer,
                 Err(Failure::Overloaded(answer)) => break *answer,
+                Err(_) if read.channel_of_list.is_some() => {
+                    read.call.forget_wide_list();
+                    return Err(retry_later(
+                        "the full cache that answered the list is gone".into(),
+                    ));
+                }
                 Err(Failure::Itself(url)) => {
                     let why = format!("--full-caches names {url}, which leads back to this edge");
                     return Err(retry_later(why));
@@ -470,7 +501,8 @@ impl HttpApi {
             }
         };
         self.metrics.passed_on.inc();
-        Ok(self.pass_back(answer, read.transfer, arrived, under_way))
+        read.call.note_wide_list(answer.0.headers(), &answer.1);
+        Ok(self.pass_back(answer, read.call.transfer.clone(), arrived, under_way))
     }
 
     /// The answer ends cleanly only if the full cache's did, since only that knows whether the

@@ -176,11 +176,16 @@ impl HttpApi {
         call: Arc<Call>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let outcome = dispatch(&call, request).await;
+        let channel_of_list = call.channel_of_list();
+        let outcome = match channel_of_list {
+            Some(_) => Err(Status::too_wide()),
+            None => dispatch(&call, request).await,
+        };
         let outcome = match outcome {
             Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
                 // Boxed, because few reads get here and all would pay for its size.
-                Box::pin(self.serve_elsewhere(WideRead::of(&call, peer, request), too_wide)).await
+                let read = WideRead::of(&call, peer, request, channel_of_list);
+                Box::pin(self.serve_elsewhere(read, too_wide)).await
             }
             outcome => outcome,
         };

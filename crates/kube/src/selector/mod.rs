@@ -4,6 +4,7 @@ mod fields;
 mod labels;
 mod shards;
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use tidemark_history::KeyRange;
@@ -250,7 +251,7 @@ impl Selector {
         pins.map(|requirement| requirement.value.as_str())
     }
 
-    fn identity(&self) -> impl PartialEq {
+    fn identity(&self) -> impl PartialEq + Hash {
         (self.collection.id, &self.fields, &self.labels, &self.shards)
     }
 }
@@ -262,6 +263,12 @@ impl PartialEq for Selector {
 }
 
 impl Eq for Selector {}
+
+impl Hash for Selector {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.identity().hash(state);
+    }
+}
 
 fn normalized<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items.sort_unstable();

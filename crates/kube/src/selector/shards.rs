@@ -10,7 +10,7 @@ const UID: &str = "object.metadata.uid";
 const NAMESPACE: &str = "object.metadata.namespace";
 
 /// Ranges of the hash of one key. The end of a range may be 2^64.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Shards {
     key: &'static str,
     is_by_uid: bool,

@@ -7,8 +7,10 @@
 mod follow;
 mod lease;
 mod record;
+mod wide_lists;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Weak;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
 
 use bytes::Bytes;
@@ -18,9 +20,11 @@ use tidemark_kube::{Catalog, CollectionId, Meaning, Status, Verb, WatchStart};
 use tidemark_mirror::{Era, Need};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
+use tonic::transport::Channel;
 
 use self::lease::Lease;
 use self::record::Validity;
+use self::wide_lists::WideList;
 use super::{Call, HttpApi};
 use crate::timing::BACKFILL_TIMEOUT;
 
@@ -49,6 +53,8 @@ pub struct Definitions {
     /// The lists under a disputed meaning or at a reissued revision, each with its connection. Only
     /// those are known to be ours.
     listed: Mutex<HashSet<(u64, CollectionId, Era, Revision)>>,
+    /// The same for an edge's lists that full caches have answered, each with the way there.
+    wide_lists: Mutex<HashMap<WideList, Weak<Channel>>>,
 }
 
 enum Knowledge {
@@ -86,6 +92,7 @@ impl Definitions {
             wanted: Notify::new(),
             own,
             listed: Mutex::default(),
+            wide_lists: Mutex::default(),
         }
     }
 
@@ -129,6 +136,7 @@ impl Definitions {
         }
         if before.limits().is_some_and(has_dispute) && !has_dispute(&limits) {
             *self.listed.lock() = HashSet::new();
+            *self.wide_lists.lock() = HashMap::new();
         }
     }
 }

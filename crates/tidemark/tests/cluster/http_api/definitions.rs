@@ -6,9 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use tidemark_net::Role;
+use http_body_util::{BodyExt, Empty};
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tidemark_net::pki::Subject;
+use tidemark_net::{Role, Security};
 use tonic::Status;
 use tower::ServiceExt;
 
@@ -164,6 +168,54 @@ async fn a_cache_with_another_prefix_costs_nothing_if_it_has_its_own_tenant_or_s
         assert!(!pods_expire(&cluster, own, own).await);
         assert!(status != 200 || !pods_expire(&cluster, other, other).await);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_read_at_an_edge_goes_on_only_from_its_own_list_while_definitions_differ() {
+    let mut cluster = start_with_tasks().await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    let wide = json!({"host": "n1", "wish": "n1", "padding": "x".repeat(1 << 20)}).to_string();
+    for name in ["wide", "wider"] {
+        store
+            .put(&format!("/registry/example.com/tasks/a/{name}"), &wide)
+            .await;
+    }
+    let file = declare(&cluster, "new", "paths = { host = 'wish' }");
+    cluster.add_cache(&url, &[&file]).start();
+    cluster.add_edge(2, &[&file, "--slice-bytes=1MiB"]).start();
+    cluster.ready().await;
+    let edge = &cluster.caches[2];
+    let socket = Security::default().connect(&edge.url).await.unwrap();
+    let (mut sender, connection) = http2::handshake(TokioExecutor::new(), TokioIo::new(socket))
+        .await
+        .unwrap();
+    tokio::spawn(connection);
+    let mut get = async |query: &str| {
+        let request = http::Request::get(format!("{}{TASKS}?{ON_N1}&{query}", edge.url));
+        let answer = sender.send_request(request.body(Empty::<Bytes>::new()).unwrap());
+        let answer = answer.await.unwrap();
+        let status = answer.status();
+        (status, answer.collect().await.unwrap().to_bytes())
+    };
+    let mut resume = String::new();
+    // The edge sends each list to the cache that is less busy.
+    for _ in 0..4 {
+        let first: Value = serde_json::from_slice(&get("limit=1").await.1).unwrap();
+        let token = first["metadata"]["continue"].as_str().unwrap();
+        assert_eq!(get(&format!("continue={token}")).await.0, 200);
+        let listed = revision_of(&first);
+        assert!(has_expired(&cluster, edge, ON_N1, listed).await);
+        store.put("/registry/example.com/tasks/a/wide", &wide).await;
+        resume = format!("watch=true&timeoutSeconds=1&resourceVersion={listed}");
+        let events = get(&resume).await.1;
+        assert!(
+            events.starts_with(br#"{"type":"ADDED""#)
+                || events.starts_with(br#"{"type":"MODIFIED""#)
+        );
+    }
+    assert!(edge.metric("tidemark_cache_passed_on_reads_total").await >= 12.0);
+    cluster.caches[..2].iter().for_each(Node::pause);
+    assert_eq!(get(&resume).await.0, 429);
 }
 
 #[tokio::test(flavor = "multi_thread")]
