@@ -107,13 +107,13 @@ func TestGatewayLetsNoOddHeadBreakOtherCallersRequests(t *testing.T) {
 		{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{strings.Repeat("x", 165)}, 5_900)}},
 		{method: "GET", target: inDefault + "configmaps/50%"},
 	} {
-		theirs, _, _ := c.ask(t, client, z.URL())
-		ours, _, _ := c.ask(t, client, z.cache)
+		theirs, _ := c.ask(t, client, z.URL())
+		ours, _ := c.ask(t, client, z.cache)
 		assert.Equal(t, theirs.Status, ours.Status, c)
 		assert.Equal(t, theirs.Body, ours.Body, c)
 	}
 	// The HTTP library aborts on more headers than this, if their names collide.
-	tooMany, _, _ := wireCase{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{"x"}, 6_001)}}.ask(t, client, z.cache)
+	tooMany, _ := wireCase{method: "GET", target: "/version", headers: http.Header{"Many": slices.Repeat([]string{"x"}, 6_001)}}.ask(t, client, z.cache)
 	assert.Equal(t, http.StatusRequestHeaderFieldsTooLarge, tooMany.Status)
 	z.write("POST", events, `{"metadata":{"name":"e"},"involvedObject":{"namespace":"default"}}`)
 	assert.Equal(t, "ADDED", z.nextEvent(watch).Type)

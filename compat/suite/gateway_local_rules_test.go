@@ -30,6 +30,27 @@ func startDenyingWebhook(t *testing.T) string {
 		"contexts":[{"name":"c","context":{"cluster":"c"}}],"clusters":[{"name":"c","cluster":{"server":%q}}]}`, webhook.URL))
 }
 
+// isDecidedLocally says whether this administrator's read needs no review.
+func isDecidedLocally(t *testing.T, client *http.Client, cache *harness.Server) bool {
+	decisions := func() string {
+		_, metrics := fetch(t, client, "GET", cache.HTTP+"/metrics", "")
+		_, rest, _ := strings.Cut(metrics, "\ntidemark_gateway_local_decisions_total ")
+		return strings.Fields(rest)[0]
+	}
+	before := decisions()
+	awaitFromMemory(t, client, cache, []string{"v1/secrets"})
+	return decisions() != before
+}
+
+func awaitLocalRules(t *testing.T, client *http.Client, cache *harness.Server) {
+	harness.Eventually(t, func() error {
+		if !isDecidedLocally(t, client, cache) {
+			return fmt.Errorf("%v reviews each read", cache.Argv)
+		}
+		return nil
+	})
+}
+
 func TestGatewayAppliesTheRulesItselfExactlyWhileKubeAPIServersFlagsProveThem(t *testing.T) {
 	t.Parallel()
 	z := newZoo(t, harness.Newest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 1))
@@ -38,17 +59,6 @@ func TestGatewayAppliesTheRulesItselfExactlyWhileKubeAPIServersFlagsProveThem(t 
 	kubectlFor(t, harness.Kubeconfig(t, z.URL(), z.Admin))("", "create clusterrolebinding readers --clusterrole cluster-admin --user ann --user bob")
 	ann, bob := sure(z.Identity("ann").HTTPClient()), sure(z.Identity("bob").HTTPClient())
 	const secrets = inDefault + "secrets"
-	// Whether bob's read is decided without a review.
-	isLocal := func(cache *harness.Server) bool {
-		decisions := func() string {
-			_, metrics := fetch(t, z.client, "GET", cache.HTTP+"/metrics", "")
-			_, rest, _ := strings.Cut(metrics, "\ntidemark_gateway_local_decisions_total ")
-			return strings.Fields(rest)[0]
-		}
-		before := decisions()
-		awaitFromMemory(t, bob, cache, []string{"v1/secrets"})
-		return decisions() != before
-	}
 	restartWith := func(flags ...string) {
 		z.restartAPIServer(func(argv []string) []string {
 			return append(slices.DeleteFunc(argv, func(flag string) bool { return strings.HasPrefix(flag, "--authorization-") }), flags...)
@@ -56,12 +66,7 @@ func TestGatewayAppliesTheRulesItselfExactlyWhileKubeAPIServersFlagsProveThem(t 
 	}
 	expectLocal := func() {
 		for _, cache := range caches {
-			harness.Eventually(t, func() error {
-				if !isLocal(cache) {
-					return fmt.Errorf("%v reviews each read", cache.Argv)
-				}
-				return nil
-			})
+			awaitLocalRules(t, bob, cache)
 			assert.Equal(t, http.StatusOK, statusOf(ann, cache.HTTP+secrets))
 		}
 	}
@@ -71,7 +76,7 @@ func TestGatewayAppliesTheRulesItselfExactlyWhileKubeAPIServersFlagsProveThem(t 
 		assert.Contains(t, harness.MustRun(t, "", harness.TidemarkProgram(), "status", "--cache-urls", caches[1].HTTP,
 			"--ca", z.Admin.CA, "--cert", z.Admin.Cert, "--key", z.Admin.Key), "--authorization-mode is refused")
 		for _, cache := range caches {
-			assert.False(t, isLocal(cache), "%v with %s", cache.Argv, deciding)
+			assert.False(t, isDecidedLocally(t, bob, cache), "%v with %s", cache.Argv, deciding)
 		}
 	}
 	webhook := []string{"--authorization-webhook-version=v1", "--authorization-webhook-config-file=" + startDenyingWebhook(t)}

@@ -228,6 +228,6 @@ func TestGatewayPassesOnOnlyTheNewHistorysResumesAndPagesAfterARestoreOfEtcd(t *
 	ourPage, _ = begin(maps)
 	theirPage, resume = begin(events)
 	for _, recent := range []string{ourPage, theirPage, resume} {
-		assert.Equal(t, http.StatusOK, statusOf(clientOver(t, z.ControlPlane, "h2"), recent), recent)
+		assert.Equal(t, http.StatusOK, statusOf(z.client, recent), recent)
 	}
 }

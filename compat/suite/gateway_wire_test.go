@@ -76,21 +76,19 @@ func comparableLines(contentType string, body []byte) []string {
 
 var presentRevision = regexp.MustCompile(`current: \d+`)
 
-// urgentPatience is how long a read of one name waits for memory before it is passed on.
-const urgentPatience = 500 * time.Millisecond
-
-// ask also returns how long the answer took to begin.
-func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer wireAnswer, isFromMemory bool, wait time.Duration) {
+func (c wireCase) send(t *testing.T, client *http.Client, server string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(harness.Context(t), c.method, server, strings.NewReader(c.body))
 	require.NoError(t, err)
 	// Opaque keeps the target as it is written.
 	request.URL.Opaque, request.URL.RawQuery, _ = strings.Cut(c.target, "?")
 	maps.Copy(request.Header, c.headers)
-	began := time.Now()
-	response, err := client.Transport.RoundTrip(request)
-	wait = time.Since(began)
+	return client.Transport.RoundTrip(request)
+}
+
+func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer wireAnswer, isFromMemory bool) {
+	response, err := c.send(t, client, server)
 	if err != nil {
-		return wireAnswer{Body: []string{err.Error()}}, false, wait
+		return wireAnswer{Body: []string{err.Error()}}, false
 	}
 	defer response.Body.Close()
 	reader := response.Body
@@ -108,7 +106,7 @@ func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer 
 	for _, name := range []string{fromMemoryHeader, "X-Kubernetes-Pf-Flowschema-Uid", "X-Kubernetes-Pf-Prioritylevel-Uid", "Content-Length", "Content-Encoding", "Vary"} {
 		headers.Del(name)
 	}
-	return wireAnswer{response.StatusCode, headers, comparableLines(headers.Get("Content-Type"), body)}, isFromMemory, wait
+	return wireAnswer{response.StatusCode, headers, comparableLines(headers.Get("Content-Type"), body)}, isFromMemory
 }
 
 const wireMaps = "/api/v1/namespaces/wire/configmaps"
@@ -215,8 +213,13 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 			kubectl("", "create configmap -n wire --from-literal odd=<é&> "+name)
 		}
 		kubectl("", "label configmap -n wire one two a=b n=2")
-		cache := plane.StartCaches(1, "--gzip=always")[0]
-		awaitFromMemory(t, clientOver(t, plane, "h2"), cache, []string{"v1/configmaps", "v1/namespaces", "example.com/v1/wires"})
+		// A read of one name is rightly passed on once its review is 0.5 s late, and reviews queue behind this test's own
+		// requests. So one cache needs none. The other reviews each read where kube-apiserver hides its flags.
+		cache, reviewing := plane.StartCaches(1, "--gzip=always", "--authorization-mode=Node,RBAC")[0], plane.StartCaches(1, "--gzip=always")[0]
+		for _, cache := range []*harness.Server{cache, reviewing} {
+			awaitFromMemory(t, clientOver(t, plane, "h2"), cache, []string{"v1/configmaps", "v1/namespaces", "example.com/v1/wires"})
+		}
+		awaitLocalRules(t, clientOver(t, plane, "h2"), cache)
 		// An exact list from before the cache followed its kind is passed on, and the cache's first read writes a key.
 		revision := newZoo(t, plane).revision()
 
@@ -228,25 +231,28 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 				turns <- true
 				comparisons.Go(func() {
 					defer func() { <-turns }()
-					theirs, _, _ := c.ask(t, client, plane.URL())
-					for deadline := time.Now().Add(harness.Patience); ; {
-						ours, isFromMemory, wait := c.ask(t, client, cache.HTTP)
+					theirs, _ := c.ask(t, client, plane.URL())
+					for _, server := range []*harness.Server{cache, reviewing} {
+						ours, isFromMemory := c.ask(t, client, server.HTTP)
 						if difference := gocmp.Diff(theirs, ours); difference != "" {
-							t.Errorf("%s over %s (-kube-apiserver +cache)\n%.900s", c, protocol, cmp.Or(changedLines(difference), difference))
+							t.Errorf("%s over %s, reviewing: %t (-kube-apiserver +cache)\n%.900s", c, protocol, server == reviewing, cmp.Or(changedLines(difference), difference))
 						}
-						if isFromMemory || !c.fromMemory {
-							return
-						}
-						isOfOneName := !strings.Contains(c.target, "?") || strings.Contains(c.target, "fieldSelector=metadata.name=")
-						// Such a read is rightly passed on once memory is late with it, as on a busy machine. Then it is made again.
-						if !assert.True(t, isOfOneName && wait >= urgentPatience && time.Now().Before(deadline), "%s was passed on", c) {
-							return
-						}
+						assert.True(t, isFromMemory || !c.fromMemory || server == reviewing, "%s was passed on", c)
 					}
 				})
 			}
 		}
 		comparisons.Wait()
+
+		// With nothing in the way of its reviews, the other cache answers those reads from memory too.
+		for _, protocol := range httpProtocols {
+			client := clientOver(t, plane, protocol)
+			for _, c := range slices.DeleteFunc(wireCases(revision), func(c wireCase) bool { return !c.fromMemory }) {
+				response := sure(c.send(t, client, reviewing.HTTP))
+				assert.NotEmpty(t, response.Header.Get(fromMemoryHeader), "%s was passed on after its review", c)
+				response.Body.Close()
+			}
+		}
 
 		// More endless watches than kube-apiserver takes on one connection hold up nothing.
 		client := clientOver(t, plane, "h2")

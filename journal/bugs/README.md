@@ -132,7 +132,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
-- [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_resume_below_noticed_restore.md)
+- [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_reads_cross_noticed_restore.md)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 
 ## Security

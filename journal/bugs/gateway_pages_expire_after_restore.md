@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** In any later history, the cache took every token of its own for one of the replaced history.
 
-**Fix.** Only a token with a revision that [may be of that history](passed_on_resume_below_noticed_restore.md) has expired.
+**Fix.** Only a token with a revision that [may be of that history](passed_on_reads_cross_noticed_restore.md) has expired.
 
 After a restore the cache also does not ask kube-apiserver about revisions that the store has compacted. That is kept on purpose: a kube-apiserver that was not restarted may remember the replaced history, and a 410 is then the only safe answer.
 

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `after_a_restore_a_watch_is_passed_on_only_if_its_connection_has_listed_its_objects_since` in `crates/gateway` failed with the fix taken out. The script is `bugs/scripts/passed_on_resume_crosses_restore.py`.
 
-**Cost.** Until etcd has passed the old history, a client that lists and watches on different connections cannot resume such a watch. That includes every WebSocket. A restore with the documented flags has none of this.
+**Cost.** Until etcd has passed the old history, a client that lists and watches on different connections cannot resume such a watch. That includes every WebSocket. [A later fix](passed_on_reads_cross_noticed_restore.md) covers more revisions.
 
 **Tried and failed.** Nothing.

@@ -80,6 +80,19 @@ pub fn is_streamed_list(request: &Parts, verb: Verb) -> bool {
     verb == Verb::Watch && option(request, "sendInitialEvents").is_some_and(|it| is_true(&it))
 }
 
+/// Whether the store has come as far as `revision`.
+pub async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Refusal> {
+    if revision <= memory.state().map_or(0, |state| state.position().revision) {
+        return Ok(true);
+    }
+    match timeout(REVISION_PATIENCE, memory.store_revision()).await {
+        Ok(Ok(current)) => Ok(revision <= current),
+        _ => Err(Refusal::RetryLater(
+            "the store's revision is not known".into(),
+        )),
+    }
+}
+
 /// The request to pass on in place of a streamed list that names a revision. From memory its state
 /// would be as new as the store, and kube-apiserver does that only if no revision is named.
 pub async fn as_consistent_read(
@@ -91,15 +104,8 @@ pub async fn as_consistent_read(
     let Some(named) = named.filter(|named| is_streamed_list(request, verb) && *named >= 0) else {
         return Ok(None);
     };
-    if named > memory.state().map_or(0, |state| state.position().revision) {
-        let Ok(Ok(current)) = timeout(REVISION_PATIENCE, memory.store_revision()).await else {
-            return Err(Refusal::RetryLater(
-                "the store's revision is not known".into(),
-            ));
-        };
-        if named > current {
-            return Ok(None);
-        }
+    if !has_reached(memory, named).await? {
+        return Ok(None);
     }
     let options = form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes());
     let query = form_urlencoded::Serializer::new(String::new())

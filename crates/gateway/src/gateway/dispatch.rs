@@ -16,7 +16,7 @@ use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
 use crate::caller::Credential;
 use crate::fallback::{
-    URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, wait_for_return,
+    URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent, wait_for_return,
 };
 use crate::form;
 use crate::forward::Errand;
@@ -91,7 +91,7 @@ impl Gateway {
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());
         }
-        self.note_list_since_restore(visit);
+        self.note_visit_since_restore(visit);
         let outcome = match visit.read {
             Some(read) if let Some(why) = form::obstacle(request, read) => Outcome::pass_on(why),
             Some(read) if self.is_store_down.load(Relaxed) => {
@@ -132,7 +132,7 @@ impl Gateway {
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
         if !matches!(why, "not authenticated" | "not allowed") {
-            self.rule_out_crossing_of_restore(visit)?;
+            self.rule_out_crossing_of_restore(visit).await?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -196,21 +196,28 @@ impl Gateway {
         }))
     }
 
-    fn note_list_since_restore(&self, visit: &Visit<'_>) {
+    fn note_visit_since_restore(&self, visit: &Visit<'_>) {
         let (restores, request) = (self.memory.restores(), visit.request);
+        if restores == 0 {
+            return;
+        }
+        if !self.servers.is_none_ready() {
+            let position = self.memory.state().map(|state| state.position());
+            (self.unseen_end).note_client(restores, position.map(|it| it.revision));
+        }
         // Of a read that memory would not understand, only a watch can be told from a list.
         let may_list = || match visit.read {
             Some(read) => read.lists_objects,
             None => PassedWatch::of(request)
                 .map_or(request.method == Method::GET, |it| it.begins_with_state),
         };
-        if restores > 0 && may_list() && continue_token(request).is_none() {
+        if may_list() && continue_token(request).is_none() {
             self.lists_since_restore.note(restores, visit.peer, request);
         }
     }
 
     /// Refuses a resume, or a later page of kube-apiserver's, that may continue a replaced history.
-    fn rule_out_crossing_of_restore(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
+    async fn rule_out_crossing_of_restore(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
         let (restores, request) = (self.memory.restores(), visit.request);
         if restores == 0 {
             return Ok(());
@@ -223,9 +230,15 @@ impl Gateway {
             ),
             None => (revision_in_their_token(request), Refusal::ContinueExpired),
         };
-        let may_cross = revision.is_some_and(|it| self.memory.may_be_from_before_restore(it))
-            && !(visit.read).is_some_and(|read| self.routes.is_in_other_store(read))
-            && !(self.lists_since_restore).has_list_for(restores, visit.peer, request);
+        let Some(revision) = revision.filter(|_| {
+            !(visit.read).is_some_and(|read| self.routes.is_in_other_store(read))
+                && !(self.lists_since_restore).has_list_for(restores, visit.peer, request)
+        }) else {
+            return Ok(());
+        };
+        let may_cross = self.unseen_end.may_include(restores, revision)
+            || self.memory.may_be_from_before_restore(revision)
+            || !has_reached(&*self.memory, revision).await?;
         if may_cross { Err(refusal) } else { Ok(()) }
     }
 

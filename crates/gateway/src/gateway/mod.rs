@@ -29,7 +29,7 @@ use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::redirects::Redirects;
 use crate::refusal::Refusal;
-use crate::restore::ListsSinceRestore;
+use crate::restore::{ListsSinceRestore, UnseenEnd};
 use crate::rights::Rights;
 use crate::visit::Visit;
 use crate::{Memory, Options};
@@ -50,6 +50,7 @@ pub struct Gateway {
     cancellations: Cancellations,
     redirects: Redirects,
     lists_since_restore: ListsSinceRestore,
+    unseen_end: UnseenEnd,
     audit: AuditLog,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
@@ -122,6 +123,7 @@ impl Gateway {
             cancellations: Cancellations::default(),
             redirects: Redirects::default(),
             lists_since_restore: ListsSinceRestore::default(),
+            unseen_end: UnseenEnd::default(),
             audit,
             is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,

@@ -11,6 +11,7 @@ use tidemark_net::Peer;
 use tokio::task::JoinSet;
 
 use crate::apiserver::{PODS, REVIEWS, Seen};
+use crate::memory::UNSEEN_REVISION;
 use crate::world::{World, eventually, get, source, uncertified, within_a_minute};
 
 const ONE_POD: &str = "/api/v1/namespaces/a/pods/p1";
@@ -336,4 +337,14 @@ async fn after_a_restore_a_watch_is_passed_on_only_if_its_connection_has_listed_
     );
     let other = world.certified("ann");
     assert_eq!(source(&get(&gateway, &other, &resume, &[]).await), "410");
+}
+
+/// kube-apiserver may have been ahead of the cache when the old history ended.
+#[tokio::test]
+async fn right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw_too() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.memory.0.lock().was_restored = true;
+    let resume = format!("/api/v1/events?watch=1&resourceVersion={UNSEEN_REVISION}");
+    assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "410");
 }

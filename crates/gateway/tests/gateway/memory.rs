@@ -16,6 +16,8 @@ use tidemark_net::Peer;
 use crate::world::eventually;
 
 pub const REVISION: i64 = 100;
+/// After a restore, the only one that the old history is not known to have used.
+pub const UNSEEN_REVISION: i64 = 50;
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -132,8 +134,8 @@ impl Memory for FakeMemory {
         self.0.lock().was_restored.into()
     }
 
-    fn may_be_from_before_restore(&self, _: i64) -> bool {
-        self.0.lock().was_restored
+    fn may_be_from_before_restore(&self, revision: i64) -> bool {
+        self.0.lock().was_restored && revision != UNSEEN_REVISION
     }
 
     async fn record_defaults(&self, _: &str, _: bool) -> anyhow::Result<Option<i64>> {
