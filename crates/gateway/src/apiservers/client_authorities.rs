@@ -38,7 +38,10 @@ const DIALS_AFTER_A_CHANGE: usize = 16;
 const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The same for a front proxy's caller, while its settings are confirmed anew.
+const PROXY_PATIENCE: Duration = Duration::from_secs(2);
 
+const UNCONFIRMED: &str = "no running kube-apiserver is known to believe this front proxy";
 const AMBIGUOUS: &str = "kube-apiserver has dropped one of several authorities of one name, and does not say \
                          which; make --ca equal to its --client-ca-file, and if it is, delete the config map \
                          kube-system/extension-apiserver-authentication, which it then writes anew";
@@ -218,6 +221,22 @@ impl ClientAuthorities {
             let mut published = self.published.subscribe();
             _ = Box::pin(timeout(PATIENCE, published.wait_for(Result::is_ok))).await;
         }
+        let is_unconfirmed = |published: &Result<Published, String>| {
+            published.as_ref().is_ok_and(|Published { proxies, .. }| {
+                !proxies.is_confirmed(&self.servers) && proxies.caller(chain, headers).is_some()
+            })
+        };
+        if is_unconfirmed(&self.published.borrow()) {
+            let mut published = self.published.subscribe();
+            self.doubted.notify_one();
+            let confirmation = published.wait_for(|it| !is_unconfirmed(it));
+            if Box::pin(timeout(PROXY_PATIENCE, confirmation))
+                .await
+                .is_err()
+            {
+                return Err(Refusal::RetryLater(UNCONFIRMED.into()));
+            }
+        }
         let published = self.published.borrow();
         let published = published.as_ref().map_err(|why| {
             Refusal::RetryLater(format!(
@@ -391,8 +410,7 @@ impl ClientAuthorities {
             join_all(Vec::from_iter(dials.map(|it| it.new_connection(Lane::Own)))).await;
         }
         let mut proxies = OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names);
-        let server = self.servers.in_turn().next().expect("there is a server");
-        proxies.drop_unread_headers(server).await;
+        proxies.confirm(&self.servers).await;
         Ok(Published {
             clients,
             only_for_proxies: (of_proxies.into_iter().find(signs_own)).filter(|_| !is_for_clients),

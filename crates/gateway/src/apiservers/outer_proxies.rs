@@ -3,10 +3,12 @@
 //!
 //! kube-apiserver publishes which ones it believes, but never takes an authority or a name off that
 //! list. So an authority counts only if it also signs the cache's own proxy certificate, which
-//! kube-apiserver is known to accept. A name counts only if it is the cache's own, or the operator
-//! has given it too. Of several headers for one purpose, only those count that a review shows to be read.
+//! a running kube-apiserver is known to accept. A name counts only if it is the cache's own, or the
+//! operator has given it too. Of several headers for one purpose, only those count that a review
+//! shows to be read.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -20,7 +22,7 @@ use tidemark_net::{Authorities, Chain, PemFile, Subject};
 use tokio::time::timeout;
 
 use super::front_proxy::{Link, USUAL_PREFIX};
-use super::{Lane, Server};
+use super::{ApiServers, Connection, Lane, Server};
 use crate::caller::User;
 
 const MARK: &str = "tidemark:header-check";
@@ -34,6 +36,8 @@ pub struct OuterProxies {
     uid_headers: Vec<String>,
     group_headers: Vec<String>,
     extra_prefixes: Vec<String>,
+    /// On it a process has taken the cache for a front proxy. One that takes its place may not.
+    confirmed_on: Option<Arc<Connection>>,
 }
 
 impl OuterProxies {
@@ -58,23 +62,49 @@ impl OuterProxies {
             uid_headers: headers("uid-headers"),
             group_headers: headers("group-headers"),
             extra_prefixes: headers("extra-headers-prefix"),
+            confirmed_on: None,
         }
+    }
+
+    /// Checks these settings at the first server that takes the cache for a front proxy.
+    pub async fn confirm(&mut self, servers: &ApiServers) {
+        // Without an authority no proxy is believed anyway.
+        if self.authorities.is_empty() {
+            return;
+        }
+        for server in Vec::from_iter(servers.in_turn()) {
+            let confirming = async {
+                let connection = server.connection(Lane::FrontProxy).await?;
+                let identity =
+                    (connection.identity_headers.as_ref()).context("it is another lane")?;
+                (identity.confirm(&mut Link::Shared(server, &connection.sender))).await?;
+                anyhow::Ok(connection)
+            };
+            if let Ok(Ok(connection)) = timeout(PATIENCE, confirming).await {
+                self.confirmed_on = Some(connection);
+                return self.drop_unread_headers(server).await;
+            }
+        }
+    }
+
+    /// Whether the process that confirmed them still runs, and the cache has the same certificate.
+    pub fn is_confirmed(&self, servers: &ApiServers) -> bool {
+        self.confirmed_on.as_ref().is_some_and(|connection| {
+            !connection.sender.is_closed()
+                && Arc::ptr_eq(&connection.credentials, &servers.credentials.load())
+        })
     }
 
     /// Leaves out the headers that `server` no longer reads, since a proxy may have stopped removing
     /// those from its clients' requests. If it gives no answer, only the usual ones stay.
-    pub async fn drop_unread_headers(&mut self, server: &Server) {
+    async fn drop_unread_headers(&mut self, server: &Server) {
         let lists = [
             (&mut self.user_headers, "", true),
             (&mut self.uid_headers, "", false),
             (&mut self.group_headers, "", false),
             (&mut self.extra_prefixes, "key", false),
         ];
-        // Without an authority no proxy is believed anyway.
-        let is_in_use = !self.authorities.is_empty();
-        let several = lists
-            .into_iter()
-            .filter(|(names, ..)| is_in_use && names.len() > 1);
+        let several = lists.into_iter().filter(|(names, ..)| names.len() > 1);
         let checks = several.map(async |(names, suffix, names_the_user)| {
             let ask = |name| {
                 timeout(

@@ -217,6 +217,24 @@ async fn a_front_proxy_names_no_group_in_a_header_that_kube_apiserver_has_droppe
     }
 }
 
+/// The published list keeps its authority and its name.
+#[tokio::test]
+async fn a_front_proxy_is_believed_only_while_kube_apiserver_takes_the_caches_own_for_one() {
+    let world = World::new(1);
+    let own = world.script.lock().authorities.clone();
+    world.script.lock().proxy_authorities = own;
+    let (gateway, proxy) = (world.ready_gateway().await, world.certified("front-proxy"));
+    for (is_withdrawn, expected) in [(false, 200), (true, 429), (false, 200)] {
+        world.script.lock().ignores_identity_headers = is_withdrawn;
+        within_a_minute(async {
+            while metrics(&gateway, &proxy, &[("x-remote-user", "ann")]).await != expected {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        })
+        .await;
+    }
+}
+
 /// That is the first step of a rotation, which goes node by node.
 #[tokio::test]
 async fn a_namesake_that_only_a_stopped_server_had_added_locks_nobody_out() {
