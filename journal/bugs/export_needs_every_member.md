@@ -16,4 +16,4 @@ If no running process has ever heard from a member, that one may be of 0.4.0 and
 
 **Cost.** None.
 
-**Tried and failed.** Nothing. The refusal still comes after the copy, because etcd's API cannot ask whether an alarm would be accepted. It loses nothing, and leaves the source writable.
+**Tried and failed.** Nothing. The refusal still comes after the copy, because etcd's API can ask only for the right to raise an alarm. It loses nothing, and leaves the source writable.

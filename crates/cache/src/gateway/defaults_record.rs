@@ -19,6 +19,7 @@ use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp,
 use tokio::time::Instant;
 use tonic::Code;
 
+pub const DEFAULTS_KEY_PREFIX: &str = "tidemark_defaults";
 const CONTESTED: &str = ", beside others";
 /// Several times the interval at which a cache with other defaults would write.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -51,7 +52,7 @@ impl DefaultsRecord {
     pub fn new(root: &str) -> Self {
         let root = root.trim_end_matches('/').replace('/', "_");
         Self {
-            key: format!("tidemark_defaults{root}").into(),
+            key: format!("{DEFAULTS_KEY_PREFIX}{root}").into(),
             contest: Mutex::default(),
         }
     }

@@ -31,6 +31,21 @@ pub struct FenceArgs {
 }
 
 impl FenceArgs {
+    /// Fails if the caller may not change the source's alarms, which [`Self::finish`] would find
+    /// out only after the copy.
+    pub async fn check_right(&self, source: &Remote) -> anyhow::Result<()> {
+        if self.keep_source_writable {
+            return Ok(());
+        }
+        // It names no alarm, and so changes nothing.
+        let request = AlarmRequest {
+            action: AlarmAction::Deactivate.into(),
+            ..AlarmRequest::default()
+        };
+        let answer = source.maintenance().alarm(request).await;
+        answer.map(drop).map_err(explain).context(CANNOT_RAISE)
+    }
+
     /// Runs the last steps of a move while `source` refuses writes. It goes on refusing them if
     /// those succeed, and is otherwise left as it was, or else the error says so.
     pub async fn finish<T>(

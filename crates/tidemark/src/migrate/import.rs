@@ -35,6 +35,7 @@ pub struct Import {
 pub async fn import(options: Import) -> anyhow::Result<()> {
     let founding = options.founder.begin().await?;
     let etcd = options.etcd.connect().await?;
+    options.fence.check_right(&etcd).await?;
     let (copied, leases) = copy(&etcd).await.context("cannot read the etcd")?;
     ensure_writable(&copied)?;
     // What is verified has been through the format in which it will be stored.

@@ -26,6 +26,7 @@ use self::lease::Lease;
 use self::record::Validity;
 use self::wide_lists::WideList;
 use super::{Call, HttpApi};
+use crate::gateway::DEFAULTS_KEY_PREFIX;
 use crate::timing::BACKFILL_TIMEOUT;
 
 /// The tenant follows. The key has no slash, so it lies in no collection. The 1 is the record's format.
@@ -152,8 +153,8 @@ fn has_unheard(limits: &[(usize, Validity)]) -> bool {
 impl HttpApi {
     /// Whether caches write `key` by themselves. It then holds none of the users' data.
     pub fn is_own_key(key: &[u8]) -> bool {
-        *key == *Self::ADVANCE_KEY
-            || (key.starts_with(KEY_PREFIX.as_bytes()) && !key.contains(&b'/'))
+        let is_record = |prefix: &str| key.starts_with(prefix.as_bytes()) && !key.contains(&b'/');
+        *key == *Self::ADVANCE_KEY || is_record(KEY_PREFIX) || is_record(DEFAULTS_KEY_PREFIX)
     }
 }
 

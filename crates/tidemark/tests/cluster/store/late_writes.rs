@@ -166,7 +166,8 @@ async fn a_write_just_before_the_fence_fails_the_move_and_leaves_the_source_writ
         let (target, etcd) = (stores(1, &[]).await, source.stores[0].etcd());
         let alarms = Arc::new(AtomicUsize::new(0));
         let url = go_between(&source, move |request| {
-            if !request.uri().path().ends_with("/Alarm") || alarms.fetch_add(1, SeqCst) > 0 {
+            // The first call comes before the copy, and the second begins the fence.
+            if !request.uri().path().ends_with("/Alarm") || alarms.fetch_add(1, SeqCst) != 1 {
                 return Continue(request);
             }
             let etcd = etcd.clone();
@@ -306,7 +307,7 @@ async fn a_lease_that_nobody_could_renew_may_run_out_in_the_copy_of_a_read_only_
 }
 
 /// Imports through a go-between that loses the answers to the Alarm calls with these numbers, and the
-/// requests with those. The calls read the alarm, raise it, and read it again.
+/// requests with those. The calls check the right, read the alarm, raise it, and read it again.
 async fn import_losing(
     source: &Cluster,
     answers: &'static [usize],
@@ -340,14 +341,59 @@ async fn import_losing(
 #[tokio::test]
 async fn a_failed_move_keeps_trying_to_lower_the_alarm() {
     let source = stores(1, &[]).await;
-    import_losing(&source, &[], &[2, 3, 4]).await.failure();
+    import_losing(&source, &[], &[3, 4, 5]).await.failure();
     source.stores[0].etcd().put("/after", "").await;
 }
 
 #[tokio::test]
 async fn a_failed_move_says_that_an_alarm_which_was_not_confirmed_may_come_late() {
     let source = stores(1, &[]).await;
-    let output = import_losing(&source, &[1], &[]).await;
+    let output = import_losing(&source, &[2], &[]).await;
     assert!(output.failure().contains("may yet"));
     source.stores[0].etcd().put("/after", "").await;
+}
+
+#[tokio::test]
+async fn a_move_that_may_not_raise_the_alarm_is_refused_before_it_copies() {
+    let source = stores(1, &["--first-revision=1"]).await;
+    let target = stores(1, &[]).await;
+    source.stores[0].etcd().put("/early", "").await;
+    let url = go_between(&source, |request| match request.uri().path() {
+        path if path.ends_with("/Alarm") => refuse(tonic::Status::permission_denied("not root")),
+        _ => Continue(request),
+    })
+    .await;
+    let etcd = &target.stores[0].url;
+    let export = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    let import = tidemark([
+        "import".into(),
+        format!("--etcd-servers={url}"),
+        format!("--data-dir={}", source.path().join("imported").display()),
+        "--members=store-1=http://127.0.0.1:1".into(),
+    ]);
+    for said in [export.failure(), import.await.failure()] {
+        assert!(
+            said.contains("not root") && !said.contains("copying"),
+            "{said}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_caches_own_writes_fail_no_move() {
+    const RECORD: Write = |etcd, _| {
+        async move {
+            for key in ["advance_key", "definitions1_registry", "defaults_registry"] {
+                etcd.put(&format!("tidemark_{key}"), "").await;
+            }
+        }
+        .boxed()
+    };
+    let source = stores(1, &["--first-revision=1"]).await;
+    let target = stores(1, &[]).await;
+    let url = written_at(COMPARISON, &source, 1000, RECORD, &source).await;
+    let etcd = &target.stores[0].url;
+    tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd])
+        .await
+        .success();
 }
