@@ -7,6 +7,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
 - [A corrected clock hid writes since an overrule](overrule_outlives_corrected_clock.md)
+- [A second overrule made the first give up later writes](second_overrule_drops_later_writes.md)
 - [An upgraded member could give up writes that 0.4.0 had logged after an overrule](upgrade_hides_writes_since_overrule.md)
 - [An overrule took a member that refused its certificate for gone](overrule_takes_refusal_for_silence.md)
 - [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)

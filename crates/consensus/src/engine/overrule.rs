@@ -16,7 +16,7 @@ use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::discovery::describe;
 use crate::membership::random_id;
 use crate::node::{FirstCommand, OverruleReplier};
-use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Report};
+use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Position, Report};
 use crate::{ChangeError, Phase};
 
 /// Each member's name, or else its URL, and its answer.
@@ -113,10 +113,12 @@ impl<R: Send + 'static> Engine<R> {
             .chain([&self.membership])
         {
             if membership.ending_of(ended.history).is_none() {
+                // This log holds nothing of a rival history, whose positions do not compare with its own.
+                let is_own = ended.history == self.membership.history;
                 membership.endings.push(Ending {
                     history: ended.history,
                     founder: self.id,
-                    last: Some(last),
+                    last: Some(if is_own { last } else { Position::default() }),
                     membership_index: ended.index,
                     at: inquiry.began_at,
                 });

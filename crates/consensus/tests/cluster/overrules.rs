@@ -208,6 +208,38 @@ async fn no_data_is_set_aside_before_the_new_historys_has_arrived() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_member_that_was_overruled_too_keeps_later_writes_whatever_its_term() {
+    let mut cluster = cut_one_off().await;
+    for member in [1, 2, 1, 2] {
+        cluster.lead(member, &[1, 2]).await;
+        cluster.write(member, 1).await;
+    }
+    cluster.kill(1).await;
+    cluster.wipe(1);
+    let history = cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    // The empty member hears of that history, but gets none of its data.
+    let disk = cluster.members[1].disk.clone();
+    disk.set_sync_delay(seconds(1));
+    cluster.network.heal();
+    cluster.isolate(2);
+    cluster.boot(1);
+    let knows = || cluster.status(1).history == history;
+    cluster.until("it knows", knows).await;
+    cluster.network.heal();
+    cluster.isolate(0);
+    disk.set_sync_delay(Duration::from_millis(2));
+    sleep(seconds(10)).await;
+    cluster.node(2).overrule(command(8, 8)).await.unwrap();
+    cluster.until_serving(1).await;
+
+    cluster.node(0).propose(command(7, 8)).await.unwrap();
+    cluster.network.heal();
+    let reason = cluster.assert_waits(0).await;
+    assert!(reason.contains("has taken writes since"), "{reason}");
+    assert!(cluster.files(0, "aside-").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overrule_keeps_what_only_a_removed_member_holds() {
     let mut cluster = Cluster::start(3, 1).await;
     let (leader, lagging, removed) = cluster.roles().await;
