@@ -23,7 +23,7 @@ pub use intake::intake;
 pub use members::{Answer, Members};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
-pub use replaced::{ReplacedVersions, could_be_anybodys};
+pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
 
 use std::sync::Arc;

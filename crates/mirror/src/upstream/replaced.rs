@@ -57,9 +57,18 @@ impl ReplacedVersions {
     /// note there if it needs one, unless the source is older than 0.5.0.
     pub async fn complete_noted(&mut self, records: impl IntoIterator<Item = &mut Arc<Record>>) {
         for record in records {
-            if could_be_anybodys(record) || !self.notes_lost_specs {
+            if Self::may_lack_note(Some(self), record) {
                 self.complete(record, None).await;
             }
+        }
+    }
+
+    /// Whether [`complete_noted`](Self::complete_noted) has work to do for `record`, given what
+    /// earlier searches, if any, have `learned` of the source.
+    pub fn may_lack_note(learned: Option<&Self>, record: &Record) -> bool {
+        match learned.is_some_and(|it| it.notes_lost_specs) {
+            true => could_be_anybodys(record),
+            false => depends_on_replaced(record),
         }
     }
 
@@ -214,7 +223,7 @@ fn depends_on_replaced(record: &Record) -> bool {
     could_be_anybodys(record) || (lacks_spec && record.version > 1)
 }
 
-pub fn could_be_anybodys(record: &Record) -> bool {
+fn could_be_anybodys(record: &Record) -> bool {
     record.note.as_ref().is_some_and(Decoded::could_be_anybodys)
 }
 

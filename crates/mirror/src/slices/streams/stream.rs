@@ -27,7 +27,7 @@ use crate::index::{Index, Record, View, admit_as};
 use crate::slices::{Ask, Refusal, Route, SliceHistory, Slices, max_bytes, name_bytes};
 use crate::upstream::Patience;
 use crate::upstream::Upstream;
-use crate::upstream::{Batch, Compacted, ReplacedVersions, could_be_anybodys, revision_in};
+use crate::upstream::{Batch, Compacted, ReplacedVersions, revision_in};
 
 /// Well below what a source takes in one request.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -233,7 +233,9 @@ impl SliceStream {
                 biased;
                 message = self.responses.message() => {
                     let mut updates = self.read(message?)?;
-                    if !versions_in_pieces(&mut updates).any(|it| could_be_anybodys(it)) {
+                    let learned = self.replaced.as_ref();
+                    let may_lack_note = |it: &mut Arc<_>| ReplacedVersions::may_lack_note(learned, it);
+                    if !versions_in_pieces(&mut updates).any(may_lack_note) {
                         self.apply_all(updates)?;
                         break;
                     }

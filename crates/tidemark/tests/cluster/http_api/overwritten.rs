@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::Continue;
 
 use super::*;
-use crate::harness::{Cluster, refuse, start_as_if_on_etcd, start_cache_behind};
+use crate::harness::{Cluster, go_between, refuse, start_as_if_on_etcd, start_cache_behind};
 
 const NOT_THAT_POD: [&str; 6] = [
     "{}",
@@ -98,6 +98,31 @@ async fn behind_a_member_that_notes_no_emptied_pod_a_starting_cache_searches_the
     .await;
     cluster.ready().await;
     assert_only_their_nodes_fail(&cluster).await;
+}
+
+#[tokio::test]
+async fn behind_a_member_that_notes_no_emptied_pod_an_edge_searches_the_history() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let good = r#"{"metadata":{"labels":{"app":"web"}},"spec":{"nodeName":"n1"}}"#;
+    for (name, value) in [("web", good), ("web", "{}"), ("new", "{}"), ("new", "{}")] {
+        let key = format!("/registry/secrets/pods/default/{name}");
+        cluster.stores[0].etcd().put(&key, value).await;
+    }
+    let pods = "[[collection]]\nplural = 'pods'\nprefix = 'secrets/pods'";
+    let file = declare(&cluster, pods);
+    let url = go_between(&cluster, |request| {
+        match request.uri().path().ends_with("/Replaced") {
+            true => refuse(tonic::Status::unimplemented("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.add_edge_of(&url, &["--collections", &file]).start();
+    cluster.ready().await;
+    let (http, path) = (cluster.caches[0].http(), "/api/v1/namespaces/default/pods");
+    let labelled = http.get(&format!("{path}?labelSelector=app=web")).await;
+    expect_status(&labelled, 500);
+    assert_eq!(http.get(&format!("{path}/new")).await.status, 200);
 }
 
 #[tokio::test]
