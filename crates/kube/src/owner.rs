@@ -160,6 +160,16 @@ fn a_collection_is_made_again_from_its_owner_definition() {
 }
 
 #[test]
+fn no_definition_is_shared_with_releases_that_take_other_values_for_damaged() {
+    let catalog = crate::Catalog::new("/registry/", "").unwrap();
+    let own = catalog.find("", "v1", "pods").unwrap().owner_definition();
+    let of_0_3_and_0_4 = r#"[2,["","v1","Pod","/registry/pods/"],[],true,[["spec.nodeName",""]]]"#;
+    assert_eq!(own[2..], of_0_3_and_0_4[2..]);
+    assert_ne!(&*own, of_0_3_and_0_4);
+    assert!(Collection::with_owner_definition(of_0_3_and_0_4).is_none());
+}
+
+#[test]
 fn a_definition_with_an_endless_path_is_refused() {
     let names = ["example.com", "v1", "Task", "/registry/tasks/"];
     let fields = [["a.".repeat(100_000) + "a", String::new()]];
