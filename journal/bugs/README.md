@@ -101,6 +101,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A new history started below an earlier one whose clock was ahead](new_history_reissues_revisions.md)
 - [A cache that starts after a restore of etcd resumes across it](later_cache_resumes_across_etcd_restore.md) (**open**)
 - [A starting cache dropped a pod that was emptied at a member of 0.4.0](starting_cache_drops_emptied_pod.md)
+- [An edge dropped a pod that was emptied at a member of 0.4.0](edge_drops_emptied_pod.md)
 - [An emptied pod looked deleted where pods have `equivalent-versions`](declared_pods_drop_emptied_pod.md)
 - [A full store hid a change of definition](full_store_hides_new_definition.md)
 - [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
@@ -256,6 +257,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Adding an authority of the same name refused the old one's clients](added_authority_locks_out_all.md)
 - [A slow admission webhook kept WebSockets from opening](slow_webhook_fails_upgrades.md)
 - [New members made a starting cache of 0.4.0 fail every node](old_cache_fails_all_nodes.md)
+- [With new members, a starting cache of 0.4.0 fails every node after two bad writes to a pod](old_cache_fails_nodes_after_two_damages.md) (**open**)
 - [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
 - [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
 - [A busy cache still compared its state after a rolling restart](busy_cache_misses_rolling_restart.md)
@@ -264,6 +266,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an interrupted overrule, an empty member does not bring the store back](abandoned_overrule_waits_for_empty_member.md)
 - [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)
 - [A damaged pod in protobuf without a type failed every node](untyped_protobuf_loses_good_version.md)
+- [Damaged protobuf that names no kind fails all readers of its collection](untyped_protobuf_of_other_kinds.md) (**open**)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
 - [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
 

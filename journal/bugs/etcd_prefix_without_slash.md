@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** With `--kubeconfig` the cache does the same.
 
-**Test.** `in_front_of_kube_apiserver_a_prefix_begins_with_a_slash` in `crates/cache`.
+**Test.** `in_front_of_kube_apiserver_a_prefix_begins_with_a_slash` in `crates/cache`. It fails with the fix taken out.
 
 **Cost.** None was seen.
 

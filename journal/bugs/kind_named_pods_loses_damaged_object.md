@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix** The note has a version for pods and one for other kinds. See [Agreeing on damage](../agreeing-on-damage.md).
 
-**Test** `a_kind_that_only_resembles_pods_is_selected_as_its_own_last_good_version` in `crates/kube/tests/protocol/damage.rs`. It calls a function
-that the fix adds, so only the script was run without the fix.
+**Test** `a_kind_that_only_resembles_pods_is_selected_as_its_own_last_good_version` in `crates/kube/tests/protocol/damage.rs`. It fails
+if a key among `pods` gets only the version for pods.
 
 **Cost** Each updated object of such a kind keeps a note of 9 bytes.
 

@@ -12,7 +12,6 @@ Status: fixed.
 
 **Test** `the_note_beside_a_pods_first_damage_is_the_plain_version_that_older_caches_read` in `crates/kube/tests/protocol/damage.rs`.
 
-**Cost** A pod that is overwritten twice in a row with such values still gets the new form. A cache of 0.4.0 that starts then fails all readers of
-pods, with an error, until it is upgraded or the key is rewritten.
+**Cost** A pod that is overwritten twice in a row with such values still gets the new form, which is [an open bug](old_cache_fails_nodes_after_two_damages.md).
 
 **Tried and failed** Nothing.

@@ -8,11 +8,11 @@ Status: fixed.
 
 **Cause** 0.4.0 took more values for damaged than 0.3.0, under the same version of an owner's definition.
 
-**Fix** The version is 3, so neither release cuts slices by owner for the other. The edge fetches the whole kind, or passes the read on.
+**Fix** The version is 3, so neither release cuts slices by owner for the other. The edge passes the read on.
 
-**Test** `a_collection_is_made_again_from_its_owner_definition` in `crates/kube/src/owner.rs` checks that neighbouring versions are refused. Only the
+**Test** `no_definition_is_shared_with_releases_that_take_other_values_for_damaged` in `crates/kube/src/owner.rs` fails with the version back at 2. Only the
 script runs an old release.
 
-**Cost** While members and edges run different releases, the full caches carry the reads of large kinds.
+**Cost** While members and edges run different releases, the full caches carry the reads by owner.
 
 **Tried and failed** Nothing.

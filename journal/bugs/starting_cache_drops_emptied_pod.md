@@ -10,9 +10,8 @@ Status: fixed.
 
 **Fix** A server says in `Refill.Replaced` that it makes these notes. Until one has said so, a cache searches the history as it does in front of etcd.
 
-**Test** `behind_a_member_that_notes_no_emptied_pod_a_starting_cache_searches_the_history` in `crates/tidemark/tests/cluster/http_api/overwritten.rs`. The script uses a real member of 0.4.0.
+**Test** `behind_a_member_that_notes_no_emptied_pod_a_starting_cache_searches_the_history` in `crates/tidemark/tests/cluster/http_api/overwritten.rs` fails with the fix taken out. The script uses a real member of 0.4.0.
 
-**Cost** One more call for each part of a refill that meets an updated pod without a `spec`. An edge that fetches a slice does not make this search.
-So for a write that a member of 0.4.0 applied, it still serves the pod as one without a node, as 0.4.0 does.
+**Cost** One more call for each part of a refill that meets an updated pod without a `spec`. Slices got [the same search](edge_drops_emptied_pod.md) later.
 
 **Tried and failed** Nothing.

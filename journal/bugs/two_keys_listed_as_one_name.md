@@ -10,8 +10,7 @@ Status: fixed.
 
 **Fix** A value at such a key is damaged. So is one whose name is a number, which the same tester saw served as one.
 
-**Test** `no_two_keys_are_served_under_one_name` in `crates/kube/tests/protocol/damage.rs`. It calls a function that the fix adds, so only the script
-was run without the fix.
+**Test** `no_two_keys_are_served_under_one_name` in `crates/kube/tests/protocol/damage.rs`. It fails with the check of the key taken out.
 
 **Cost** None that I know of.
 
