@@ -211,13 +211,17 @@ impl HttpApi {
             }
         }
         let (mut seen, mut standing) = (Sightings::default(), Standing::default());
-        let mut has_warned = false;
+        let (mut has_warned, mut last_era) = (false, mirror.era());
         loop {
             let (looked, era, takes_part) = (
                 definitions.lease.now(),
                 mirror.era(),
                 definitions.takes_part(),
             );
+            // A restored record may lack our meanings, and the others may have read it already.
+            if std::mem::replace(&mut last_era, era) != era {
+                (seen, standing) = Default::default();
+            }
             let look = definitions.look(mirror, takes_part.then_some(&mut seen));
             let (record, read_at) = match timeout(DEFINITIONS_TIMEOUT, look).await {
                 Ok(Ok(Outcome::Recorded(record, read_at))) => (Some(record), Some(read_at)),
@@ -266,7 +270,9 @@ impl HttpApi {
             }
             definitions.publish(limits);
             definitions.lease.cover(era, read_at.unwrap_or_default());
-            definitions.lease.extend_to(lease_start + DEFINITIONS_LEASE);
+            definitions
+                .lease
+                .extend_to(era, lease_start + DEFINITIONS_LEASE);
             // The limits had to be in place before the lease. This wakes those who wait for both.
             definitions.knowledge.send_modify(|_| {});
             (definitions.rest_until(next.min(lease_start + DEFINITIONS_RENEWAL))).await;

@@ -18,6 +18,7 @@ use tower::ServiceExt;
 
 use super::*;
 use crate::harness::{Cluster, Http, Node, eventually, refuse, start_cache_behind, until};
+use crate::store::new_history::{back_up, run_restore};
 
 const TASKS: &str = "/apis/example.com/v1/tasks";
 
@@ -405,6 +406,30 @@ async fn a_definition_is_dropped_only_after_the_lease_of_a_look_that_missed_the_
     })
     .await;
     assert!(written.elapsed() > Duration::from_secs(4));
+}
+
+#[tokio::test]
+async fn after_a_restore_a_cache_announces_a_definition_that_the_backup_lacks() {
+    let mut cluster = start_with_tasks().await;
+    let backup = back_up(&cluster).await;
+    let file = declare(&cluster, "new", "paths = { host = 'wish' }");
+    let url = cluster.stores[0].url.clone();
+    cluster.add_cache(&url, &[&file]).start();
+    cluster.ready().await;
+    let (store, new) = (&cluster.stores[0], &cluster.caches[1]);
+    new.pause();
+    store.wipe();
+    run_restore(&cluster, &backup, &[]).await.success();
+    store.start();
+    store.ready().await;
+    let (woken, on_n1) = (Instant::now(), format!("{TASKS}?{ON_N1}"));
+    new.resume();
+    until("a list", async || {
+        new.http().get(&on_n1).await.status == 200
+    })
+    .await;
+    // Until then the other cache's lease on the restored record may run.
+    assert!(woken.elapsed() > Duration::from_secs(4));
 }
 
 /// Whether a connection has carried a probe. A go-between gives each connection its own copy.
