@@ -308,7 +308,8 @@ The patches in `crates/sim/sabotage/consensus` plant old bugs. This many of 40 s
 | `old-disk-is-trusted` | 3 | 40 |
 | The code from before an overrule was one record | 3 | 19 |
 
-With no bug planted, seeds 0 to 239 of each kind passed, those above 39 before that step was added. Random faults alone found few of these bugs; they needed steps that strike as a member's phase changes.
+With no bug planted, seeds 0 to 299 of each kind pass. Seed 244 of the second first failed through no fault of the store: of two rival histories, the operator kept the one that
+had stopped, and ignored that member's advice to empty it. It follows that advice now. Random faults alone found few of these bugs; they needed steps that strike as a member's phase changes.
 Every kind fails if a member stops by itself. The second also fails an overrule that is answered, leaves its member waiting, and takes effect later.
 It fails any overrule that took effect without an answer too, so a wide range can meet a kill within the record's own syncs, which is no bug.
 

@@ -138,6 +138,12 @@ Each planted bug was tried on seeds 0 to 59 of both tests, which is 120 runs:
 
 The other fifteen planted bugs were caught too, the rarest by two runs.
 
+## All planted bugs
+
+At f3b35cc every patch applied and was caught. On seeds 0 to 39 of the six tests, the rarest were `older-disk-passes` and `source-dies-during-a-join` with one run each, and
+`leader-vouches-alone` with two. `outline-vouches-for-another-name` needed more: 19 of seeds 0 to 299 caught it. A cache now ignores the outline of a value that has a note of damage, so only a
+misnamed first version meets that bug.
+
 ## A rollback
 
 `the_promises_hold_after_a_rollback` lets unjudged clients write, and then puts every member back on its disk from before, while the caches keep running or sleep. The

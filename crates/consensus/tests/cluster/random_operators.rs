@@ -312,6 +312,11 @@ async fn run_overrules(seed: u64) {
         }
         sleep(seconds(5)).await;
         run.overrule(kept).await.unwrap();
+        // An emptied member may have given a rival history its majority back.
+        let phase = run.cluster.status(kept).phase.to_string();
+        if phase.contains("serves the history of another overrule") {
+            run.empty(kept).await;
+        }
     }
     run.assert_nothing_is_lost().await;
 }
