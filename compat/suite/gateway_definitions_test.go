@@ -164,6 +164,30 @@ func TestGatewayLeavesAKubeAPIServerThatIsShuttingDownBehindABalancer(t *testing
 	assert.Less(t, time.Since(began), 40*time.Second)
 }
 
+// The old process keeps the cache's watch for a minute, and nothing that is read makes the cache ask it for more.
+func TestGatewayLeavesAKubeAPIServerWhosePlaceAnotherHasTakenWhileItShutsDown(t *testing.T) {
+	z, _ := startShown(t)
+	const budgets = "/apis/policy/v1/poddisruptionbudgets"
+	z.listedAt(budgets)
+	leaving := z.APIServers[0]
+	leaving.Signal(syscall.SIGTERM)
+	began := time.Now()
+	harness.Eventually(t, func() error {
+		if connection, err := harness.DialAny([]string{leaving.Address()}); err == nil {
+			return fmt.Errorf("its port is still open: %v", connection.Close())
+		}
+		return nil
+	})
+	harness.Background(t, "successor", append(slices.Clone(leaving.Argv), "--runtime-config=policy/v1=false")...)
+	harness.Eventually(t, func() error {
+		if code := statusOf(z.client, z.cache+budgets); code != http.StatusNotFound {
+			return fmt.Errorf("a kind that is no longer served gets %d", code)
+		}
+		return nil
+	})
+	assert.Less(t, time.Since(began), 50*time.Second)
+}
+
 func TestGatewayResumesWhatEtcdStillHasAfterAClientAskedForMore(t *testing.T) {
 	z, cache := startShown(t)
 	maps := inDefault + "configmaps"

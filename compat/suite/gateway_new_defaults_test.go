@@ -15,6 +15,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"tidemark/compat/internal/harness"
 )
@@ -94,6 +97,23 @@ func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing
 	z.restartAPIServer(func(argv []string) []string { return append(argv, "--feature-gates=MaxUnavailableStatefulSet=true") })
 	z.awaitOK(z.cache + sets)
 	assert.Equal(t, "410", z.outcomeOf(sets, z.open(strings.Replace(resume, first, z.cache, 1))))
+}
+
+// A move leaves its source read-only, so the record of other defaults cannot be replaced.
+func TestGatewayListsFromAReadOnlyStoreAndResumesNothingFromOtherDefaults(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1))
+	cache := z.StartCaches(1)[0]
+	z.cache = cache.HTTP
+	const maps = inDefault + "configmaps"
+	resume := z.listedAt(maps) + "&timeoutSeconds=5"
+	cache.Crash()
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	sure(store.Put(t.Context(), "tidemark_defaults_registry", "another release"))
+	sure(pb.NewMaintenanceClient(store.ActiveConnection()).Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}))
+	cache.Launch().Await()
+	z.listedAt(maps)
+	z.expectExpired(z.open(resume))
 }
 
 // kube-apiserver asks the webhook at each get, and nothing in etcd says that the webhook was upgraded.
@@ -195,4 +215,44 @@ func TestGatewayHasAnInformerListAgainThatMovesFromTheLastCacheWithOldDefaults(t
 	resume := strings.Replace(z.listedAt(sets), behind.HTTP, ahead.HTTP, 1)
 	behind.Crash()
 	assert.EqualValues(t, http.StatusGone, z.nextEvent(json.NewDecoder(z.open(resume).Body)).Object["code"])
+}
+
+// With such a bookmark, an informer could resume anywhere and would never hear that it has to list again.
+func TestGatewaySendsNoBookmarkPastTheEndOfATimeOfSeveralDefaults(t *testing.T) {
+	z, _ := startShown(t)
+	const key, maps = "tidemark_defaults_registry", inDefault + "configmaps"
+	z.listedAt(maps)
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	record := func() *mvccpb.KeyValue { return sure(store.Get(t.Context(), key)).Kvs[0] }
+	contested := sure(store.Put(t.Context(), key, string(record().Value)+", beside others")).Header.Revision
+	for revision := contested; ; {
+		watch := z.open(fmt.Sprint(z.cache, maps, "?watch=1&allowWatchBookmarks=true&timeoutSeconds=1&resourceVersion=", revision))
+		for _, event := range decodeAll(string(sure(io.ReadAll(watch.Body)))) {
+			if event["type"] == "ERROR" {
+				return
+			} else if event["type"] == "BOOKMARK" {
+				revision = revisionOf(at(event, "object"))
+			}
+		}
+		if settled := record().ModRevision; settled > contested {
+			require.Less(t, revision, settled)
+		}
+	}
+}
+
+// The kind's history is held at its start until the next reading of the record.
+func TestGatewayBeginsToFollowAKindJustBeforeTheEndOfATimeOfSeveralDefaults(t *testing.T) {
+	z, _ := startShown(t)
+	const key = "tidemark_defaults_registry"
+	z.listedAt(inDefault + "configmaps")
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	sure(store.Put(t.Context(), key, string(sure(store.Get(t.Context(), key)).Kvs[0].Value)+", beside others"))
+	time.Sleep(4 * time.Second)
+	sure(store.Put(t.Context(), "other", ""))
+	list := z.open(z.cache + "/api/v1/namespaces")
+	// That is the answer if the end has come meanwhile.
+	for list.StatusCode == http.StatusTooManyRequests {
+		list = z.open(z.cache + "/api/v1/namespaces")
+	}
+	assert.NotEmpty(t, list.Header.Get(fromMemoryHeader), list.Status)
 }

@@ -49,6 +49,16 @@ func (z *zoo) open(url string) *http.Response {
 	return response
 }
 
+func TestGatewayServesAKindWhoseSelectableFieldNeedsEscapingInAURL(t *testing.T) {
+	t.Parallel()
+	z, cache := startWithGadgets(t, `{"name":"v1","served":true,"storage":true,"selectableFields":[{"jsonPath":".spec.a->b%"}],
+		"schema":{"openAPIV3Schema":{"type":"object","properties":{"spec":{"type":"object","properties":{"a->b%":{"type":"string"}}}}}}}`)
+	z.createGadget("v1", "g", `{"a->b%":"c"}`)
+	awaitFromMemory(t, z.client, cache, []string{"example.com/v1/gadgets"})
+	selected, _ := z.answerOf(cache.HTTP + gadgets("v1", "default") + "?fieldSelector=spec.a-%3Eb%25%3Dc")
+	assert.Len(t, selected["items"], 1)
+}
+
 // kube-apiserver takes objects that are nested ten times as deep as a cache on its own reads.
 func TestGatewayServesADeeplyNestedObjectAndItsKindFromMemory(t *testing.T) {
 	t.Parallel()

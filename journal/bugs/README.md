@@ -135,6 +135,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A passed-on watch in CBOR ended cleanly inside its initial state](cbor_watch_ends_inside_state.md)
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
+- [A bookmark took an informer past the end of a rolling upgrade](bookmark_past_end_of_upgrade.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
 - [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_reads_cross_noticed_restore.md)
@@ -173,6 +174,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [With small values, a cache took a tenth more memory than the sizing rule gives](small_values_pass_sizing.md)
 - [After a move, a cache that started with a new kind listed nothing](read_only_store_stops_caches_lists.md)
+- [On a read-only store, a cache that could not record the defaults listed nothing](read_only_store_stops_gateway.md)
 - [Nothing counted unread answers of up to 32 KiB](unread_small_answers_are_not_counted.md)
 - [Large gzipped requests waited for each other's memory](gzipped_requests_wait_for_each_other.md)
 - [A woken leader that was killed while it still led never joined an overrule](killed_woken_leader_claims_writes.md)
@@ -201,6 +203,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that had lost etcd kept every event of kube-apiserver](cut_off_cache_hoards_events.md)
 - [A cache whose kube-apiserver was down kept every change of etcd](cache_without_apiserver_hoards_events.md)
 - [A kube-apiserver that shut down behind a balancer stopped services for a minute](draining_apiserver_stalls_services.md)
+- [For a minute, a cache went by a kube-apiserver that another had replaced](draining_apiserver_keeps_old_flags.md)
+- [A selectable field with an odd name made every read of its kind fail](odd_selectable_field_holds_kind.md)
 - [Watchers stayed silent while kube-apiserver refused both a list and a change](unshown_change_silences_watchers.md)
 - [A removal counted a voter that was stuck](remove_counts_stuck_voter.md)
 - [A new member was ready before it voted](ready_member_has_no_vote.md)

@@ -15,7 +15,8 @@ Status: fixed in part.
 | `a_mass_delete_is_not_fetched…` | The feed kept leaving its member | Fixed in 0.4.0 (802fa0f) |
 
 `TestGatewayIsInvisibleOnTheWire` demanded that many reads come from memory at the first try. But a read of one name is rightly passed on once memory is 0.5 s late. With three runs sharing
-two cores, 7 of 12 failed, all in that way. Only such a read is now made again, and only if its answer took that long to begin, and every answer is still compared. Then 12 of 12 passed.
+two cores, 7 of 12 failed, all in that way. All that a later run logged were on 1.34, where each read needs a review, and reviews queue behind the test's other requests. So the demand is now made of a cache with
+`--authorization-mode`, under the same load and at the first try. A second cache reviews each read. Its answers are compared too, and it must answer the same reads from memory when they come one at a time.
 
 A model that wrote none of these changes read the first four. It found two a little looser: nothing showed that the workload dials like Go, and a write that
 the cache never made could pass for a slow one. Both checks were added then. A second model still found that nothing shows the extra dials on real processes, and that a slow write which comes only now and then would pass.

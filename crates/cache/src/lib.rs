@@ -12,6 +12,7 @@ mod handoff;
 mod http;
 mod metrics;
 mod options;
+mod refused_write;
 mod server;
 mod tallies;
 mod timing;

@@ -6,27 +6,53 @@
 //! While kube-apiservers with different defaults run side by side, a revision does not tell which of
 //! them a client has seen. Each cache then keeps writing its own over the other's, marked as contested.
 //! When that has stopped the mark is removed, and no watch goes on from before that moment.
+//! While that may be near, the kinds' histories [wait for each reading](Clearance) of the key.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_mirror::Mirror;
+use tidemark_history::Revision;
+use tidemark_mirror::{Mirror, Need};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tokio::sync::watch;
 use tokio::time::Instant;
-use tonic::Code;
+
+use crate::refused_write::is_refused_write;
 
 pub const DEFAULTS_KEY_PREFIX: &str = "tidemark_defaults";
 const CONTESTED: &str = ", beside others";
 /// Several times the interval at which a cache with other defaults would write.
 const SETTLING: Duration = Duration::from_secs(5);
+/// A contest that has been still for this long may end at any moment. The rest of [`SETTLING`] is
+/// for the time until the next reading.
+const NEAR_ITS_END: Duration = Duration::from_secs(2);
 
 pub struct DefaultsRecord {
     key: Bytes,
     contest: Mutex<Contest>,
+    pub clearance: watch::Sender<Clearance>,
+}
+
+/// How far the kinds' histories may follow the store. A bookmark past the end of a contest would let
+/// its watcher resume with the defaults that have lost.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Clearance {
+    /// While a contest may be about to end, the store's revision when it was last seen to go on.
+    lasted_through: Option<i64>,
+    /// The revision at which the last one ended, or zero.
+    settled_at: i64,
+}
+
+impl Clearance {
+    /// For a history that resumes nobody from before `defined_at`. One from before the end is about to be given up.
+    pub fn limit(self, defined_at: i64) -> Option<Revision> {
+        let before_end = (self.settled_at > defined_at).then(|| self.settled_at - 1);
+        before_end.or(self.lasted_through).map(Revision)
+    }
 }
 
 /// What one cache has seen of the contests.
@@ -34,6 +60,8 @@ pub struct DefaultsRecord {
 struct Contest {
     /// While one lasts: the revision of its latest write, and when that was first read.
     latest: Option<(i64, Instant)>,
+    /// The write that the first reading found, which may be of any age.
+    first: Option<i64>,
     /// The revision at which the last one ended, or zero.
     settled_at: i64,
 }
@@ -45,6 +73,8 @@ struct Entry {
     is_contested: bool,
     written_at: i64,
     version: i64,
+    /// The store's revision.
+    read_at: i64,
 }
 
 impl DefaultsRecord {
@@ -54,6 +84,7 @@ impl DefaultsRecord {
         Self {
             key: format!("{DEFAULTS_KEY_PREFIX}{root}").into(),
             contest: Mutex::default(),
+            clearance: watch::Sender::default(),
         }
     }
 
@@ -66,14 +97,20 @@ impl DefaultsRecord {
     ) -> anyhow::Result<Option<i64>> {
         match self.try_record(mirror, defaults, have_changed).await {
             Ok(since) => Ok(Some(since)),
-            // The store checks rights, or is full. Neither may stop the reads.
-            Err(why) if matches!(why.code(), Code::PermissionDenied | Code::ResourceExhausted) => {
+            // That may not stop the reads.
+            Err(why) if is_refused_write(&why) => {
                 tracing::warn!(
                     key = ?self.key,
                     why = why.message(),
                     "cannot record kube-apiserver's release and feature gates, so a cache that restarts will not notice that they have changed"
                 );
-                Ok(None)
+                match self.read(mirror).await {
+                    Ok(found) if found.written_at > 0 && found.defaults != defaults => Ok(Some(
+                        mirror.fresh_view(Need::Changes).await?.revision().0 + 1,
+                    )),
+                    Err(why) if !is_refused_write(&why) => Err(why.into()),
+                    _ => Ok(None),
+                }
             }
             Err(why) => Err(why.into()),
         }
@@ -119,14 +156,26 @@ impl DefaultsRecord {
             }
             // A restore can take the store back to before that.
             contest.settled_at = contest.settled_at.min(found.written_at);
-            let has_settled = (contest.latest).is_some_and(|(_, at)| at.elapsed() > SETTLING);
+            let still_for = contest.latest.map(|(_, at)| at.elapsed());
+            let is_first = *contest.first.get_or_insert(found.written_at) == found.written_at;
+            let may_end = still_for.is_some_and(|it| it >= NEAR_ITS_END || is_first);
+            let clearance = Clearance {
+                lasted_through: may_end.then_some(found.read_at),
+                settled_at: contest.settled_at,
+            };
+            (self.clearance)
+                .send_if_modified(|known| std::mem::replace(known, clearance) != clearance);
+            let has_settled = still_for > Some(SETTLING);
             (has_settled, contest.settled_at)
         };
         let other = shown.iter().find(|it| **it != found.defaults);
         if let Some(defaults) = other.or(shown.first().filter(|_| has_settled)) {
             // Without a record nobody is known to show others.
             let is_contested = other.is_some() && found.written_at > 0;
-            (self.replace(mirror, &found, defaults, is_contested)).await?;
+            // Histories wait for the end that has just been read, so a failure must not hide it.
+            if let Err(why) = self.replace(mirror, &found, defaults, is_contested).await {
+                tracing::debug!(%why, "cannot write the record of defaults");
+            }
         }
         Ok(settled_at)
     }
@@ -137,6 +186,7 @@ impl DefaultsRecord {
             ..RangeRequest::default()
         };
         let found = KvClient::new(mirror.shared_channel()).range(read).await?;
+        let read_at = found.get_ref().header.unwrap_or_default().revision;
         let found = found.into_inner().kvs.pop().unwrap_or_default();
         let value = String::from_utf8_lossy(&found.value);
         Ok(Entry {
@@ -144,6 +194,7 @@ impl DefaultsRecord {
             is_contested: value.ends_with(CONTESTED),
             written_at: found.mod_revision,
             version: found.version,
+            read_at,
         })
     }
 

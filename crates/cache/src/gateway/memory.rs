@@ -181,6 +181,7 @@ impl Memory for GatewayMemory {
             history,
             self.window.clone(),
             is_shown_by_watches,
+            self.defaults.clearance.subscribe(),
             supply,
         ))
         .await

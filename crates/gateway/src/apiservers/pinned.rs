@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use axum::body::Body;
 use http::header::HOST;
 use http::{Request, Response};
 use hyper::body::Incoming;
-use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::process::Process;
 use super::server::read_whole;
@@ -16,8 +17,7 @@ use super::{Answer, ApiServers, Connection, Lane, Query, Server};
 
 /// A balancer that takes its servers in turn comes round within this many connections.
 const MAX_DIALS: usize = 6;
-/// One that picks among three at random misses a server this often in a row once in 300 million times.
-const MISSES_OF_ONE_THAT_LEFT: usize = 48;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A response with its body unread. Hold the connection while reading it.
 type Opened = (Response<Incoming>, Arc<Connection>);
@@ -27,8 +27,6 @@ pub struct Pinned {
     servers: Arc<ApiServers>,
     position: usize,
     process: Process,
-    /// How many dials in a row have led to another process.
-    misses: watch::Sender<usize>,
 }
 
 impl Pinned {
@@ -43,7 +41,6 @@ impl Pinned {
             servers: servers.clone(),
             position: position.expect("it is one of them"),
             process: process.expect("our own connections name their process"),
-            misses: watch::Sender::new(0),
         })
     }
 
@@ -73,8 +70,12 @@ impl Pinned {
     /// Returns once requests cannot reach the process, because only others answer at its address. One
     /// that is shutting down keeps its open watches for a minute after that.
     pub async fn has_left_its_address(&self) {
-        let mut misses = self.misses.subscribe();
-        _ = misses.wait_for(|it| *it >= MISSES_OF_ONE_THAT_LEFT).await;
+        let dials_since = || self.server().dials_since(&self.process);
+        // While a connection to it takes requests, this dials nothing.
+        while dials_since() == Some(0) || self.connection().await.is_ok() || dials_since().is_some()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn connection(&self) -> anyhow::Result<Arc<Connection>> {
@@ -84,10 +85,8 @@ impl Pinned {
                 .connection_to(Lane::Own, Some(&self.process))
                 .await?
             {
-                self.misses.send_if_modified(|it| std::mem::take(it) > 0);
                 return Ok(found);
             }
-            self.misses.send_modify(|misses| *misses += 1);
         }
         bail!("another process answers at {}", self.server().url)
     }

@@ -1,5 +1,6 @@
 //! One kube-apiserver, and our connections to it.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -45,6 +46,8 @@ const STREAMS_PER_CONNECTION: usize = 90;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// Each warning about an object is a header of its own.
 const MAX_ANSWER_HEADERS: usize = 4096;
+/// A balancer that picks among three at random misses a server this often in a row once in 300 million times.
+const REMEMBERED_DIALS: usize = 48;
 const MAX_IDLE: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each of the cache's own requests.
@@ -66,6 +69,8 @@ pub struct Server {
     security: Security,
     credentials: Arc<ArcSwap<Credentials>>,
     named_authorities: Arc<NamedAuthorities>,
+    /// Where our own latest dials have led, newest first.
+    reached: Mutex<VecDeque<Process>>,
     /// By lane.
     pools: [Pool; 3],
     /// Connections with no certificate that carry one request at a time, and that kube-apiserver keeps open.
@@ -201,6 +206,7 @@ impl Server {
             security,
             credentials,
             named_authorities,
+            reached: Mutex::default(),
             pools: Default::default(),
             exclusive: Mutex::default(),
             unshared_end: Mutex::default(),
@@ -325,6 +331,10 @@ impl Server {
         if let Some(connection) = self.spare_connection(pool, fits) {
             return Ok(Some(connection));
         }
+        // All kinds that were followed there look for it at once.
+        if process.is_some_and(|process| self.dials_since(process).is_none()) {
+            return Ok(None);
+        }
         if let Some((_, why)) = failure.as_ref().filter(|(when, _)| *when >= asked) {
             return Err(anyhow!("{why}"));
         }
@@ -359,6 +369,12 @@ impl Server {
     pub async fn new_connection(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
         let dialed = timeout(CONNECT_TIMEOUT, Box::pin(self.dial(lane))).await;
         dialed.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)))
+    }
+
+    /// How many of our own dials have led elsewhere since one reached `process`. `None` if too many
+    /// have for it to be at this address.
+    pub(super) fn dials_since(&self, process: &Process) -> Option<usize> {
+        self.reached.lock().iter().position(|it| it == process)
     }
 
     /// Has callers' next requests dial anew, since a balancer no longer leads where it did.
@@ -408,6 +424,11 @@ impl Server {
             }
             Lane::FrontProxy | Lane::Bare => None,
         };
+        if let Some(process) = &process {
+            let mut reached = self.reached.lock();
+            reached.truncate(REMEMBERED_DIALS - 1);
+            reached.push_front(process.clone());
+        }
         // Only now is the other end known to be a kube-apiserver.
         let authorities = &self.named_authorities;
         match (named, &process) {

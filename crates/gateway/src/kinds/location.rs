@@ -108,7 +108,8 @@ async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>, Fai
     // With a namespace and a name, kube-apiserver looks up one key and scans nothing.
     let list = kind.list_path(kind.namespaced.then_some("default"));
     let try_field = async |field: &String| {
-        let selector = format!("metadata.name%3Dtidemark,{field}%3Dx");
+        let escaped = String::from_iter(form_urlencoded::byte_serialize(field.as_bytes()));
+        let selector = format!("metadata.name%3Dtidemark,{escaped}%3Dx");
         let path = format!("{list}?resourceVersion=0&fieldSelector={selector}");
         let answer = server.ask(Query::get(&path, JSON)).await?;
         anyhow::Ok((answer.status == StatusCode::BAD_REQUEST).then(|| field.clone()))

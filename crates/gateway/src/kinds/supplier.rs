@@ -222,8 +222,10 @@ impl Run<'_> {
                     tracing::info!(resource, server.url, why, "cannot follow a kind yet");
                 }
             }
-            refused_since =
-                (loss == Loss::Refused).then(|| refused_since.unwrap_or(Instant::now()));
+            // A ready server may well answer clients about a kind that it leaves us without an answer about.
+            let is_refused = loss == Loss::Refused
+                || loss == Loss::Unanswered && !shared.servers.is_none_ready();
+            refused_since = is_refused.then(|| refused_since.unwrap_or(Instant::now()));
             if loss == Loss::Ended {
                 continue;
             }

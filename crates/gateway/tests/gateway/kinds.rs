@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use crate::apiserver::PODS;
 use crate::memory::REVISION;
-use crate::world::{World, eventually, get, source};
+use crate::world::{World, eventually, get, source, within_a_minute};
 
 fn reason(gateway: &Gateway) -> Option<String> {
     gateway.report().kinds.pop().map(|kind| kind.reason)
@@ -117,6 +117,17 @@ async fn a_kind_that_the_cache_may_not_watch_is_passed_on_until_it_may() {
     world.script.lock().watch_refusal = None;
     eventually("it is listed", || world.memory.0.lock().lists == 1).await;
     eventually("it is served", || reason(&gateway).unwrap() == "shown").await;
+}
+
+#[tokio::test]
+async fn a_kind_about_which_a_ready_server_never_answers_is_passed_on() {
+    let world = World::new(1);
+    world.script.lock().stalls = Some(|seen| seen.uri.ends_with("pods?limit=1"));
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    within_a_minute(async {
+        while source(&get(&gateway, &ann, PODS, &[]).await) != world.servers[0].url {}
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -15,13 +15,14 @@ use tidemark_gateway::{
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings};
 use tidemark_net::threads::run_pooled;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::admit::{Admitter, Listed};
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past};
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
+use crate::gateway::defaults_record::Clearance;
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
@@ -40,7 +41,10 @@ struct Follower {
     /// In the mirror's history.
     cursor: Cursor<Index>,
     definition: Option<StoredDefinition>,
-    /// For how long the cursor has stood before a write of the definition, if it does.
+    clearance: watch::Receiver<Clearance>,
+    defined_at: i64,
+    /// For how long the cursor has stood before a write of the definition or of the record of
+    /// defaults, if it does.
     held_ticks: Option<usize>,
     archive: Arc<dyn Archive>,
     /// How many fetches have failed since the last tick. A server that is away is not asked without end.
@@ -74,6 +78,7 @@ pub async fn follow(
     history: History<Index>,
     settings: Settings,
     is_shown_by_watches: bool,
+    clearance: watch::Receiver<Clearance>,
     Supply {
         mut showings,
         archive,
@@ -106,7 +111,7 @@ pub async fn follow(
     };
     let created_at = (definition.as_ref()).map(|it| definition::created_at(it, &view));
     let defined_at = defined_at.max(created_at.unwrap_or_default().0);
-    if !(view.floor..=view.revision()).contains(&start) {
+    if !view.has_state || !(view.floor..=view.revision()).contains(&start) {
         return Ending::Broken;
     }
     let admitter = Admitter {
@@ -124,6 +129,8 @@ pub async fn follow(
         admitter,
         keys,
         definition,
+        clearance,
+        defined_at,
         held_ticks: None,
         archive,
         failed_fetches: 0,
@@ -147,6 +154,11 @@ pub async fn follow(
         ages: VecDeque::new(),
         aged: Revision(0),
     };
+    // It may be held there, and must have the store's keys to check a list by.
+    let Ok(stored) = view.snapshot_at(start) else {
+        return Ending::Broken;
+    };
+    follower.matcher.name(Vec::new(), stored);
     drop(view);
     follower.matcher.limit_past(Revision(defined_at.max(1) - 1));
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
@@ -204,6 +216,7 @@ impl Follower {
                 Some(showing) = showings.recv() => news.push(showing),
                 () = self.cursor.ready(), if self.held_ticks.is_none() => {}
                 () = definition::confirmation(&mut self.definition) => {}
+                Ok(()) = self.clearance.changed() => {}
                 () = self.shown.nudge.notified() => {}
                 Some((want, fetched)) = self.fetches.next() => {
                     self.failed_fetches += usize::from(matches!(fetched, Err(Unfetched::Failed)));
@@ -221,7 +234,8 @@ impl Follower {
     fn read_mirror(&mut self) -> Result<(), Ending> {
         let (view, mut events) = (self.shown.mirror.history().view(), Vec::new());
         let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &view));
-        let through = limit.unwrap_or(view.revision());
+        let cleared = self.clearance.borrow_and_update().limit(self.defined_at);
+        let through = (limit.into_iter().chain(cleared)).fold(view.revision(), Revision::min);
         let is_held = through < view.revision();
         if is_held && through <= self.matcher.stored().revision {
             self.held_ticks.get_or_insert(0);

@@ -20,6 +20,7 @@ use tonic::{Code, Status};
 use super::record::{Record, Sightings, Validity};
 use super::{Definitions, Knowledge, has_dispute, has_unheard};
 use crate::http::HttpApi;
+use crate::refused_write::is_refused_write;
 use crate::timing::{
     DEFINITIONS_INTERVAL, DEFINITIONS_LEASE, DEFINITIONS_RENEWAL, DEFINITIONS_RETRY_PAUSE,
     DEFINITIONS_SILENCE, DEFINITIONS_TIMEOUT,
@@ -109,17 +110,6 @@ impl Definitions {
         mirror: &Mirror,
         mut seen: Option<&mut Sightings>,
     ) -> anyhow::Result<Outcome> {
-        // The last two come from our store and from etcd, when a move has left them read-only.
-        let is_refusal = |it: &Status| {
-            use Code::{DataLoss, FailedPrecondition, PermissionDenied, ResourceExhausted};
-            [
-                PermissionDenied,
-                ResourceExhausted,
-                FailedPrecondition,
-                DataLoss,
-            ]
-            .contains(&it.code())
-        };
         let began = Instant::now();
         let mut answer = match self.read(mirror).await {
             Err(why) if why.code() == Code::PermissionDenied => {
@@ -171,7 +161,9 @@ impl Definitions {
             }
         }
         Ok(match answer {
-            Err(why) if is_refusal(&why) => Outcome::Refused(Some(found), why.message().into()),
+            Err(why) if is_refused_write(&why) => {
+                Outcome::Refused(Some(found), why.message().into())
+            }
             Ok(answer) if !answer.get_ref().succeeded => Outcome::Overtaken,
             answer => answer.map(|_| Outcome::Recorded(amended, revision))?,
         })
