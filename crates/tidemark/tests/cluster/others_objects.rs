@@ -48,6 +48,13 @@ async fn told_to_n1(others_change: bool) -> Vec<(String, (u16, Option<String>, V
     cluster.stores[0].start();
     full.start();
     full.ready().await;
+    // A member may begin its index 100 ms after it serves, and knows nothing of what is compacted by
+    // then. Once it has cut a slice, it has begun.
+    edge.start();
+    edge.ready().await;
+    let own = format!("{PODS}?fieldSelector=spec.nodeName=n1");
+    assert!(edge.http().names(&own).await.is_empty());
+    edge.kill();
     let store = cluster.stores[0].etcd();
     let change_theirs = async || {
         let task = json!({"metadata": {"name": "n2", "namespace": "a"}});
