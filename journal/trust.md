@@ -12,7 +12,7 @@ histories that it takes on. So trust is given to a *run*: a process, and that co
 | --- | --- |
 | The run was trusted before | The assumption. Tidemark's servers name their run in each answer, so a new connection or a proxy changes nothing |
 | A trusted run answered a probe after this run was seen | A history is replaced only while its servers are down. Both ran at one time, in one cluster |
-| It names the same run of its cluster as a trusted run did | The same argument, with the members as witnesses. A member takes that id only once it has caught up, from a voter of its history that it hears at that time |
+| It names the same run of its cluster as a trusted run did | A member takes that id only once it has caught up, and only if half of the voters have it at that time, or if it ran when the id was made. So one of those has each write that was confirmed under that id |
 | It has the cache's latest events, and at the cache's revision every key, revision and value of its state | The feed then goes on from a state that this history really had |
 
 "One cluster" is the identity, for our store. An etcd that splits off can keep that, so it must also list at least half of the known members. A cache in front of etcd is asked for that list too.

@@ -2,7 +2,8 @@
 
 All three members crash. The first is overruled, a cache and an edge follow it, and it dies before another member has copied its state.
 The second is then overruled. CONTROL=1: the caches are paused during the first overrule, so they never follow it.
-Case `hung`: the first only hangs, and wakes once the second is down. Its history was given up, so the caches must not go back to it.
+Case `hung`: the first only hangs. It wakes once the third has joined the second and both are down. With fewer voters it is the side
+that gives way, so the caches must not go back to it.
 """
 
 from alone import *
@@ -41,7 +42,11 @@ def check(rig):
         return [f"the store serves, but 30 s later the cache and the edge list {listed()}"]
     if not HANGS:
         return []
-    rig.kill(second)
+    third = start(2)
+    rig.ready(rig.stores[2])
+    # Caches read the members once a second.
+    time.sleep(3)
+    rig.kill(second, third)
     first.send_signal(signal.SIGCONT), rig.ready(STORE)
     went_back = until(lambda: [it for it in listed() if it], 12, 0.5)
     return [f"a cache went back to the first overrule, and lists {went_back}"] * bool(went_back)

@@ -64,6 +64,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stray at the only address replaces the members that a cache knows](stray_wins_at_only_address.md)
 - [A stray behind an HTTP/2 proxy told a cache who the members were](stray_behind_proxy_names_the_members.md)
 - [A fork confirmed a renewal through a cache that was comparing its state](fork_confirms_renewal.md)
+- [A lagging member vouched for members on older disks](lagging_member_hands_on_run.md)
 - [A stray wins beside a cache that is starting](stray_wins_beside_starting_cache.md)
 - [Go's mutex could lose the key that it had taken over from a failed Lock call](go_mutex_loses_adopted_key.md)
 - [A cache follows a stray through another cache](stray_wins_through_a_cache.md)
@@ -212,6 +213,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A quick move of all members leaves a cache without its store](caches_miss_quick_move.md)
 - [A cache does not follow the overrule of a member of 0.3.0](overrule_during_upgrade.md)
 - [Caches did not follow a second overrule after the first one's founder had died](second_overrule_strands_caches.md)
+- [Caches stayed with a second overrule that had given way to the first](losing_overrule_strands_caches.md)
 - [A stream with passed-on watches hung with no error](passed_on_watches_hang.md)
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A cache trusted a new process only if it had itself reached that process while an old one still answered. That was a race, which a quicker check could only narrow.
 
-**Fix.** The members keep the proof. They share an id for the run of their cluster, which a member takes from a running voter once it has caught up. After all voters were down, the leader makes a new one. A cache trusts a process that names the id of one that it has trusted. [The argument](../trust.md#is-this-still-my-history).
+**Fix.** The members keep the proof. They share an id for the run of their cluster, which a member takes from [half of the voters](lagging_member_hands_on_run.md) once it has caught up. After most voters were down, they make a new one. A cache trusts a process that names the id of one that it has trusted. [The argument](../trust.md#is-this-still-my-history).
 
 **Test.** `continuity::a_cache_that_sleeps_through_a_rolling_restart_compares_nothing` failed without the fix. `members_that_go_back_to_older_disks_in_turn_do_not_pass_for_a_rolling_restart` guards the other side, and fails if a member takes the id before it has caught up. The script is `bugs/scripts/busy_cache_misses_rolling_restart.py`.
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** One member was enough only for a history that was made from the cache's. The second overrule ended the original history once more, and knew nothing of the first. The only voter that the cache knew was dead, so no vote could be won either.
 
-**Fix.** One member is also enough for a history that shares a predecessor with the cache's, if its revision is higher and the cache's own has not answered for 3 s. An overrule takes its revision from the clock, so the later one is higher, and a cache never goes back to the founder that was given up.
+**Fix.** One member is also enough for a history that shares a predecessor with the cache's, if its revision is higher and the cache's own has not answered for 3 s. An overrule takes its revision from the clock, so the later one is higher. A cache goes back to the first only [if the members would keep that](losing_overrule_strands_caches.md).
 
 **Test.** `strays::a_cache_follows_a_second_overrule_after_the_first_founder_has_died` failed without the fix. The script is `bugs/scripts/second_overrule_strands_caches.py`.
 

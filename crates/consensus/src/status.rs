@@ -57,7 +57,7 @@ pub struct Status {
     pub history: u64,
     /// The histories that overrules ended on the way to that one.
     pub predecessors: Vec<u64>,
-    /// Members hand this on through a rolling restart, and take a new one after all voters were down.
+    /// Members hand this on through a rolling restart, and take a new one after most voters were down.
     /// Zero until it is known.
     pub cluster_run_id: u64,
     /// Whether this member may answer, and if not, why.

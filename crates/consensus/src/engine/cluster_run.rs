@@ -1,22 +1,58 @@
-//! Names the time for which the cluster has run without all of its voters being down at once.
+//! Names the time for which the cluster has run without most of its voters being down at once.
 //!
-//! A history can go back to older disks only while its servers are down. So a cache that finds the
-//! same name after a rolling restart need not compare its state. `journal/trust.md` has the argument.
+//! Only then can it go back to older disks. So a cache that finds the same name after a rolling restart
+//! need not compare its state. `journal/trust.md` has the argument.
+
+use std::collections::BTreeMap;
 
 use super::{Engine, Readiness};
+use crate::MemberId;
+use crate::wire::Report;
+
+#[derive(Default)]
+pub struct ClusterRun {
+    /// Zero until it is known. It is the incarnation of the member that began the run.
+    pub id: u64,
+    /// The incarnations that had none when this one heard them. A run that one of those begins is
+    /// younger than this process.
+    were_without: BTreeMap<MemberId, u64>,
+}
+
+impl ClusterRun {
+    pub fn note(&mut self, report: &Report) {
+        if self.id == 0 && report.cluster_run_id == Some(0) {
+            self.were_without.insert(report.id, report.incarnation);
+        }
+    }
+}
 
 impl<R: Send + 'static> Engine<R> {
-    /// Takes the name from a running voter, or as the leader makes one up. It waits until this member
-    /// has caught up, since an old disk must not get the name of a history that it lacks.
+    /// It waits until this member has caught up, since an old disk must not get the name of a history
+    /// that it lacks.
     pub(super) fn join_cluster_run(&mut self) {
-        if self.cluster_run_id != 0 || !matches!(self.readiness, Readiness::Serving) {
-            return;
-        }
-        let reports = (self.membership.voters()).filter_map(|id| self.live_report(id));
-        let running = reports.map(|it| it.cluster_run_id).find(|id| *id != 0);
-        if let Some(id) = running.or(self.is_leader().then_some(self.incarnation)) {
-            (self.cluster_run_id, self.reports_due) = (id, true);
+        if self.cluster_run.id == 0
+            && self.readiness == Readiness::Serving
+            && let Some(id) = self.cluster_run_to_join()
+        {
+            (self.cluster_run.id, self.reports_due) = (id, true);
             (self.shared.status).send_modify(|status| status.cluster_run_id = id);
         }
+    }
+
+    fn cluster_run_to_join(&self) -> Option<u64> {
+        let id_of = |voter| match voter == self.id {
+            true => Some(0),
+            false => self.live_report(voter)?.cluster_run_id,
+        };
+        let voters = || self.membership.voters();
+        let in_run = |id| voters().filter(move |&voter| id_of(voter) == Some(id));
+        // Every confirmed write is on one of any half of the voters. Fewer may all have missed it.
+        let is_intact = |id| 2 * in_run(id).count() >= voters().count();
+        let is_younger = |id| self.cluster_run.were_without.values().any(|it| *it == id);
+        let mut running = voters().filter_map(id_of).filter(|id| *id != 0);
+        let begins_run =
+            2 * in_run(0).count() > voters().count() && in_run(0).min() == Some(self.id);
+        (running.find(|&id| is_intact(id) || is_younger(id)))
+            .or(begins_run.then_some(self.incarnation))
     }
 }

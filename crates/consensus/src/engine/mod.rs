@@ -40,6 +40,7 @@ use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
 use self::cached_log::CachedLog;
+use self::cluster_run::ClusterRun;
 use self::comparison::Comparison;
 use self::election::Election;
 use self::generations::Generations;
@@ -152,8 +153,7 @@ pub struct Engine<R: Send + 'static> {
     incarnation: u64,
     /// The tick at which this incarnation began.
     incarnated_at: u64,
-    /// Zero until it is known. See [`crate::Status::cluster_run_id`].
-    cluster_run_id: u64,
+    cluster_run: ClusterRun,
     generations: Generations,
     /// The number of ticks so far. However long this process stalls, that counts as one tick, so it
     /// does not mistake its own stall for silence from a peer.
@@ -241,7 +241,7 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation: random_id(&mut random),
             incarnated_at: 0,
-            cluster_run_id: 0,
+            cluster_run: ClusterRun::default(),
             generations: Generations::default(),
             now: 0,
             raft: raft.expect("the settings are valid"),
@@ -473,7 +473,7 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.status.send_modify(|status| {
             status.id = self.id;
             status.history = self.membership.history;
-            status.cluster_run_id = self.cluster_run_id;
+            status.cluster_run_id = self.cluster_run.id;
             status.predecessors = self.membership.superseded.clone();
             let members = self.membership.members.iter();
             status.members = Vec::from_iter(members.map(|member| Member {

@@ -299,7 +299,7 @@ impl<R: Send + 'static> Engine<R> {
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
             clock: self.shared.clock(),
-            cluster_run_id: self.cluster_run_id,
+            cluster_run_id: Some(self.cluster_run.id),
             overruled_at: self.overruled_at,
             receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
                 (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
@@ -449,6 +449,7 @@ impl<R: Send + 'static> Engine<R> {
             peer.objection = None;
         }
         (peer.report, peer.misgiving) = (Some(report.clone()), None);
+        self.cluster_run.note(&report);
         if is_compatible {
             self.note_versions(membership.members.iter().map(|it| it.id), lowest_version);
         }

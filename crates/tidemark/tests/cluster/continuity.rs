@@ -243,6 +243,43 @@ async fn members_that_go_back_to_older_disks_in_turn_do_not_pass_for_a_rolling_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_has_missed_a_write_does_not_vouch_for_older_disks() {
+    let cluster = Cluster::start(3, 1).await;
+    let (cache, (lagging, pair)) = (&cluster.caches[0], cluster.stores.split_last().unwrap());
+    lagging.etcd().put_pod("old", "n1").await;
+    cluster.isolate(lagging, Link::Cut);
+    cluster.stores.iter().for_each(Node::pause);
+    let disks = Vec::from_iter(pair.iter().map(Node::copy_disk));
+    cluster.stores.iter().for_each(Node::resume);
+    pair[0].etcd().put_eventually(&pod_key("lost"), "").await;
+    eventually("the cache to have it", async || {
+        cache.etcd().try_get(&pod_key("lost")).await.ok()?
+    })
+    .await;
+    cache.pause();
+    pair.iter().for_each(Node::kill);
+    for (store, disk) in pair.iter().zip(&disks) {
+        store.restore_disk(disk);
+        store.start();
+    }
+    cluster.heal();
+    futures::future::join_all(cluster.stores.iter().map(Node::ready)).await;
+    // Neither a later start beside the lagging member, nor its own, may pass its name on.
+    for store in [&pair[0], lagging] {
+        store.restart().await;
+    }
+    for _ in 0..10 {
+        lagging.etcd().put_eventually("/other", "").await;
+    }
+    cache.resume();
+    assert_eq!(cache.http().get(PODS).await.status, 429);
+    until("the refusal", async || {
+        cache.log().contains("is not the one")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cache_with_a_wider_prefix_learns_that_the_one_before_it_has_started_over() {
     let mut cluster = start_as_if_on_etcd(&[]).await;
     let disk = old_disk(&cluster).await;

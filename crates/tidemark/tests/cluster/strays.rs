@@ -218,6 +218,28 @@ async fn a_cache_follows_a_second_overrule_after_the_first_founder_has_died() {
 }
 
 #[tokio::test]
+async fn a_cache_returns_from_a_second_overrule_that_gives_way_to_the_first() {
+    let cluster = Cluster::start(3, 1).await;
+    let (cache, (loser, pair)) = (&cluster.caches[0], cluster.stores.split_last().unwrap());
+    for store in &cluster.stores {
+        store.etcd().put_eventually("/has-started", "").await;
+    }
+    cluster.stores.iter().for_each(Node::kill);
+    overrule(&pair[0]).await;
+    pair[1].start();
+    pair[1].ready().await;
+    pair[0].etcd().put_pod("first", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["first"]);
+    pair.iter().for_each(Node::pause);
+    overrule(loser).await;
+    loser.etcd().put_pod("second", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["second"]);
+    pair.iter().for_each(Node::resume);
+    until("it to give way", async || !loser.is_ready().await).await;
+    assert_eq!(names_once_served(cache).await, ["first"]);
+}
+
+#[tokio::test]
 async fn a_cache_follows_an_overrule_that_only_one_member_serves() {
     let cluster = Cluster::start(3, 1).await;
     let (survivor, cache) = (&cluster.stores[0], &cluster.caches[0]);

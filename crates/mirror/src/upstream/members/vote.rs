@@ -77,7 +77,8 @@ impl Election<'_> {
 
     /// Whether an overrule made the history of `vote` from the mirror's, or in its place. The founder
     /// of the mirror's may have died before another member had its state. The next overrule then ends
-    /// the history before it once more, and takes a higher revision from the clock.
+    /// the history before it once more, and takes a higher revision from the clock. If both sides turn
+    /// out to run, the one of lower rank stops, even if it is the later.
     fn succeeds_held(&self, vote: &Vote) -> bool {
         let (Some(held), ended) = (&self.held, &vote.lineage.predecessors) else {
             return false;
@@ -85,8 +86,11 @@ impl Election<'_> {
         let is_rival = vote.lineage.identity != held.identity
             && !held.predecessors.contains(&vote.lineage.identity)
             && held.predecessors.iter().any(|it| ended.contains(it));
+        let outranks = (vote.roster.as_ref().zip(self.roster)).is_some_and(|(theirs, own)| {
+            (theirs.voters.len(), vote.lineage.identity.0) > (own.voters.len(), held.identity.0)
+        });
         ended.contains(&held.identity)
-            || (is_rival && self.silent_at.is_some_and(|last| vote.revision > last))
+            || (is_rival && (self.silent_at).is_some_and(|last| vote.revision > last || outranks))
     }
 
     /// Whether enough servers stand behind `vote` that no other history can be the store's.
@@ -269,29 +273,34 @@ mod tests {
     }
 
     #[test]
-    fn a_later_overrule_of_the_same_history_wins_once_the_mirrors_own_is_silent() {
-        let wins = |lineage, revision, silent_at: Option<i64>| {
+    fn a_later_or_higher_ranking_overrule_of_the_same_history_wins_once_the_mirrors_own_is_silent()
+    {
+        let wins_with = |voters: &[usize], lineage, revision, silent_at: Option<i64>| {
             let vote = Vote {
                 revision: Revision(revision),
-                ..member(1, lineage, &[1])
+                ..member(1, lineage, voters)
             };
             let election = Election {
                 addresses: &URLS[..3],
                 has_tried_all: true,
-                held: Some(self::lineage(3, &[1, 2])),
+                held: Some(self::lineage(5, &[1, 2])),
                 silent_at: silent_at.map(Revision),
                 roster: Some(&roster(&[0])),
                 votes: &[&vote],
             };
             election.winner().is_some()
         };
+        let wins = |lineage, revision, silent_at| wins_with(&[1], lineage, revision, silent_at);
+        assert!(wins_with(&[1, 2], lineage(4, &[1, 2]), 50, Some(100)));
+        assert!(!wins_with(&[1, 2], lineage(4, &[1, 2]), 50, None));
+        assert!(wins(lineage(6, &[1, 2]), 50, Some(100)));
         assert!(wins(lineage(4, &[1, 2]), 200, Some(100)));
         assert!(wins(lineage(4, &[1]), 200, Some(100)));
         assert!(!wins(lineage(4, &[1, 2]), 200, None));
         assert!(!wins(lineage(4, &[1, 2]), 50, Some(100)));
         assert!(!wins(lineage(4, &[9]), 200, Some(100)));
         assert!(!wins(lineage(2, &[1]), 200, Some(100)));
-        assert!(!wins(lineage(3, &[1, 2]), 200, Some(100)));
+        assert!(!wins(lineage(5, &[1, 2]), 200, Some(100)));
     }
 
     #[test]
