@@ -185,8 +185,12 @@ impl Upstream for EtcdSide {
         }))
     }
 
-    fn channel_for_renewals(&self) -> Option<Channel> {
+    fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
         self.cache.mirror.channel_for_renewals()
+    }
+
+    fn trusted_run(&self) -> u64 {
+        self.cache.mirror.trusted_run()
     }
 
     fn dedicated_channel(&self) -> Channel {

@@ -159,9 +159,15 @@ pub trait Upstream: Send + Sync + 'static {
     fn dedicated_channel(&self) -> Channel;
 
     /// While [`Upstream::channel`] leads nowhere, a connection to a server beside which no other
-    /// can be the store.
-    fn channel_for_renewals(&self) -> Option<Channel> {
+    /// can be the store, with its run.
+    fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
         None
+    }
+
+    /// The [`Backend::cluster_run_id`], or else the [`Backend::run_id`], of the server that the other
+    /// channels are meant to reach. Zero says nothing.
+    fn trusted_run(&self) -> u64 {
+        0
     }
 
     /// A way past the clients' calls, if other caches cannot serve until their read of `key` is answered.

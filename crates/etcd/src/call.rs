@@ -57,6 +57,11 @@ impl<B: Backend> Call<B> {
         access::require(method.kind == Kind::Health || peer.caller.may_read())?;
         let route = Route::of(&head.headers)?;
         peer.caller.act_for(route.client);
+        if route.run != 0
+            && ![front.backend.cluster_run_id(), front.backend.run_id()].contains(&route.run)
+        {
+            return Err(not_serving("the cache has yet to check its history"));
+        }
         if route.needs_leader
             && method.kind != Kind::Health
             && !*front.backend.has_leader().borrow()

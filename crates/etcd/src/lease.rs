@@ -201,9 +201,9 @@ async fn renew<B: Backend>(
                 require_no_secret(call, &**upstream, request.id).await?;
             }
             // Only a server whose history is known to be the cache's may say that a lease has ended.
-            if let Some(channel) = upstream.channel_for_renewals()
+            if let Some(server) = upstream.channel_for_renewals()
                 && let Ok(answer @ LeaseKeepAliveResponse { ttl: 1.., .. }) =
-                    call.ask_once(channel, call.method.path, request).await
+                    call.ask_once(server, call.method.path, request).await
             {
                 return Ok(answer);
             }
@@ -220,8 +220,8 @@ async fn require_no_secret<B: Backend>(
     id: i64,
 ) -> Result<(), Status> {
     let request = LeaseTimeToLiveRequest { id, keys: true };
-    let answer: LeaseTimeToLiveResponse = if let Some(channel) = upstream.channel_for_renewals()
-        && let Ok(answer) = call.ask_once(channel, TIME_TO_LIVE, request).await
+    let answer: LeaseTimeToLiveResponse = if let Some(server) = upstream.channel_for_renewals()
+        && let Ok(answer) = call.ask_once(server, TIME_TO_LIVE, request).await
     {
         answer
     } else {

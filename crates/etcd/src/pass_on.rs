@@ -57,17 +57,17 @@ impl<B: Backend> Call<B> {
         decode(self.exchange(upstream, path, request).await?)
     }
 
-    /// Makes one attempt at this call's own method, as a unary call on `channel`.
+    /// Makes one attempt at this call's own method, as a unary call on `channel`, to the server of `run`.
     pub async fn ask_once<A: Message + Default>(
         &self,
-        channel: Channel,
+        (channel, run): (Channel, u64),
         path: &'static str,
         request: impl Message,
     ) -> Result<A, Status> {
         let mut framed = Vec::new();
         grpc::put_message(&mut framed, &request)?;
         let body = RevocableBody::new(framed.into());
-        let answer = self.send_once(channel, path, body).await?;
+        let answer = self.send_once(channel, run, path, body).await?;
         decode(self.only_message(answer).await?)
     }
 
@@ -131,9 +131,13 @@ impl<B: Backend> Call<B> {
     {
         self.method.passed_on.inc();
         let mut request = tonic::Request::new(requests);
+        let run = match &self.front.authority {
+            Authority::Upstream(upstream) => upstream.trusted_run(),
+            Authority::Local(_) => 0,
+        };
         let route = Route {
             needs_leader: true,
-            ..self.onward_route()
+            ..self.onward_route(run)
         };
         route.write_to(request.metadata_mut().as_mut());
         let mut client = Grpc::new(channel).max_decoding_message_size(usize::MAX);
@@ -228,7 +232,8 @@ impl<B: Backend> Call<B> {
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
         loop {
             let (channel, body) = (connect(), RevocableBody::new(framed.clone()));
-            let sending = self.send_once(channel.clone(), path, body.clone());
+            let sending =
+                self.send_once(channel.clone(), upstream.trusted_run(), path, body.clone());
             let left = self.delivery_timeout().saturating_sub(started.elapsed());
             let patience = dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
             let failure = match body.unless_unsent_after(patience, sending).await {
@@ -263,6 +268,7 @@ impl<B: Backend> Call<B> {
     async fn send_once(
         &self,
         channel: Channel,
+        run: u64,
         path: &'static str,
         body: RevocableBody,
     ) -> Result<http::Response<tonic::body::Body>, Status> {
@@ -272,7 +278,7 @@ impl<B: Backend> Call<B> {
             .header("te", "trailers")
             .body(tonic::body::Body::new(body))
             .expect("the path is a constant");
-        self.onward_route().write_to(request.headers_mut());
+        self.onward_route(run).write_to(request.headers_mut());
         let answer = match self.may_wait_for_ever {
             false => channel.oneshot(request).await,
             true => tokio::select! {
@@ -306,12 +312,13 @@ impl<B: Backend> Call<B> {
         }
     }
 
-    fn onward_route(&self) -> Route {
+    fn onward_route(&self, run: u64) -> Route {
         // Only a cache that has had a probe answered knows what it is in front of.
         let is_at_etcd = !self.front.backend.names_history() && self.front.view().identity.0 != 0;
         Route {
             connection: is_at_etcd.then(|| crate::reissued::first_connection(self)),
             hops: self.route.hops + 1,
+            run,
             client: Some(budget::client_number(&self.peer)),
             from_member: !self.front.is_cache(),
             history: match &self.front.authority {

@@ -9,6 +9,7 @@ const HOPS: &str = "tidemark-hops";
 const FROM_MEMBER: &str = "tidemark-from-member";
 const FROM_CACHE: &str = "tidemark-from-cache";
 const HISTORY: &str = "tidemark-member-history";
+const RUN: &str = "tidemark-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const CLIENT: &str = "tidemark-client";
 const CONNECTION: &str = "tidemark-connection";
@@ -28,6 +29,9 @@ pub struct Route {
     /// The history that such a member keeps, or zero if it does not know yet. Only a member of
     /// that history may take the write.
     pub history: u64,
+    /// The run of the server, or of its cluster, that the last cache trusts. No other may take the call,
+    /// since a proxy can lead one connection to several. Zero says nothing.
+    pub run: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
     /// Whose share of the server's resources it counts against, if not the caller's own.
@@ -52,6 +56,7 @@ impl Route {
             from_member: is_set(FROM_MEMBER),
             from_cache: is_set(FROM_CACHE),
             history: number(headers, HISTORY),
+            run: number(headers, RUN),
             spares_secrets: is_set(SPARES_SECRETS),
             client: headers
                 .contains_key(CLIENT)
@@ -73,8 +78,10 @@ impl Route {
         if let Some(connection) = self.connection {
             headers.insert(CONNECTION, connection.into());
         }
-        if self.history != 0 {
-            headers.insert(HISTORY, self.history.into());
+        for (name, id) in [(HISTORY, self.history), (RUN, self.run)] {
+            if id != 0 {
+                headers.insert(name, id.into());
+            }
         }
         for (name, is_set) in [
             (HAS_LEADER, self.needs_leader),

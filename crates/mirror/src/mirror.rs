@@ -214,8 +214,13 @@ impl Mirror {
         self.upstream.members.preferred().probed_channel()
     }
 
-    /// Where to renew leases while that connection leads nowhere. Its server may yet prove to be wrong.
-    pub fn channel_for_renewals(&self) -> Option<Channel> {
+    /// What a call on [`Mirror::shared_channel`] should name, so that no other server takes it.
+    pub fn trusted_run(&self) -> u64 {
+        self.upstream.members.preferred().trusted_run()
+    }
+
+    /// Where to renew leases while that connection leads nowhere, and the run to name there.
+    pub fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
         self.upstream.members.channel_for_renewals()
     }
 

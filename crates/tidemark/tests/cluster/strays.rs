@@ -1,12 +1,16 @@
 //! One member leaves its cluster and serves a history of its own, at the address that caches know.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tonic_prost::ProstCodec;
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -142,6 +146,67 @@ async fn a_stray_behind_a_proxy_does_not_tell_a_cache_who_the_members_are() {
     cache.resume();
     let list = cache.http().get(PODS).await;
     assert_eq!(list.status, 429, "{}", list.text());
+}
+
+/// The proxy holds the write until the stray has started, as one does that dials again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_a_proxy_delivers_late_is_not_taken_by_a_stray() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let (has_write, is_replaced) = (Arc::new(Notify::new()), CancellationToken::new());
+    let (arrived, replaced) = (has_write.clone(), is_replaced.clone());
+    let behind = cluster.stores[0].etcd().channel;
+    let proxy = go_between(&cluster, move |request| {
+        if !request.uri().path().ends_with("/Put") {
+            return Continue(request);
+        }
+        arrived.notify_one();
+        let (replaced, behind) = (replaced.clone().cancelled_owned(), behind.clone());
+        Break(
+            replaced
+                .then(|()| behind.oneshot(request))
+                .map(Result::unwrap)
+                .boxed(),
+        )
+    });
+    let proxy = proxy.await;
+    cluster.add_cache(&proxy, &[]).start();
+    cluster.ready().await;
+    let client = cluster.caches[0].etcd();
+    let write = tokio::spawn(async move { client.try_put("/late", "").await });
+    has_write.notified().await;
+    split_off(&cluster).await;
+    is_replaced.cancel();
+    let outcome = write.await.unwrap();
+    assert_eq!(cluster.stores[0].etcd().get("/late").await, None);
+    assert_eq!(
+        cluster.stores[1].etcd().get("/late").await.is_some(),
+        outcome.is_ok()
+    );
+}
+
+/// The store passes for etcd, which would take a write whatever run it names.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_goes_through_a_proxy_to_a_server_that_the_cache_has_found_to_be_a_stray() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let proxy = go_between(&cluster, |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        _ => Continue(request),
+    });
+    let proxy = proxy.await;
+    cluster.add_cache(&proxy, &[]).start();
+    cluster.ready().await;
+    let cache = &cluster.caches[0];
+    cache.etcd().put("/opens-the-connection", "").await;
+    cluster.separate(cache, &cluster.stores[1..], Link::Cut);
+    cache.pause();
+    split_off(&cluster).await;
+    cache.resume();
+    until("the stray's answer", async || {
+        cache.log().contains("serves another history")
+    })
+    .await;
+    assert!(cache.etcd().try_put("/written", "").await.is_err());
+    assert_eq!(cluster.stores[0].etcd().get("/written").await, None);
 }
 
 #[tokio::test]

@@ -70,7 +70,7 @@ pub struct Connection {
     keys: KeyRange,
     /// Only a server that lacks the probe has one.
     sentinel: Mutex<Option<Sentinel>>,
-    has_broken: AtomicBool,
+    pub has_broken: AtomicBool,
 }
 
 impl Connection {

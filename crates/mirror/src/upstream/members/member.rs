@@ -42,6 +42,16 @@ pub struct Answer {
     pub is_replaced: bool,
 }
 
+impl Answer {
+    /// The widest run that it is known to come from, or zero.
+    pub(super) fn widest_run(&self) -> u64 {
+        match self.cluster_run_id {
+            0 => self.run.id,
+            id => id,
+        }
+    }
+}
+
 type Control = Mutex<Option<Arc<Connection>>>;
 
 pub struct Member {
@@ -60,7 +70,9 @@ pub struct Member {
     first_unrecorded: Control,
     /// Its answer, for as long as that waits for a comparison.
     pub(super) candidate: Mutex<Weak<Candidate>>,
-    passing_on: Mutex<Channel>,
+    /// With the serial number of the trusted connection for probes that it was made beside, if any.
+    passing_on: Mutex<(Option<u64>, Channel)>,
+    trusted_run: AtomicU64,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
     /// Its latest answer was a vote for a history that the mirror does not follow.
@@ -90,7 +102,8 @@ impl Member {
             position,
             dialer: dialer.clone(),
             connections: connections.clone(),
-            passing_on: Mutex::new(channel_for_clients(dialer, url, &control)?),
+            passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
+            trusted_run: 0.into(),
             control,
             last_trusted: Mutex::default(),
             first_unrecorded: Mutex::default(),
@@ -118,7 +131,7 @@ impl Member {
 
     pub(super) fn disconnect(&self) {
         *self.control.lock() = None;
-        *self.passing_on.lock() = self.dial();
+        *self.passing_on.lock() = (None, self.dial());
     }
 
     /// Whether its latest answer came from another history than the mirror's.
@@ -128,6 +141,7 @@ impl Member {
 
     /// Notes that `answer` has come over `connection` from the history of `era`.
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
+        self.trusted_run.store(answer.widest_run(), Relaxed);
         *connection.trusted_at.lock() = Some((era, answer.run));
         (connection.cluster_run_id).store(answer.cluster_run_id, Relaxed);
         *self.last_trusted.lock() = Some(connection.clone());
@@ -160,16 +174,30 @@ impl Member {
         self.disqualified.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// The connection that clients' calls share.
+    /// The connection that clients' calls share. A proxy would keep it open when the server is
+    /// replaced, so it lasts no longer than the trust in the connection for probes.
     pub fn passing_on(&self) -> Channel {
-        self.passing_on.lock().clone()
+        let mut shared = self.passing_on.lock();
+        let beside = self.trusted_control().map(|it| it.serial);
+        if shared.0 != beside {
+            *shared = (beside, self.dial());
+        }
+        shared.1.clone()
+    }
+
+    /// The run of the cluster, or else of the process, that was last trusted here. Zero if it named none.
+    pub fn trusted_run(&self) -> u64 {
+        self.trusted_run.load(Relaxed)
     }
 
     /// The connection for probes, if a probe on it has been believed.
     pub fn probed_channel(&self) -> Option<Channel> {
-        let control = self.control.lock().clone()?;
-        let is_trusted = control.trusted_at.lock().is_some();
-        is_trusted.then(|| control.channel.clone())
+        self.trusted_control().map(|it| it.channel.clone())
+    }
+
+    fn trusted_control(&self) -> Option<Arc<Connection>> {
+        let control = self.control.lock().clone();
+        control.filter(|it| it.trusted_at.lock().is_some())
     }
 
     /// A new channel for clients' calls.

@@ -44,6 +44,7 @@ pub struct Candidate {
     probe: Probe,
     vote: Vote,
     channel: Channel,
+    run: u64,
 }
 
 /// What the runs that were trusted before say now.
@@ -163,6 +164,7 @@ impl Members {
                 probe,
                 vote: vote_of(member, connection, answer),
                 channel: connection.channel.clone(),
+                run: answer.widest_run(),
             })
         });
         let while_it_waits = candidate.as_ref().map(Arc::downgrade).unwrap_or_default();
@@ -201,18 +203,18 @@ impl Members {
 
     /// Where to renew leases while no other call can be passed on, which can take longer than they
     /// last. That is the server under comparison, or else a trusted one that is slow to answer probes.
-    pub fn channel_for_renewals(&self) -> Option<Channel> {
+    pub fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
+        let compared = self.being_compared.lock().upgrade();
+        if let Some(compared) = compared.filter(|it| self.would_win_vote(it)) {
+            return Some((compared.channel.clone(), compared.run));
+        }
         let preferred = self.preferred();
         if preferred.probed_channel().is_some() {
             return None;
         }
-        let compared = self.being_compared.lock().upgrade();
-        if let Some(compared) = compared.filter(|it| self.would_win_vote(it)) {
-            return Some(compared.channel.clone());
-        }
         let slow = preferred.last_trusted.lock().clone()?;
-        let is_trusted = slow.trusted_at.lock().is_some();
-        is_trusted.then(|| slow.channel.clone())
+        let is_trusted = slow.trusted_at.lock().is_some() && !slow.has_broken.load(Relaxed);
+        is_trusted.then(|| (slow.channel.clone(), preferred.trusted_run()))
     }
 
     /// Whether so many servers stand behind `candidate` that the store cannot be running elsewhere. A
