@@ -4,6 +4,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
+- [A proxy held writes for a stray etcd, and the cache confirmed them](proxy_delivers_write_to_stray_etcd.md)
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
 - [A corrected clock hid writes since an overrule](overrule_outlives_corrected_clock.md)

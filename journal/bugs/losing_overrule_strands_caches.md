@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** Once its own history has been silent for 3 s, a cache also takes the one that the members would keep.
 
-**Test.** `strays::a_cache_returns_from_a_second_overrule_that_gives_way_to_the_first` failed without the fix. The script is `bugs/scripts/losing_overrule_strands_caches.py`.
+**Test.** `strays::a_cache_returns_from_a_second_overrule_that_gives_way_to_the_first` failed without the fix. The scripts are `bugs/scripts/losing_overrule_strands_caches.py` and, for sides with one voter each, `tied_overrules_strand_caches.py`.
 
 **Cost.** A cache may go back before the two sides have met, while the later one is down. That side would stop when they meet.
 

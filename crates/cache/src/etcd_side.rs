@@ -189,6 +189,10 @@ impl Upstream for EtcdSide {
         self.cache.mirror.channel_for_renewals()
     }
 
+    fn test_for_replacement(&self) -> Option<Box<dyn Fn() -> bool + Send + Sync>> {
+        Some(Box::new(self.cache.mirror.test_for_replacement()?))
+    }
+
     fn trusted_run(&self) -> u64 {
         self.cache.mirror.trusted_run()
     }

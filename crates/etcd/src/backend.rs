@@ -170,6 +170,12 @@ pub trait Upstream: Send + Sync + 'static {
         0
     }
 
+    /// For a server that takes any call, whatever run it names: a test of whether the trusted one has
+    /// gone since now.
+    fn test_for_replacement(&self) -> Option<Box<dyn Fn() -> bool + Send + Sync>> {
+        None
+    }
+
     /// A way past the clients' calls, if other caches cannot serve until their read of `key` is answered.
     fn shortcut_for(&self, _key: &[u8]) -> Option<Box<dyn Upstream>> {
         None

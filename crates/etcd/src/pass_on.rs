@@ -231,12 +231,17 @@ impl<B: Backend> Call<B> {
         let (framed, mut started, mut memory) = (Bytes::from(framed), Instant::now(), None);
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
         loop {
+            let is_replaced = upstream.test_for_replacement();
             let (channel, body) = (connect(), RevocableBody::new(framed.clone()));
             let sending =
                 self.send_once(channel.clone(), upstream.trusted_run(), path, body.clone());
             let left = self.delivery_timeout().saturating_sub(started.elapsed());
             let patience = dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
             let failure = match body.unless_unsent_after(patience, sending).await {
+                // A proxy may have held the request until a stray had taken that server's place.
+                Some(Ok(_)) if is_replaced.is_some_and(|test| test()) => {
+                    return Err(unreachable("it may have been restarted"));
+                }
                 Some(Ok(answer)) => return Ok((answer, channel)),
                 Some(Err(failure)) => failure,
                 None => {

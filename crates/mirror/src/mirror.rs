@@ -219,6 +219,11 @@ impl Mirror {
         self.upstream.members.preferred().trusted_run()
     }
 
+    /// If that server is etcd, which names no run: a test of whether it has gone since now.
+    pub fn test_for_replacement(&self) -> Option<impl Fn() -> bool + use<>> {
+        self.upstream.members.preferred().test_for_replacement()
+    }
+
     /// Where to renew leases while that connection leads nowhere, and the run to name there.
     pub fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
         self.upstream.members.channel_for_renewals()

@@ -20,7 +20,7 @@ const PODS: &str = "/api/v1/pods";
 const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
 
 /// Writes the pod `old`, and copies the only store's disk.
-async fn old_disk(cluster: &Cluster) -> TempDir {
+pub async fn old_disk(cluster: &Cluster) -> TempDir {
     let store = &cluster.stores[0];
     store.etcd().put_pod("old", "n1").await;
     store.kill();
@@ -29,7 +29,7 @@ async fn old_disk(cluster: &Cluster) -> TempDir {
     disk
 }
 
-async fn go_back(store: &Node, disk: &TempDir) {
+pub async fn go_back(store: &Node, disk: &TempDir) {
     store.restore_disk(disk);
     store.start();
     store.ready().await;

@@ -7,6 +7,7 @@ use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tonic_prost::ProstCodec;
 
+use crate::continuity::{go_back, old_disk};
 use crate::harness::*;
 use crate::strays::names_once_served;
 
@@ -81,4 +82,26 @@ async fn no_watch_resumes_from_before_the_start_of_the_cache() {
     cluster.stores[0].etcd().put_pod("a", "n2").await;
     assert_eq!(first_event(held).await["object"]["code"], 410);
     assert_eq!(first_event(listed).await["type"], "MODIFIED");
+}
+
+/// It names no run that a write could name, and the proxy keeps the cache's connections open.
+#[tokio::test(flavor = "multi_thread")]
+async fn it_gets_no_write_once_the_cache_has_refused_its_older_disk() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let disk = old_disk(&cluster).await;
+    let old = old_member(&cluster).await;
+    cluster.add_cache(&old, &[]).start();
+    cluster.ready().await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    cache.etcd().put_pod("lost", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["lost", "old"]);
+    cache.pause();
+    go_back(store, &disk).await;
+    cache.resume();
+    until("the refusal", async || {
+        cache.log().contains("is not the one")
+    })
+    .await;
+    assert!(cache.patient_etcd().try_put("/written", "").await.is_err());
+    assert_eq!(store.etcd().get("/written").await, None);
 }

@@ -148,65 +148,37 @@ async fn a_stray_behind_a_proxy_does_not_tell_a_cache_who_the_members_are() {
     assert_eq!(list.status, 429, "{}", list.text());
 }
 
-/// The proxy holds the write until the stray has started, as one does that dials again.
+/// The proxy holds the write until the stray has started, as one does that dials again. etcd takes such
+/// a write, and then the cache must not confirm it.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_write_that_a_proxy_delivers_late_is_not_taken_by_a_stray() {
-    let mut cluster = Cluster::start(3, 0).await;
-    let (has_write, is_replaced) = (Arc::new(Notify::new()), CancellationToken::new());
-    let (arrived, replaced) = (has_write.clone(), is_replaced.clone());
-    let behind = cluster.stores[0].etcd().channel;
-    let proxy = go_between(&cluster, move |request| {
-        if !request.uri().path().ends_with("/Put") {
-            return Continue(request);
-        }
-        arrived.notify_one();
-        let (replaced, behind) = (replaced.clone().cancelled_owned(), behind.clone());
-        Break(
-            replaced
-                .then(|()| behind.oneshot(request))
-                .map(Result::unwrap)
-                .boxed(),
-        )
-    });
-    let proxy = proxy.await;
-    cluster.add_cache(&proxy, &[]).start();
-    cluster.ready().await;
-    let client = cluster.caches[0].etcd();
-    let write = tokio::spawn(async move { client.try_put("/late", "").await });
-    has_write.notified().await;
-    split_off(&cluster).await;
-    is_replaced.cancel();
-    let outcome = write.await.unwrap();
-    assert_eq!(cluster.stores[0].etcd().get("/late").await, None);
-    assert_eq!(
-        cluster.stores[1].etcd().get("/late").await.is_some(),
-        outcome.is_ok()
-    );
-}
-
-/// The store passes for etcd, which would take a write whatever run it names.
-#[tokio::test(flavor = "multi_thread")]
-async fn no_write_goes_through_a_proxy_to_a_server_that_the_cache_has_found_to_be_a_stray() {
-    let mut cluster = Cluster::start(3, 0).await;
-    let proxy = go_between(&cluster, |request| match request.uri().path() {
-        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
-        _ => Continue(request),
-    });
-    let proxy = proxy.await;
-    cluster.add_cache(&proxy, &[]).start();
-    cluster.ready().await;
-    let cache = &cluster.caches[0];
-    cache.etcd().put("/opens-the-connection", "").await;
-    cluster.separate(cache, &cluster.stores[1..], Link::Cut);
-    cache.pause();
-    split_off(&cluster).await;
-    cache.resume();
-    until("the stray's answer", async || {
-        cache.log().contains("serves another history")
-    })
-    .await;
-    assert!(cache.etcd().try_put("/written", "").await.is_err());
-    assert_eq!(cluster.stores[0].etcd().get("/written").await, None);
+async fn a_write_that_a_proxy_delivers_to_a_stray_is_not_confirmed() {
+    for is_etcd in [false, true] {
+        let mut cluster = Cluster::start(3, 0).await;
+        let (has_write, is_replaced) = (Arc::new(Notify::new()), CancellationToken::new());
+        let (arrived, replaced) = (has_write.clone(), is_replaced.clone());
+        let behind = cluster.stores[0].etcd().channel;
+        let proxy = go_between(&cluster, move |request| match request.uri().path() {
+            path if is_etcd && path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            path if path.ends_with("/Put") => {
+                arrived.notify_one();
+                let (replaced, behind) = (replaced.clone().cancelled_owned(), behind.clone());
+                let answer = replaced.then(|()| behind.oneshot(request));
+                Break(answer.map(Result::unwrap).boxed())
+            }
+            _ => Continue(request),
+        });
+        let proxy = proxy.await;
+        cluster.add_cache(&proxy, &[]).start();
+        cluster.ready().await;
+        let client = cluster.caches[0].patient_etcd();
+        let write = tokio::spawn(async move { client.try_put("/late", "").await });
+        has_write.notified().await;
+        split_off(&cluster).await;
+        is_replaced.cancel();
+        let is_confirmed = write.await.unwrap().is_ok();
+        let has_it = async |at: usize| cluster.stores[at].etcd().get("/late").await.is_some();
+        assert_eq!((has_it(0).await, has_it(1).await), (is_etcd, is_confirmed));
+    }
 }
 
 #[tokio::test]

@@ -70,7 +70,7 @@ pub struct Connection {
     keys: KeyRange,
     /// Only a server that lacks the probe has one.
     sentinel: Mutex<Option<Sentinel>>,
-    pub has_broken: AtomicBool,
+    has_broken: AtomicBool,
 }
 
 impl Connection {
@@ -128,6 +128,11 @@ impl Connection {
     pub async fn has_ended(&self) -> bool {
         let answer = timeout(PROBE_TIMEOUT, greet(&self.channel, &self.keys)).await;
         answer.is_ok_and(|it| self.unless_broken(it).is_err_and(|it| is_broken(&it)))
+    }
+
+    /// The same by what has arrived so far.
+    pub fn is_known_to_be_broken(&self) -> bool {
+        self.unless_broken(Ok(())).is_err()
     }
 
     /// Succeeds if the run that was trusted is still there. It need not have a leader.

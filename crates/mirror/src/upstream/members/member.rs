@@ -190,6 +190,14 @@ impl Member {
         self.trusted_run.load(Relaxed)
     }
 
+    /// See [`crate::Mirror::test_for_replacement`].
+    pub fn test_for_replacement(&self) -> Option<impl Fn() -> bool + use<>> {
+        let control = self
+            .trusted_control()
+            .filter(|it| it.greeted.header.is_none())?;
+        Some(move || control.is_known_to_be_broken())
+    }
+
     /// The connection for probes, if a probe on it has been believed.
     pub fn probed_channel(&self) -> Option<Channel> {
         self.trusted_control().map(|it| it.channel.clone())

@@ -213,7 +213,7 @@ impl Members {
             return None;
         }
         let slow = preferred.last_trusted.lock().clone()?;
-        let is_trusted = slow.trusted_at.lock().is_some() && !slow.has_broken.load(Relaxed);
+        let is_trusted = slow.trusted_at.lock().is_some() && !slow.is_known_to_be_broken();
         is_trusted.then(|| (slow.channel.clone(), preferred.trusted_run()))
     }
 
