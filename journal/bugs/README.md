@@ -67,6 +67,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stray behind an HTTP/2 proxy told a cache who the members were](stray_behind_proxy_names_the_members.md)
 - [A fork confirmed a renewal through a cache that was comparing its state](fork_confirms_renewal.md)
 - [A lagging member vouched for members on older disks](lagging_member_hands_on_run.md)
+- [After the way back from an import, a passed-on watch stayed silent](way_back_leaves_passed_on_watch_silent.md)
 - [A stray wins beside a cache that is starting](stray_wins_beside_starting_cache.md)
 - [Go's mutex could lose the key that it had taken over from a failed Lock call](go_mutex_loses_adopted_key.md)
 - [A cache follows a stray through another cache](stray_wins_through_a_cache.md)

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `strays::a_write_that_a_proxy_delivers_to_a_stray_is_not_confirmed` failed without the fix. The script is `bugs/scripts/proxy_delivers_write_to_stray_etcd.py`.
 
-**Cost.** COSTLINE
+**Cost.** A write that a stopping etcd member answers in its last moment may get `Unavailable` too. With eight writers and twelve restarts on a busy machine, 23 to 34 writes failed, and 15 to 35 before the fix, in five runs each.
 
 **Tried and failed.** Giving up the connection for clients' calls with the one for probes saves only the calls that come later.
