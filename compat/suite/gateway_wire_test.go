@@ -238,6 +238,10 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 							t.Errorf("%s over %s, reviewing: %t (-kube-apiserver +cache)\n%.900s", c, protocol, server == reviewing, cmp.Or(changedLines(difference), difference))
 						}
 						assert.True(t, isFromMemory || !c.fromMemory || server == reviewing, "%s was passed on", c)
+						// A review changes nothing about a request that is passed on anyway.
+						if !isFromMemory {
+							break
+						}
 					}
 				})
 			}

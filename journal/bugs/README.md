@@ -143,6 +143,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
 - [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_reads_cross_noticed_restore.md)
+- [In front of kube-apiserver, memory resumed from a lost revision that the cache had never seen](lagging_cache_resumes_across_noticed_restore.md)
+- [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md) (**open**)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 
 ## Security

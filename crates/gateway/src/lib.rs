@@ -32,7 +32,7 @@ mod visit;
 pub use apiservers::{Reach, ServerReport};
 pub use attributes::is_long_running;
 pub use body::holding;
-pub use gateway::{Gateway, Report, Withdrawn};
+pub use gateway::{Gateway, MayCrossRestore, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
 pub use memory::{Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
 pub use options::{Authorizer, Options};

@@ -1,5 +1,5 @@
-//! Keeps a watch or a list that is passed on from continuing across a restore of the store, of
-//! which kube-apiserver knows nothing.
+//! Keeps a watch or a list from continuing across a restore of the store, of which kube-apiserver
+//! knows nothing.
 //!
 //! A revision that both histories may have used does not say what a client holds. But one whose
 //! connection has listed the same objects since the restore holds the new ones.

@@ -166,6 +166,10 @@ impl HttpApi {
             transfer: Transfer::new(client, peer.connection.clone()),
             viewed: Instant::now().into(),
             withdrawn: request.extensions.get().cloned(),
+            may_cross_restore: request
+                .extensions
+                .get::<tidemark_gateway::MayCrossRestore>()
+                .is_some(),
         })
     }
 

@@ -10,7 +10,7 @@ use http::{Method, Response, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::{Gateway, Withdrawn};
+use super::{Gateway, MayCrossRestore, Withdrawn};
 use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
@@ -131,8 +131,13 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
-        if !matches!(why, "not authenticated" | "not allowed") {
-            self.rule_out_crossing_of_restore(visit).await?;
+        if !matches!(why, "not authenticated" | "not allowed")
+            && self.may_cross_restore(visit).await?
+        {
+            return Err(match PassedWatch::of(request) {
+                Some(_) => Refusal::ResumeExpired,
+                None => Refusal::ContinueExpired,
+            });
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -216,30 +221,26 @@ impl Gateway {
         }
     }
 
-    /// Refuses a resume, or a later page of kube-apiserver's, that may continue a replaced history.
-    async fn rule_out_crossing_of_restore(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
+    /// Whether it is a resume, or a later page of kube-apiserver's, that may continue a replaced history.
+    async fn may_cross_restore(&self, visit: &Visit<'_>) -> Result<bool, Refusal> {
         let (restores, request) = (self.memory.restores(), visit.request);
         if restores == 0 {
-            return Ok(());
+            return Ok(false);
         }
-        let (revision, refusal) = match PassedWatch::of(request) {
-            Some(watch) if watch.begins_with_state => return Ok(()),
-            Some(_) => (
-                option(request, "resourceVersion").and_then(|it| it.parse().ok()),
-                Refusal::ResumeExpired,
-            ),
-            None => (revision_in_their_token(request), Refusal::ContinueExpired),
+        let revision = match PassedWatch::of(request) {
+            Some(watch) if watch.begins_with_state => None,
+            Some(_) => option(request, "resourceVersion").and_then(|it| it.parse().ok()),
+            None => revision_in_their_token(request),
         };
         let Some(revision) = revision.filter(|_| {
             !(visit.read).is_some_and(|read| self.routes.is_in_other_store(read))
                 && !(self.lists_since_restore).has_list_for(restores, visit.peer, request)
         }) else {
-            return Ok(());
+            return Ok(false);
         };
-        let may_cross = self.unseen_end.may_include(restores, revision)
+        Ok(self.unseen_end.may_include(restores, revision)
             || self.memory.may_be_from_before_restore(revision)
-            || !has_reached(&*self.memory, revision).await?;
-        if may_cross { Err(refusal) } else { Ok(()) }
+            || !has_reached(&*self.memory, revision).await?)
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.
@@ -365,10 +366,14 @@ impl Gateway {
             Route::Unlisted => return self.wait_for_turn("not listed yet", caller, read).await,
             Route::Undecided => return self.without_route(caller, read).await,
         };
+        let may_cross = read.verb == Verb::Watch && Box::pin(self.may_cross_restore(visit)).await?;
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
             // A child, so that the watchers of a kind do not contend for one lock at each event.
             watch.extensions.insert(Withdrawn(until.child_token()));
+            if may_cross {
+                watch.extensions.insert(MayCrossRestore);
+            }
             watch
         });
         let asked = watch.as_ref().unwrap_or(request);

@@ -74,6 +74,11 @@ pub struct Report {
 #[derive(Clone)]
 pub struct Withdrawn(pub CancellationToken);
 
+/// In the extensions of a resume that memory must end as too old. Memory itself doubts only the
+/// revisions of a replaced history that the cache has seen.
+#[derive(Clone)]
+pub struct MayCrossRestore;
+
 impl Gateway {
     /// Reads the credentials, and starts following kube-apiserver and its kinds. `port_authorities`
     /// is the file by which the port checks client certificates.

@@ -345,6 +345,10 @@ async fn right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     world.memory.0.lock().was_restored = true;
-    let resume = format!("/api/v1/events?watch=1&resourceVersion={UNSEEN_REVISION}");
-    assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "410");
+    for (kind, way) in [("/api/v1/events", &*world.servers[0].url), (PODS, "memory")] {
+        let resume = format!("{kind}?watch=1&resourceVersion={UNSEEN_REVISION}");
+        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "410");
+        get(&gateway, &ann, kind, &[]).await;
+        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), way);
+    }
 }

@@ -9,7 +9,8 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Ending, Kind, KindName, Memory, OwnToken, Position, Showing, State, Supply, Withdrawn,
+    Ending, Kind, KindName, MayCrossRestore, Memory, OwnToken, Position, Showing, State, Supply,
+    Withdrawn,
 };
 use tidemark_net::Peer;
 
@@ -73,6 +74,9 @@ impl Memory for FakeMemory {
             request.uri.query(),
             pods.iter().find(|pod| pod["metadata"]["name"] == name),
         ) {
+            _ if request.extensions.get::<MayCrossRestore>().is_some() => {
+                Response::builder().status(410).body(Body::empty())
+            }
             (Some("unknownOption=1"), _) => response.status(400).body(Body::empty()),
             (Some("continue=ours"), _) => response.status(500).body(Body::empty()),
             (Some("watch=1"), _) => {

@@ -275,10 +275,12 @@ impl Call {
 
     /// Fails if the client may have been served `revision` in a history that has been replaced.
     pub fn require_same_history(&self, revision: Revision) -> Result<(), Status> {
-        match self.api.mirror.is_reissued(revision) && !self.has_listed(revision) {
+        match self.may_cross_restore
+            || self.api.mirror.is_reissued(revision) && !self.has_listed(revision)
+        {
             false => Ok(()),
             true => Err(Status::expired(format!(
-                "too old resource version: the store was restored, and has used {revision} twice; list and watch on one connection"
+                "too old resource version: the store was restored, and may have used {revision} twice; list and watch on one connection"
             ))),
         }
     }

@@ -1,0 +1,17 @@
+# A cache that missed the last writes before a restore of etcd resumes from them
+
+Status: open.
+
+**Found by** the model tester who found [the same in front of kube-apiserver](lagging_cache_resumes_across_noticed_restore.md), by reading. The model that fixed that reproduced it.
+
+**How it showed.** A cache on its own was paused during etcd's last write, after which a client listed at another cache. etcd was restored with no flags, which the cache noticed. Once etcd had passed the client's revision,
+its resume was served, and it kept three lost pods. By reading, the etcd port and later pages have the same bound. So has a cache in front of kube-apiserver, for a client that stays away for over two minutes.
+
+**Cause.** The cache doubts the revisions up to the last one that it followed. Nothing tells it how far the lost history went, so above that it knows as little as [a cache that starts later](later_cache_resumes_across_etcd_restore.md).
+
+**Fix.** No exact one exists. Restore etcd with the three flags that the manual gives. Doubting all revisions for two minutes, as the gateway does, would cover the clients that keep trying. That belongs in the mirror's `is_reissued`,
+and it changes when chained caches and etcd's clients may resume after every real or assumed restore.
+
+**Test.** `bugs/scripts/lone_cache_missed_end_of_history.py`, which is expected to fail.
+
+**Tried and failed.** The gateway's rule was tried for the cache's own continue tokens too. Then a list that began after `tidemark restore` could not be continued on another connection, and `gateway_pages_expire_after_restore.py` failed.
