@@ -195,7 +195,7 @@ func TestAChainIsJudgedAgainAtEachRequest(t *testing.T) {
 // Go's own encoder writes none of these names, so they are put together by hand.
 func TestEveryPortJudgesMalformedNamesAsKubeAPIServerDoes(t *testing.T) {
 	t.Parallel()
-	const uri, address = 6, 7
+	const email, uri, address = 1, 6, 7
 	name := func(tag int, text string) asn1.RawValue {
 		return asn1.RawValue{Class: asn1.ClassContextSpecific, Tag: tag, Bytes: []byte(text)}
 	}
@@ -207,8 +207,13 @@ func TestEveryPortJudgesMalformedNamesAsKubeAPIServerDoes(t *testing.T) {
 		"https://a[.good.example/", "https://a].good.example/", "https://a].good.example:1/", "https://a<.good.example", "https://a|.good.example",
 		"https://good.example:x", "https://good.example:", "https://good.example:1:2", "a://good.example:1:2", "a://good.example:1,bad.example:2", "a://good.example:x]",
 		"https://[fd00::1]:1", "https://[10.0.0.1]", "https://[good.example]", "https://[fd00::1]x", "https://[fd00::1", "https://good.example.", "https://",
+		"https://a%25.good.example", "https://b%25.good.example", "https://%61.good.example", "https://%c3%a9.good.example", "https://a%2.good.example",
+		"https://[fe80::1%25e0]", "https://[fe80::1%25]", "https://[fe80::1%25%41%5b]]:1", "https://[fe80::1%25%20]", "https://[fe80::1%25%7c]", "https://[fe80::1%25[]", "https://[fe80::1%e0]",
 	} {
 		names = append(names, name(uri, text))
+	}
+	for _, local := range []string{`"a b"`, `"a@b"`, `""`, `a\ b`, `"a\"b"`, `"a"b`, `"a`, "\"a\tb\"", "\"a\\\tb\"", "\"a\\\nb\"", `a\..b`, `"a..b"`, `a b`, `"barred"`, `b\arred`} {
+		names = append(names, name(email, local+"@good.example"), name(email, local+"@bad.example"))
 	}
 	j := startJudges(t, harness.Newest)
 	var chains []chain
@@ -218,6 +223,8 @@ func TestEveryPortJudgesMalformedNamesAsKubeAPIServerDoes(t *testing.T) {
 			links[0].ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: sure(asn1.Marshal([]asn1.RawValue{name}))}}
 			if _, ipv6, _ := net.ParseCIDR("::/0"); isConstrained {
 				links[1].PermittedURIDomains, links[1].PermittedIPRanges = []string{"good.example"}, []*net.IPNet{ipv6}
+				links[1].ExcludedURIDomains = []string{"b%.good.example"}
+				links[1].PermittedEmailAddresses, links[1].ExcludedEmailAddresses = []string{"good.example"}, []string{"barred@good.example"}
 			}
 			c := sure(signLinks(links))
 			c.description = []string{string(name.Bytes), fmt.Sprint("constrained: ", isConstrained)}

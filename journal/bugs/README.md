@@ -353,6 +353,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
 - [A server's certificate with a critical policy was refused](server_with_critical_policy_is_refused.md)
 - [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
+- [A cache never got ready if its kubeconfig had an address in brackets as the server name](bracketed_name_in_kubeconfig.md)
 - [Two of Kubernetes' resources could not be declared by group and plural](declared_kind_is_unreadable.md)
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
 - [A failed pod was shown as `Completed`](failed_pod_shown_completed.md)

@@ -82,7 +82,8 @@ impl Kubeconfig {
         let server = text(cluster, "server")?.context("its cluster has no server")?;
         Ok(Self {
             server: server.to_owned(),
-            server_name: text(cluster, "tls-server-name")?.map(str::to_owned),
+            // Go takes an address in brackets too.
+            server_name: text(cluster, "tls-server-name")?.map(|it| it.trim_matches(['[', ']']).to_owned()),
             authority: pem(cluster, "certificate-authority")?.context(
                 "the cluster needs a certificate-authority: insecure-skip-tls-verify is not supported",
             )?,
@@ -152,6 +153,7 @@ clusters:
 - cluster:
     certificate-authority-data: Y2E=
     server: https://10.0.0.1:6443
+    tls-server-name: '[fd00::1]'
   name: b
 contexts:
 - {{name: b, context: {{cluster: b, user: me}}}}
@@ -167,6 +169,7 @@ users:
         std::fs::write(directory.path().join("token"), "secret\n").unwrap();
         let config = with_user("{tokenFile: token}", directory.path()).unwrap();
         assert_eq!(config.server, "https://10.0.0.1:6443");
+        assert_eq!(config.server_name.as_deref(), Some("fd00::1"));
         assert!(config.authority == part(&config.path, "certificate-authority", b"ca".into()));
         assert_eq!(config.token.as_deref(), Some("secret"));
     }

@@ -98,7 +98,7 @@ impl Name {
     }
 
     /// The domain that constraints apply to, if the name has a well-formed one.
-    fn domain(&self) -> Option<&str> {
+    fn domain(&self) -> Option<String> {
         let domain = match &self.0 {
             Form::Text(Sort::Dns, domain) => domain,
             Form::Text(Sort::Email, text) => mailbox(text)?.1,
@@ -112,7 +112,11 @@ impl Name {
             }
             Form::Address(_) => return None,
         };
-        is_domain(domain).then_some(domain)
+        is_domain(domain).then(|| match self.sort() {
+            // No other escape is left in a URI's host.
+            Some(Sort::Uri) => domain.replace("%25", "%"),
+            _ => domain.to_owned(),
+        })
     }
 
     fn is_a_sound_constraint(&self) -> bool {
@@ -160,7 +164,7 @@ impl Name {
     fn is_matched_by(&self, name: &Self) -> bool {
         let parent = |domain: &str| Some(domain.split_once('.')?.1.to_ascii_lowercase());
         let wildcard = name.domain().filter(|domain| domain.starts_with('*'));
-        match (&self.0, wildcard.and_then(parent)) {
+        match (&self.0, wildcard.as_deref().and_then(parent)) {
             (Form::Text(_, domain), Some(above)) if !domain.contains('@') => {
                 parent(domain) == Some(above)
             }
@@ -215,11 +219,21 @@ fn is_domain(text: &str) -> bool {
     text.is_empty() || text.split('.').all(is_label)
 }
 
-/// The two halves of an email address. One that needs quoting counts as malformed.
-fn mailbox(text: &str) -> Option<(&str, &str)> {
-    let (local, domain) = text.split_once('@')?;
-    let is_plain =
-        |byte: u8| byte.is_ascii_alphanumeric() || b"!#$%&'*+-/=?^_`{|}~.".contains(&byte);
-    let is_sound = !local.is_empty() && is_domain(local) && local.bytes().all(is_plain);
+/// The two halves of an email address, the first without its quotes and escapes.
+fn mailbox(text: &str) -> Option<(String, &str)> {
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "!#$%&'*+-/=?^_`{|}~.".contains(it);
+    let quoted = text.strip_prefix('"');
+    let (mut local, mut rest) = (String::new(), quoted.unwrap_or(text).chars());
+    let domain = loop {
+        local.push(match (rest.next()?, quoted.is_some()) {
+            ('@', false) => break rest.as_str(),
+            ('"', true) => break rest.as_str().strip_prefix('@')?,
+            ('\\', false) => rest.next()?,
+            ('\\', true) => rest.next().filter(|it| !"\0\n\r".contains(*it))?,
+            (other, false) => is_plain(other).then_some(other)?,
+            (other, true) => (!"\0\t\n\r".contains(other)).then_some(other)?,
+        });
+    };
+    let is_sound = quoted.is_some() || !local.split('.').any(str::is_empty);
     (is_sound && is_domain(domain)).then_some((local, domain))
 }

@@ -4,7 +4,11 @@
 
 use std::net::Ipv6Addr;
 
-/// Empty if the URI has no host, and `None` if it is malformed. A host with an escape counts as that.
+use percent_encoding::percent_decode_str;
+
+const HOST_MARKS: &str = "-._~!$&'()*+,;=:]<>\"";
+
+/// Empty if the URI has no host, and `None` if it is malformed. An escaped host that is not ASCII counts as that.
 pub fn host_and_port(uri: &str) -> Option<&str> {
     let (uri, fragment) = uri.split_once('#').unwrap_or((uri, ""));
     if uri.bytes().any(|byte| byte.is_ascii_control()) || !has_sound_escapes(fragment) {
@@ -32,8 +36,11 @@ pub fn host_and_port(uri: &str) -> Option<&str> {
 fn is_sound_host(host: &str, scheme: &str) -> bool {
     let is_port = |port: &str| port.bytes().all(|byte| byte.is_ascii_digit());
     if let Some(literal) = host.strip_prefix('[') {
-        return literal.split_once(']').is_some_and(|(address, rest)| {
+        return literal.rsplit_once(']').is_some_and(|(address, rest)| {
+            let (address, zone) =
+                (address.split_once("%25")).map_or((address, None), |(it, zone)| (it, Some(zone)));
             address.parse::<Ipv6Addr>().is_ok()
+                && zone.is_none_or(is_sound_zone)
                 && (rest.is_empty() || rest.strip_prefix(':').is_some_and(is_port))
         });
     }
@@ -42,7 +49,16 @@ fn is_sound_host(host: &str, scheme: &str) -> bool {
         true => host.split_once(':'),
         false => host.rsplit_once(':'),
     };
-    split.is_none_or(|(_, port)| is_port(port)) && consists_of(host, "-._~!$&'()*+,;=:]<>\"")
+    split.is_none_or(|(_, port)| is_port(port))
+        && consists_of(&host.replace("%25", "-"), HOST_MARKS)
+}
+
+/// The zone of an IPv6 address may escape what a host may hold.
+fn is_sound_zone(zone: &str) -> bool {
+    let decoded = percent_decode_str(zone).decode_utf8_lossy();
+    !zone.is_empty()
+        && !zone.contains('[')
+        && consists_of(&decoded.replace(['%', '['], "-"), HOST_MARKS)
 }
 
 /// Whether `text` has only letters, digits and these `marks`.
