@@ -144,6 +144,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
 - [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_reads_cross_noticed_restore.md)
 - [In front of kube-apiserver, memory resumed from a lost revision that the cache had never seen](lagging_cache_resumes_across_noticed_restore.md)
+- [For two minutes after a restore by the manual, watches from new lists got 410](lawful_restore_expires_new_lists.md)
 - [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md) (**open**)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 
@@ -175,6 +176,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replaced authority stayed trusted if a wrong `--ca` was written again](rewritten_ca_keeps_replaced_authority.md)
 - [A dropped authority stays trusted if `--ca` keeps it in place of its namesake](ca_keeps_other_key_than_apiserver.md) (**open**)
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)
+- [A slow check of the cache's proxy certificate locked out a front proxy](slow_check_locks_out_front_proxy.md)
 
 ## Outage or memory
 

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw_too` in `crates/gateway` failed without the fix. The script is `bugs/scripts/lagging_cache_resumes_across_noticed_restore.py`.
 
-**Cost.** For two minutes after any restore, an informer that moves to another connection lists again.
+**Cost.** For two minutes after a restore [that may reuse revisions](lawful_restore_expires_new_lists.md), an informer that moves to another connection lists again.
 
 **Tried and failed.** Nothing.

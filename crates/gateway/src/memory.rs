@@ -128,6 +128,9 @@ pub trait Memory: Send + Sync + 'static {
     /// How often the cache has seen the store's history replaced.
     fn restores(&self) -> u64;
 
+    /// After a restore, whether the replaced history may have reached the revisions of this one.
+    fn may_share_revisions(&self) -> bool;
+
     /// Whether the store was restored, and this revision may be one of the replaced history.
     fn may_be_from_before_restore(&self, revision: i64) -> bool;
 

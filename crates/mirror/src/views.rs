@@ -99,6 +99,15 @@ impl Mirror {
         self.reach.extent().first
     }
 
+    /// Whether a replaced history may have reached this one's revisions, if only with writes that the
+    /// mirror never saw. A restore as the manual describes it jumps much further than that.
+    pub fn may_share_revisions(&self) -> bool {
+        const MOST_UNSEEN_REVISIONS: i64 = 1_000_000;
+        let reach = self.reach.extent();
+        reach.last_replaced > Revision(0)
+            && reach.first.0 - reach.last_replaced.0 < MOST_UNSEEN_REVISIONS
+    }
+
     /// Whether a replaced history had this revision too, so that it does not say what a client holds.
     pub fn is_reissued(&self, revision: Revision) -> bool {
         let reach = self.reach.extent();

@@ -231,6 +231,10 @@ impl Memory for GatewayMemory {
             .saturating_sub(tidemark_mirror::Era::FIRST.0)
     }
 
+    fn may_share_revisions(&self) -> bool {
+        self.cache.mirror.may_share_revisions()
+    }
+
     fn may_be_from_before_restore(&self, revision: i64) -> bool {
         let (mirror, revision) = (&self.cache.mirror, Revision(revision));
         self.restores() > 0 && (revision < mirror.first_revision() || mirror.is_reissued(revision))

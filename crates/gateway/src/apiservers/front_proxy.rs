@@ -114,6 +114,19 @@ impl IdentityHeaders {
         Ok(())
     }
 
+    /// Whether kube-apiserver has stopped honouring the names on `link`. It authenticates a request before
+    /// it queues or authorizes it, so a slow answer or an error is no sign of that.
+    pub(super) async fn are_refused(&self, link: &mut Link<'_>) -> anyhow::Result<bool> {
+        let asking = link.ask(
+            Query::get(FORBIDDEN_PATH, JSON),
+            self.as_nobody(HeaderMap::new())?,
+        );
+        let answer = asking.await?;
+        let names_another = answer.status == StatusCode::FORBIDDEN
+            && !String::from_utf8_lossy(&answer.body).contains(NOBODY);
+        Ok(answer.status == StatusCode::UNAUTHORIZED || names_another)
+    }
+
     /// Asks whom kube-apiserver takes a made-up user for, who also sends `headers`.
     pub(super) async fn review_nobody(
         &self,

@@ -73,14 +73,15 @@ impl OuterProxies {
             return;
         }
         for server in Vec::from_iter(servers.in_turn()) {
-            let confirming = async {
-                let connection = server.connection(Lane::FrontProxy).await?;
-                let identity =
-                    (connection.identity_headers.as_ref()).context("it is another lane")?;
-                (identity.confirm(&mut Link::Shared(server, &connection.sender))).await?;
-                anyhow::Ok(connection)
+            // The certificate was accepted when this was dialled, but its authority can be dropped at any time.
+            let Ok(Ok(connection)) = timeout(PATIENCE, server.connection(Lane::FrontProxy)).await
+            else {
+                continue;
             };
-            if let Ok(Ok(connection)) = timeout(PATIENCE, confirming).await {
+            let identity = (connection.identity_headers.as_ref()).expect("its lane has them");
+            let mut link = Link::Shared(server, &connection.sender);
+            let is_refused = timeout(PATIENCE, identity.are_refused(&mut link)).await;
+            if !matches!(is_refused, Ok(Ok(true))) {
                 self.confirmed_on = Some(connection);
                 return self.drop_unread_headers(server).await;
             }

@@ -238,9 +238,11 @@ impl Gateway {
         }) else {
             return Ok(false);
         };
-        Ok(self.unseen_end.may_include(restores, revision)
-            || self.memory.may_be_from_before_restore(revision)
-            || !has_reached(&*self.memory, revision).await?)
+        Ok(
+            self.memory.may_share_revisions() && self.unseen_end.may_include(restores, revision)
+                || self.memory.may_be_from_before_restore(revision)
+                || !has_reached(&*self.memory, revision).await?,
+        )
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.

@@ -53,6 +53,7 @@ pub struct Script {
     pub ignores_identity_headers: bool,
     /// Whether the front proxy's certificate gets 401 if it names nobody.
     pub takes_the_proxy_for_no_client: bool,
+    pub refuses_the_proxy: bool,
     pub api_services: Vec<Value>,
     /// The status of the cache's own watches, unless that is 200.
     pub watch_refusal: Option<u16>,
@@ -226,6 +227,7 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             });
             (200, json!({"data": data}))
         }
+        "front-proxy-check" if script.refuses_the_proxy => (401, json!({})),
         "front-proxy-check"
             if script.takes_the_proxy_for_no_client && caller(request).is_none() =>
         {

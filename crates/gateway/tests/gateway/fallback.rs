@@ -352,3 +352,13 @@ async fn right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw
         assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), way);
     }
 }
+
+#[tokio::test]
+async fn after_a_restore_that_raised_the_revision_a_new_one_resumes_on_any_connection() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.memory.0.lock().was_restored = true;
+    world.memory.0.lock().has_jumped = true;
+    let resume = format!("{PODS}?watch=1&resourceVersion={UNSEEN_REVISION}");
+    assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "memory");
+}

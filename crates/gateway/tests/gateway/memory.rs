@@ -26,6 +26,8 @@ pub struct Contents {
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
+    /// Whether the restore has raised the revision far above the old history.
+    pub has_jumped: bool,
     pub defaults_changed_at: i64,
     /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
     pub lags_with_news: bool,
@@ -136,6 +138,10 @@ impl Memory for FakeMemory {
 
     fn restores(&self) -> u64 {
         self.0.lock().was_restored.into()
+    }
+
+    fn may_share_revisions(&self) -> bool {
+        !self.0.lock().has_jumped
     }
 
     fn may_be_from_before_restore(&self, revision: i64) -> bool {

@@ -225,7 +225,7 @@ async fn a_front_proxy_is_believed_only_while_kube_apiserver_takes_the_caches_ow
     world.script.lock().proxy_authorities = own;
     let (gateway, proxy) = (world.ready_gateway().await, world.certified("front-proxy"));
     for (is_withdrawn, expected) in [(false, 200), (true, 429), (false, 200)] {
-        world.script.lock().ignores_identity_headers = is_withdrawn;
+        world.script.lock().refuses_the_proxy = is_withdrawn;
         within_a_minute(async {
             while metrics(&gateway, &proxy, &[("x-remote-user", "ann")]).await != expected {
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -233,6 +233,29 @@ async fn a_front_proxy_is_believed_only_while_kube_apiserver_takes_the_caches_ow
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_front_proxy_is_still_believed_while_the_check_of_the_caches_own_gets_no_answer() {
+    let world = World::new(1);
+    let own = std::mem::take(&mut world.script.lock().authorities);
+    world.script.lock().proxy_authorities = own;
+    let proxy = world.certified("front-proxy");
+    let (gateway, named) = (world.ready_gateway().await, [("x-remote-user", "ann")]);
+    assert_eq!(source(&get(&gateway, &proxy, PODS, &named).await), "memory");
+    const CHECK: &str = "/tidemark/front-proxy-check";
+    world.script.lock().stalls = Some(|seen| seen.uri == CHECK);
+    // The first has been given up by the time of the second.
+    let checks = world.seen(CHECK).len();
+    within_a_minute(async {
+        while world.seen(CHECK).len() < checks + 2 {
+            // A certificate that only `--ca` trusts has the settings read again.
+            get(&gateway, &proxy, PODS, &[]).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+    assert_eq!(metrics(&gateway, &proxy, &named).await, 200);
 }
 
 /// That is the first step of a rotation, which goes node by node.
