@@ -97,7 +97,9 @@ impl Standing {
             let is_candidate = count_for_clients(certificate.subject().as_raw()) > 0;
             is_candidate.then_some((der, certificate))
         });
-        let parsed = Vec::from_iter(parsed);
+        let mut parsed = Vec::from_iter(parsed);
+        // Those that were first published together are in their file's order, whatever their age.
+        parsed.sort_by_key(|(_, certificate)| certificate.validity().not_before);
         let (mut trusted, mut ambiguous) = (Vec::new(), Vec::new());
         for (position, (der, certificate)) in parsed.iter().enumerate() {
             let subject = certificate.subject().as_raw();

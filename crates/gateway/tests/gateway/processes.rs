@@ -150,6 +150,24 @@ async fn an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody() {
 }
 
 #[tokio::test]
+async fn of_two_namesakes_the_newer_is_the_successor_in_whichever_order_they_are_published() {
+    let world = World::new(1);
+    let own = world.script.lock().authorities.clone();
+    // Certificates are dated in whole seconds.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (successor, newcomer) = World::other_authority(&world.authority_name());
+    world.script.lock().authorities = successor.clone() + &own;
+    let file = world.directory.path().join("copy.crt");
+    std::fs::write(&file, successor).unwrap();
+    let (mended, stale) = (world.start_trusting(&file), world.start());
+    assert_eq!(source(&get(&mended, &newcomer, PODS, &[]).await), "memory");
+    assert_eq!(
+        source(&get(&stale, &world.certified("ann"), PODS, &[]).await),
+        "429"
+    );
+}
+
+#[tokio::test]
 async fn a_cache_that_sees_a_namesake_leave_its_file_again_goes_on_serving() {
     let world = World::new(1);
     let own = world.script.lock().authorities.clone();

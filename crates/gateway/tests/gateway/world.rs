@@ -130,6 +130,7 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         };
         let (mut params, key) = (named(name), || KeyPair::generate().unwrap());
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.not_before = std::time::SystemTime::now().into();
         let authority = CertifiedIssuer::self_signed(params, key()).unwrap();
         let client = named("old").signed_by(&key(), &authority).unwrap();
         let peer = Peer {

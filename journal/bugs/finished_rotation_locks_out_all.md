@@ -1,0 +1,17 @@
+# After a finished rotation, a cache took the old authority for the successor
+
+Status: fixed.
+
+**Found by** a model tester who attacked the fix that had brought it. No release has it.
+
+**How it showed.** kube-apiserver first published its list while its file had the new authority before the old one. The old one was dropped everywhere. A cache that then restarted gave 429 to every client with a certificate.
+
+**Cause.** [A later namesake is a rival](rewritten_ca_keeps_replaced_authority.md), and only the place in the list said which was later.
+
+**Fix.** The start of a certificate's validity says it, and the place only if that is the same. A kube-apiserver that goes back to an older authority while `--ca` keeps the newer one is [an open bug](ca_keeps_other_key_than_apiserver.md).
+
+**Test.** `processes::of_two_namesakes_the_newer_is_the_successor_in_whichever_order_they_are_published` in `crates/gateway` failed without the fix. The script is `bugs/scripts/finished_rotation_locks_out_all.py`.
+
+**Cost.** None known.
+
+**Tried and failed.** Nothing.
