@@ -26,4 +26,6 @@ harms nobody. That is the likely cause. No run had only that fix taken out.
 
 **A store of one member takes a sixth fewer writes,** since it [syncs twice](bugs/power_cut_hides_bad_last_block.md). On a disk whose syncs are slower it loses more, up to half.
 
+The two main fleets also ran at `1ac2391`, three times each, with much the same result as in the manual. In the worst run, when the host was busy, the nodes resumed in 2.4 s, against 0.4.0's worst of 1.8.
+
 Not measured: a restart of all members at once, after which each cache [compares its state](bugs/writes_wait_for_comparison.md), since the simulator has no such fault.

@@ -1,6 +1,6 @@
 # Figures of 0.3.0
 
-The two tables of the third release that 0.4.0's replace in [the manual](../docs/performance.md), which has the method and the machines.
+The two tables of the third release that [0.4.0's](figures-of-0.4.0.md) replaced. [The manual](../docs/performance.md) has the method and the machines.
 
 ## 8,000 simulated nodes
 

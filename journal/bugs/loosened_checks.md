@@ -41,3 +41,22 @@ Each test failed with its fix taken out.
 | A binding that a restore has lost grants nothing (d3306f9) | `TestGatewayKeepsNoRightResumeOrPageAcrossARestoreOfEtcd` in `compat/suite` |
 
 `TestCacheResumesAndKeepsItsWatchesInFrontOfAnEtcdWithTLS` puts a cache on its own in front of an etcd with TLS. It fails on 0.4.0.
+
+## What a second reader found weaker
+
+A model that wrote none of them read the changed tests at `875e65b`. It found 956f891 and 2af331d as strict as before, and these weaker. None is mended yet.
+
+| Test | It now misses | To mend it |
+| --- | --- | --- |
+| `random_operators.rs`, since seed 244 | A member that wrongly reports a rival, and is emptied | First assert that another member leads a rival history |
+| The simulation's `freshness.rs` | Silence on a connection from before the recovery, and needless bookmarks | Count slack whenever the servers have recovered and the window has room; check `excess_marks` at the end |
+| The simulated operator, since seed 564 | A slower start, since it skips its rests | Always rest |
+| `TestGatewayIsInvisibleOnTheWire` | A reviewing cache that passes reads on when reviews overlap | Run that pass eight at a time, and compare the bodies |
+| `what_a_leader_logs_alone_does_not_keep…` | A woken leader that confirms the write | Add a round with no power cut to `a_leader_that_wakes_and_dies…` |
+| `second_overrule_strands_caches.py`, case `hung` | A cache that returns to the lower history in a tie | Keep the tie |
+| The mock of `crates/etcd/tests/front` | The loss of the check `is_reissued(head)` | Also run with `names_history` and that both true |
+| The test of pings in `crates/net` | A pong behind 500 to 1,000 answers | Divide by 20 |
+| `a_cache_with_an_empty_prefix_does_not_read…` | One or two needless Ranges | Count the Ranges of other keys at a proxy |
+| `a_node_is_told_the_same…` | A member that indexes by owner only when it is first asked | Test that separately |
+
+Seed 494 of `random_operators.rs`, which is outside the range that the tests run, fails. By its log, the check takes an overrule whose outcome is unknown for one that failed.

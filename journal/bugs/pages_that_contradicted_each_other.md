@@ -25,3 +25,5 @@ Status: fixed.
 | Reloading | The kubeconfig's credentials are reloaded too |
 
 **Test.** None: these are changes of wording.
+
+**Cost.** None.
