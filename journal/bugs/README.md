@@ -226,6 +226,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
 - [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
+- [A cancelled retry of a Lock call keeps its place while a member's release is old or unknown](cancelled_retry_keeps_its_place.md) (**open**)
 - [After an overrule, `member replace` left the store with one voter](replace_after_overrule_gives_no_vote.md)
 - [A failed import left etcd read-only when its member died](failed_import_leaves_etcd_read_only.md)
 - [A move that failed could leave its source read-only](failed_move_leaves_source_read_only.md)
@@ -381,6 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revision left in the settings started a second history at the same number](leftover_revision_is_reused.md)
 - [A failed renewal had already replaced the key](certs_loses_working_key.md)
 - [`member remove ""` removed a member that had not started](empty_name_removes_member.md)
+- [The manual did not say that a learner's successor votes if a server of 0.4.0 answers](old_members_replace_learner_with_voter.md) (no bug in the program)
 
 ## Tests
 

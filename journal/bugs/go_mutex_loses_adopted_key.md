@@ -20,6 +20,6 @@ A call that did not create its key deletes it only while it has a valid mark. Ma
 
 **Test.** The last four tests in `crates/tidemark/tests/cluster/etcd_api/locks.rs`, and `bugs/scripts/go_mutex_loses_adopted_key.py`.
 
-**Cost.** Locking again on the same session makes a revision and a put event, where etcd makes none. While a member's release is old or unknown, a crashed member's calls block the lock until their leases end, as in etcd.
+**Cost.** Locking again on the same session makes a revision and a put event, where etcd makes none. While a member's release is old or unknown, a crashed member's calls block the lock until their leases end, as in etcd. [A cancelled retry](cancelled_retry_keeps_its_place.md) then no longer frees it, which is an open bug.
 
 **Tried and failed.** Nothing. Deleting only the mark would have hidden the write from watchers of the line, but a call that finds the line empty has no mark.

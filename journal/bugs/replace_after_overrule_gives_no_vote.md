@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_voter_that_an_overrule_has_left_without_its_vote_is_replaced_by_a_voter` in `crates/tidemark/tests/cluster/store/membership.rs`, and `bugs/scripts/replace_after_overrule_gives_no_vote.py`.
 
-**Cost.** A server of 0.4.0 lacks the field, so through one every successor votes, as it did in that release.
+**Cost.** A server of 0.4.0 lacks the field, so through one every successor votes, as it did in that release ([more](old_members_replace_learner_with_voter.md)).
 
 **Tried and failed.** Nothing.
