@@ -2,7 +2,7 @@
 
 Status: fixed in part.
 
-**Found by** a model that read the history of the tests. Nobody else has checked the changes below yet.
+**Found by** a model that read the history of the tests.
 
 ## Loosened after a failing run
 

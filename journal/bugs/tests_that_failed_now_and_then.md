@@ -28,8 +28,8 @@ Some failed again on an idle machine, where the tests' process held 1.8 GB and s
 at its own death. It now starts them through `setpriv`, which needs no fork.
 
 `a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again…` demanded no Range at all, and once counted two. A cache also reads the record of definitions once a second, so the
-test now allows for those reads. Nobody else has checked that change yet.
+test now allows for those reads. A second reader found that [weaker](loosened_checks.md#what-a-second-reader-found-weaker).
 
 `a_node_is_told_the_same_about_the_past…` compares two clusters, and failed in 11 of 150 runs. A member begins its index by owner up to 100 ms after it serves. In one cluster the test had compacted
 by then, so that member answered "too old" where the other still knew that the node's pods were unchanged. Other nodes' objects played no part. The test now has each member cut a slice before it
-writes, keeps its assertions, and passed 300 of 300 runs. Nobody else has checked that change yet.
+writes, keeps its assertions, and passed 300 of 300 runs. A second reader found that [weaker](loosened_checks.md#what-a-second-reader-found-weaker).
