@@ -124,6 +124,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache whose machine was suspended served under a definition that had been dropped](suspended_cache_crosses_definition.md)
 - [A cache whose clocks all stopped serves under a definition that has been dropped](paused_machine_crosses_definition.md) (**open**)
 - [In front of kube-apiserver, a watch resumes across a change of `--etcd-prefix`](gateway_resumes_across_new_prefix.md) (**open**)
+- [A watch from a get's revision crosses a change of `--prefix`](get_then_watch_crosses_prefix.md) (**open**)
 - [After a restore, a cache served under a definition that the others no longer knew](restore_hides_second_definition.md)
 - [A watch resumes across the upgrade although the same file now selects otherwise](upgrade_resumes_across_new_selection.md) (**open**)
 - [Suspicions about declared kinds](suspicions_about_declared_kinds.md)
@@ -276,6 +277,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A slow admission webhook kept WebSockets from opening](slow_webhook_fails_upgrades.md)
 - [New members made a starting cache of 0.4.0 fail every node](old_cache_fails_all_nodes.md)
 - [With new members, a starting cache of 0.4.0 fails every node after two bad writes to a pod](old_cache_fails_nodes_after_two_damages.md) (**open**)
+- [Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec](edge_never_lists_specless_pods.md) (**not fixed**)
 - [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
 - [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
 - [A busy cache still compared its state after a rolling restart](busy_cache_misses_rolling_restart.md)
@@ -303,6 +305,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
 - [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)
 - [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md) (**open**)
+- [A record of definitions that was copied to another etcd expires every watch](mirrored_record_expires_all_watches.md) (**open**)
+- [A cache that refuses every read for its mistyped prefix keeps the others' watches from resuming](refusing_cache_disputes_for_good.md) (**open**)
 - [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md)
 - [By default the window grew with the data and the store's history did not](history_shorter_than_window.md)
 - [A state that took over a minute to read could never be followed](long_initial_state_never_follows.md)
@@ -316,6 +320,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One client's wide list expired another's small token](wide_list_expires_small_token.md)
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)
+- [Two tenants whose names differ only in `/` and `_` share a record](tenants_share_a_key.md) (**open**)
 - [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
 - [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md)
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)

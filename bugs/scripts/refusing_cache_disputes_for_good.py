@@ -1,0 +1,32 @@
+"""A cache that is not ready and refuses every read, because its --prefix is mistyped, costs the other caches' watchers nothing.
+
+A new, empty store. One of two caches has a mistyped --prefix, and a client lists there before the first object is written.
+Then a pod is written, and that cache refuses everything from then on. 15 s later, clients list at the healthy cache and watch from that list
+on a new connection. CONTROL=1: nobody lists at the mistyped cache before the first object.
+"""
+
+from alone import *
+from informer import listed
+
+PODS = "/api/v1/pods?fieldSelector=spec.nodeName=n1"
+
+
+def check(rig):
+    rig.store()
+    rig.cache(FULL), rig.cache(FULL2, "--prefix", "/regsitry/")
+    if os.environ.get("CONTROL") != "1":
+        need(listed(FULL2, PODS), "the first list was refused")
+    need(listed(FULL, PODS), "the first list was refused")
+    rig.put("/registry/pods/a/one", pod("one"))
+    need(until(lambda: get(FULL2, PODS)[0] == 429 and get(FULL2, "/readyz")[0] == 503, 10), "the mistyped cache goes on serving")
+    time.sleep(15)
+    refused = []
+    for _ in range(5):
+        body = get(FULL, f"{PODS}&watch=1&timeoutSeconds=1&resourceVersion={listed(FULL, PODS)[1]}")[1]
+        refused += [json.loads(body)["object"]["message"]] if b'"ERROR"' in body else []
+        time.sleep(2)
+    need(get(FULL2, PODS)[0] == 429, "the mistyped cache serves again")
+    return [f"{len(refused)} of 5 watches from a fresh list at the healthy cache fail: {refused[-1]}"] if refused else []
+
+
+main(check)

@@ -1,0 +1,13 @@
+# Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec
+
+Status: not fixed. It shows only with a build of 0.4.0, which CI lacks, so `bugs/expected-failures.txt` and the README's known issues do not list it.
+
+Upgrade the members before the edges, as the runbook says.
+
+**Found by** a model tester of this release's fixes.
+
+**How it showed.** Members of 0.4.0 held 1,000 JSON pods that never had a `spec`, with 50 versions each. An upgraded edge answered their list with 429 for all of the 45 s tried. With 2 versions the list took 0.94 s, and with 5 it took 3.9 s. Reads of another kind at that edge took up to 1.0 s meanwhile. With members of this release it takes 0.04 s.
+
+**Cause.** A member of 0.4.0 does not say whether such a pod replaced one with a node. So the edge walks back through the versions of each, one key at a time, while its stream waits.
+
+**Tried and failed.** No fix was tried. The fix that brought this (fe515cbe) stays, because its bug was a wrong answer. The tester's script passes when the members run this release, so it cannot show the bug in CI.
