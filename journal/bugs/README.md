@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
 - [A proxy held writes for a stray etcd, and the cache confirmed them](proxy_delivers_write_to_stray_etcd.md)
+- [Behind a proxy over several etcd members, a cache confirms a stray's writes](proxy_over_several_etcds_confirms_stray.md) (**open**)
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
 - [A corrected clock hid writes since an overrule](overrule_outlives_corrected_clock.md)
@@ -65,6 +66,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache leaves its store for an empty cluster at former addresses](caches_follow_former_addresses.md)
 - [A stray at the only address replaces the members that a cache knows](stray_wins_at_only_address.md)
 - [A stray behind an HTTP/2 proxy told a cache who the members were](stray_behind_proxy_names_the_members.md)
+- [Behind an HTTP/2 proxy, a cache passes on a stray etcd's refusal](stray_etcds_refusal_is_passed_on.md) (**open**)
 - [A fork confirmed a renewal through a cache that was comparing its state](fork_confirms_renewal.md)
 - [A lagging member vouched for members on older disks](lagging_member_hands_on_run.md)
 - [After the way back from an import, a passed-on watch stayed silent](way_back_leaves_passed_on_watch_silent.md)
@@ -232,6 +234,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failed import left etcd read-only when its member died](failed_import_leaves_etcd_read_only.md)
 - [A move that failed could leave its source read-only](failed_move_leaves_source_read_only.md)
 - [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
+- [After a proxy's reload, a cache fails a Lock that etcd has granted](proxy_reload_fails_granted_lock.md) (**open**)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
 - [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md)
 - [On a thin link, catching up with etcd in segments took twice as long](segments_crowd_thin_link.md)
@@ -289,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Damaged protobuf that names no kind fails all readers of its collection](untyped_protobuf_of_other_kinds.md) (**open**)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
 - [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
+- [After a restore, a cache that is cut off from the store refuses resumes that it should pass on](cut_off_cache_refuses_resumes_after_restore.md) (**open**)
 
 ## Needless "too old"
 
@@ -321,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)
 - [Two tenants whose names differ only in `/` and `_` share a record](tenants_share_a_key.md) (**open**)
+- [For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410](proper_restore_expires_new_revisions.md) (**open**)
 - [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
 - [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md)
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)

@@ -1,0 +1,13 @@
+# For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410
+
+Status: open.
+
+Restore with `--bump-revision 1000000000`.
+
+**Found by** a model tester of the latest fixes.
+
+**How it showed.** etcd was restored with `--bump-revision 1000000`, `--mark-compacted` and a new token. A cache in front of kube-apiserver answered 410 to each watch from a revision that it had just listed, unless the watch came on the list's connection. That still held after 127 s, and had ended after 169 s.
+
+**Cause.** [The doubt about unseen revisions](passed_on_reads_cross_noticed_restore.md) (7c1b76cf and b0bd6557) brought it, and stays because its bugs were wrong answers. By reading: `Mirror::may_share_revisions` lifts the doubt only if the new history begins a million revisions or more above the last that the cache saw. The bump counts from the snapshot's revision, so this one can fall short.
+
+**Tried and failed.** [The fix for a bump of a billion](lawful_restore_expires_new_lists.md) was expected to cover it. With that fix its own script passes, and this one failed in both runs. Nothing else was tried.

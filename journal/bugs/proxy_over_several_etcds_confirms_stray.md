@@ -1,0 +1,13 @@
+# Behind a proxy over several etcd members, a cache confirms a stray's writes
+
+Status: open.
+
+Name etcd's members in `--upstream`, with no HTTP/2 proxy that deals calls out among them.
+
+**Found by** a model tester of the latest fixes.
+
+**How it showed.** One HAProxy address in `mode http` led to three etcd members. One came back on an empty disk as a cluster of its own. The cache confirmed that member's puts, and 728 of 3,118 were lost in about 8 s. Each of those answers bore another cluster id. It showed in 4 of 5 runs. With `--force-new-cluster`, which keeps the id, one of two runs lost 8 of 3,036.
+
+**Cause.** By reading: [the fix for a proxy before one member](proxy_delivers_write_to_stray_etcd.md) asks only whether the cache's watch on etcd has ended. That watch lives on a healthy member, while the proxy deals each call out anew. Nothing compares the answer's cluster id with the cache's. The fault is older than that fix.
+
+**Tried and failed.** Nothing was tried: it was found too shortly before the release. Comparing cluster ids would not catch `--force-new-cluster`.
