@@ -1,5 +1,4 @@
-"""Right: a member that has taken writes since an overrule stops and keeps them. docs/storage.md: '"Since" goes by the members'
-clocks. Where those differ, a member stops rather than give up a write.'
+"""Right: a member that has taken writes since an overrule stops and keeps them, although a clock is corrected meanwhile.
 
 Three members; s1 started while its clock was a minute ahead. It is cut off and overruled, and s2 and s3 then confirm a write. s1 is
 restarted with the right time, and the network heals. CONTROL=1: its clock was always right. It needs `cc`.

@@ -1,7 +1,7 @@
 """Right: a member that has taken writes since an overrule stops and keeps them, whatever its clock said at the time.
 
 All three members start with clocks that are a minute behind. s1 is cut off, restarted with the right time, and overruled. s2 and s3 then
-confirm a write, and are restarted with the right time too. CONTROL=1: s1's clock was always right. It needs `cc`.
+confirm a write, and are restarted with the right time too. CONTROL=1: all clocks were always right. It needs `cc`.
 """
 
 import os
@@ -29,14 +29,14 @@ def check(rig):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", rig.dir / "behind.so", "-"], input=BEHIND, text=True, check=True)
     everyone = {n: n for n in (1, 2, 3)}
     net = Network(everyone)
-    processes = {1: spawn(rig, 1, everyone)} if CONTROL else {}
-    os.environ["LD_PRELOAD"] = str(rig.dir / "behind.so")
-    processes |= {n: spawn(rig, n, everyone) for n in everyone if n not in processes}
-    del os.environ["LD_PRELOAD"]
+    if not CONTROL:
+        os.environ["LD_PRELOAD"] = str(rig.dir / "behind.so")
+    processes = {n: spawn(rig, n, everyone) for n in everyone}
+    os.environ.pop("LD_PRELOAD", None)
     [rig.ready(real(n)) for n in everyone]
     need(put(1, "first"), "no first write")
     net.split(1)
-    CONTROL or (rig.kill(processes[1]), spawn(rig, 1, everyone))
+    rig.kill(processes[1]), spawn(rig, 1, everyone)
     need(until(lambda: tm(1, "overrule", "--accept-data-loss"), 20, 1), "the overrule is refused")
     need(until(lambda: put(3, "since"), 15), "the majority does not serve")
     rig.kill(processes[2], processes[3]), spawn(rig, 2, everyone), spawn(rig, 3, everyone)

@@ -9,7 +9,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a proxy over several etcd members, a cache confirms a stray's writes](proxy_over_several_etcds_confirms_stray.md) (**open**)
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
-- [A corrected clock hid writes since an overrule](overrule_outlives_corrected_clock.md)
+- [A corrected clock hides writes since an overrule](overrule_outlives_corrected_clock.md) (**open**)
+- [A founder that had restarted lost to the history that it had ended](restarted_founder_loses_to_old_history.md)
 - [A second overrule made the first give up later writes](second_overrule_drops_later_writes.md)
 - [An upgraded member could give up writes that 0.4.0 had logged after an overrule](upgrade_hides_writes_since_overrule.md)
 - [An overrule took a member that refused its certificate for gone](overrule_takes_refusal_for_silence.md)
@@ -34,7 +35,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`--cluster` lost to endpoints from the environment](flag_loses_to_environment.md)
 - [`certs` replaced an authority in silence](certs_replaces_authority.md)
 - [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
-- [Clocks that were all behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md) (**open**)
+- [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md) (**open**)
 - [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
 - [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)
 - [A replaced process counted again after the others had restarted](replaced_process_counts_after_restarts.md)
@@ -184,6 +185,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [Two overruled members that have restarted wait for each other](two_restarted_overrules_wait_for_each_other.md) (**open**)
 - [With small values, a cache took a tenth more memory than the sizing rule gives](small_values_pass_sizing.md)
 - [After a move, a cache that started with a new kind listed nothing](read_only_store_stops_caches_lists.md)
 - [On a read-only store, a cache that could not record the defaults listed nothing](read_only_store_stops_gateway.md)

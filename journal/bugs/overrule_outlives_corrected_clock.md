@@ -1,23 +1,24 @@
-# A corrected clock hid writes since an overrule
+# A corrected clock hides writes since an overrule
 
-Status: fixed.
+Status: open.
+
+A cut-off majority moves writes that it confirmed after an overrule to `aside-*` unasked, if the overruled member's clock was ahead, and that member has restarted with the right time since.
 
 **Found by** a model tester of the store's core.
 
 **How it showed.** A member whose clock was a minute ahead was cut off and overruled, and the majority confirmed a write. The member was restarted with the right time, and the network healed. The majority moved its data to `aside-*`.
-The same happened if the majority's clocks had been behind, and it was restarted.
+The same happens if [the majority's clocks were behind](slow_clocks_hide_writes_since_overrule.md), and it is restarted.
 
-**Cause.** Members corrected the overrule's time by how far the founder's clock is ahead now. But a restart reads the clock again, so either time could be by a clock that no longer ran.
+**Cause.** Members correct the overrule's time by how far the founder's clock is ahead now. But a restart reads the clock again, so either time can be by a clock that no longer runs.
 
-**Fix.** There is one rule for each side.
+**Fix.** None. The writes are in `aside-*`, which no member deletes.
 
-- A member with a longer log joins only on a report of the very process that made the overrule. Otherwise it keeps its data, and says what to do.
-- A member notes the time of a write by the most advanced clock that its process has heard among the members of its history.
+**Test.** `bugs/scripts/overrule_outlives_corrected_clock.py`.
 
-The second rule cannot help if [all those clocks were behind](slow_clocks_hide_writes_since_overrule.md).
+**Tried and failed.** 08b58389 had one rule for each side, and made the script pass.
 
-**Test.** `overrules::a_founders_clock_that_is_put_back_hides_no_write_since_its_overrule` and `clocks_that_are_put_forward_hide_no_write_since_an_overrule` in `crates/consensus/tests/cluster` each failed without its rule. The script is `bugs/scripts/overrule_outlives_corrected_clock.py`.
+- A member with a longer log joined only on a report of the very process that made the overrule.
+- A member noted the time of a write by the most advanced clock that it had heard.
 
-**Cost.** Once the overruled member has restarted, a member with a longer log must be emptied to join. So must one whose last write came so shortly before the overrule that a peer's lead covers the gap. Reports have one more field.
-
-**Tried and failed.** Nothing was built. Keeping the founder's clock from going back at a restart would still hide a write for as long as the founder had been down.
+The first rule [lost a confirmed write, or stopped the store](restarted_founder_loses_to_old_history.md), with right clocks. That is worse, so both were undone. No fault was found in the second.
+Keeping the founder's clock from going back at a restart was not built: it would still hide a write for as long as the founder had been down.

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `overrules::a_clock_that_is_ahead_hides_no_write_since_an_overrule` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/overrule_time_by_wrong_clock.py`.
 
-**Cost.** If the founder is gone or [has restarted](overrule_outlives_corrected_clock.md) by then, such a member waits until its directory is emptied.
+**Cost.** If the founder is gone by then, such a member waits until its directory is emptied. A clock that a restart corrects is [an open bug](overrule_outlives_corrected_clock.md).
 
 **Tried and failed.** Nothing.

@@ -1,12 +1,12 @@
-# Clocks that were all behind hide writes since an overrule
+# Clocks that were behind hide writes since an overrule
 
 Status: open.
 
-A cut-off majority moves writes that it confirmed after an overrule to `aside-*` unasked, if every clock that it knew was behind, and both sides have restarted with the right time since.
+A cut-off majority moves writes that it confirmed after an overrule to `aside-*` unasked, if its clocks were behind, and it has restarted with the right time since.
 
-**Found by** the model that fixed [the cases with one right clock](overrule_outlives_corrected_clock.md).
+**Found by** the model that tried to fix [the case of the founder's clock](overrule_outlives_corrected_clock.md).
 
-**How it showed.** Three members ran with clocks that were a minute behind. One was cut off, restarted with the right time, and overruled. The others confirmed a write, were restarted with the right time too, and joined it.
+**How it showed.** Three members ran with clocks that were a minute behind. One was cut off, restarted with the right time, and overruled. The others confirmed a write, were restarted with the right time too, and joined it. The same happens if the overruled member's clock was always right.
 
 **Cause.** Two runs leave the same disks and the same reports.
 
@@ -20,5 +20,5 @@ In the first the operator has accepted the loss, and the manual promises that th
 
 **Test.** `bugs/scripts/slow_clocks_hide_writes_since_overrule.py`.
 
-**Tried and failed.** Noting writes by the peers' clocks too closed every case in which the majority has heard a right one. The only rule without clocks is that no member with a longer log ever joins by itself after a restart.
+**Tried and failed.** Noting writes by the peers' clocks too closed every case in which the majority had heard a right one, but not this script's. It was undone with the rest of [that attempt](overrule_outlives_corrected_clock.md). The only rule without clocks is that no member with a longer log ever joins by itself after a restart.
 That was not built: it would keep out the usual returning member, a dead leader with a few more entries, which 0.4.0 takes back.

@@ -38,7 +38,6 @@ impl<R: Send + 'static> Engine<R> {
     /// Trusts the disk without asking anyone. That is safe only because this process has just
     /// founded a new history on it.
     pub fn trust_disk(&mut self) {
-        self.overruled_at = self.membership.endings.last().map_or(0, |own| own.at);
         self.claim_generation();
         self.trust = Trust::Bounded(Promises {
             term: self.raft.term,
@@ -145,9 +144,7 @@ impl<R: Send + 'static> Engine<R> {
             }
             // Members normally answer within a tick or two, which is not worth a warning.
             (Err(reason), None) if waited && !has_just_claimed => {
-                // A founder that has restarted waits for this member, so waiting for it leads nowhere.
-                let misgiving = self.peers.values().find_map(|it| it.misgiving.clone());
-                self.trust = Trust::Waiting(misgiving.unwrap_or(reason))
+                self.trust = Trust::Waiting(reason)
             }
             _ => {}
         }

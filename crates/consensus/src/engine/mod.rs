@@ -177,8 +177,6 @@ pub struct Engine<R: Send + 'static> {
     /// Set once a peer has shown that this sole voter's disk is old. It never leads on it again.
     is_left_behind: bool,
     inquiry: Option<Inquiry>,
-    /// As in a report.
-    overruled_at: u64,
     replacement: Replacement,
 
     election: Election,
@@ -260,7 +258,6 @@ impl<R: Send + 'static> Engine<R> {
             outsiders: Outsiders::default(),
             is_left_behind: false,
             inquiry: None,
-            overruled_at: 0,
             replacement: Replacement::default(),
             comparison: Comparison::default(),
             election: Election::default(),

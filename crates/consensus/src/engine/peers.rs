@@ -46,8 +46,6 @@ pub struct Peer {
     pub is_compatible: bool,
     /// Why this member stays out of Raft on its account.
     pub objection: Option<String>,
-    /// Why this member does not join it, while that is no reason to stay out of Raft.
-    pub misgiving: Option<String>,
     pub shutdown_notice: Option<ShutdownNotice>,
 }
 
@@ -155,7 +153,6 @@ impl<R: Send + 'static> Engine<R> {
                 version_by_hearsay: 0,
                 is_compatible: true,
                 objection: None,
-                misgiving: None,
                 shutdown_notice: None,
             },
         };
@@ -300,7 +297,6 @@ impl<R: Send + 'static> Engine<R> {
             has_leader: self.leader().is_some(),
             clock: self.shared.clock(),
             cluster_run_id: Some(self.cluster_run.id),
-            overruled_at: self.overruled_at,
             receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
                 (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
             })),
@@ -416,7 +412,6 @@ impl<R: Send + 'static> Engine<R> {
             && !self.membership.has_forked_from(&membership);
         if shares_history {
             self.learn_generations(&report);
-            self.writes.note_clock(report.clock, self.shared.clock());
             if self.is_replaced() {
                 return self.give_way_to_later_process();
             }
@@ -448,7 +443,7 @@ impl<R: Send + 'static> Engine<R> {
         if (is_compatible && !is_left_behind) || report.last.unwrap_or_default().index == 0 {
             peer.objection = None;
         }
-        (peer.report, peer.misgiving) = (Some(report.clone()), None);
+        peer.report = Some(report.clone());
         self.cluster_run.note(&report);
         if is_compatible {
             self.note_versions(membership.members.iter().map(|it| it.id), lowest_version);

@@ -43,9 +43,6 @@ pub struct Writes {
     pub restart_after: Option<Position>,
     /// The time of day at which this member last took a write or a snapshot into its log.
     pub logged_at: u64,
-    /// The furthest that a peer's clock has been ahead. Writes get their time by that clock, because this
-    /// member's own may be behind, and be corrected before anybody asks whether they followed an overrule.
-    peers_lead: u64,
     /// The last term in which this process has led.
     led_term: u64,
     /// The batches at the end of the log that it made as leader and has not committed.
@@ -122,7 +119,6 @@ impl Writes {
                 0 if loaded.log.summary.last_index > 0 => shared.clock(),
                 at => at,
             },
-            peers_lead: 0,
             led_term: 0,
             uncommitted: VecDeque::from_iter(loaded.log.uncommitted),
             written_uncommitted: loaded.log.uncommitted,
@@ -130,10 +126,6 @@ impl Writes {
             for_learners: Vec::new(),
             reading: BTreeSet::new(),
         }
-    }
-
-    pub fn note_clock(&mut self, peers: u64, own: u64) {
-        self.peers_lead = self.peers_lead.max(peers.saturating_sub(own));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -346,7 +338,7 @@ impl<R: Send + 'static> Engine<R> {
         writes.written_uncommitted = uncommitted;
         if writes.restart_after.is_some() || entries.iter().any(|entry| !entry.data.is_empty()) {
             // They arrived before this flush, however long the process has stalled within it.
-            writes.logged_at = self.waking.flushed_at.saturating_add(writes.peers_lead);
+            writes.logged_at = self.waking.flushed_at;
         }
         let bytes = weight(&entries);
         writes.unsynced.push_back(Unsynced {

@@ -115,12 +115,6 @@ impl<R: Send + 'static> Engine<R> {
             Some(ending) if report.id != ending.founder => {
                 Some(doubt(theirs.names([ending.founder])))
             }
-            // A restart may have put that clock back.
-            Some(ending) if report.overruled_at != ending.at => Some(format!(
-                "{name} serves the history of an overrule, but has restarted, and can no longer tell \
-                 whether this member's last writes came before it; to give them up, empty this \
-                 member's data directory"
-            )),
             Some(_) => None,
             None if self.membership.member(report.id).is_none() => return,
             None if self.is_unrecorded(theirs) => None,
@@ -133,10 +127,7 @@ impl<R: Send + 'static> Engine<R> {
                 "an overrule has ended this member's history",
             ),
             Some(reason) if report.trusted => self.stand_down(report.id, reason),
-            misgiving => {
-                let peer = self.peers.get_mut(&report.id);
-                peer.expect("it has just reported").misgiving = misgiving;
-            }
+            Some(_) => {}
         }
     }
 

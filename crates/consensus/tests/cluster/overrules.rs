@@ -345,69 +345,19 @@ async fn a_clock_that_is_ahead_hides_no_write_since_an_overrule() {
     }
 }
 
-async fn restart_with_clock(cluster: &mut Cluster, member: usize, lead: Duration) {
-    cluster.terminate(member).await.unwrap();
-    cluster.members[member].clock_lead = lead;
-    cluster.boot(member);
-    sleep(seconds(1)).await;
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_founders_clock_that_is_put_back_hides_no_write_since_its_overrule() {
-    let mut cluster = cut_one_off().await;
-    restart_with_clock(&mut cluster, 0, seconds(60)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.write(1, 1).await;
-    let written = cluster.client(1).read().await.unwrap();
-    restart_with_clock(&mut cluster, 0, Duration::ZERO).await;
-    cluster.network.heal();
-    sleep(seconds(10)).await;
-    for member in [1, 2] {
-        assert_eq!(cluster.client(member).read().await.unwrap(), written);
-    }
-    cluster.assert_waits(0).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_longer_log_that_meets_a_restarted_founder_says_what_to_do() {
+async fn longer_logs_join_a_founder_that_has_restarted() {
     let mut cluster = leave_one_behind().await;
+    sleep(seconds(5)).await;
     for member in cluster.running() {
         cluster.kill(member).await;
     }
     cluster.boot(0);
     sleep(seconds(2)).await;
     cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    restart_with_clock(&mut cluster, 0, Duration::ZERO).await;
+    cluster.terminate(0).await.unwrap();
     cluster.start_all();
-    for member in [1, 2] {
-        let reason = cluster.assert_waits(member).await;
-        assert!(reason.contains("empty this member's data"), "{reason}");
-        cluster.kill(member).await;
-        cluster.wipe(member);
-        cluster.boot(member);
-    }
     cluster.assert_holds(&[9]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn clocks_that_are_put_forward_hide_no_write_since_an_overrule() {
-    let mut cluster = Cluster::stopped(3, 1);
-    cluster.members[0].clock_lead = seconds(60);
-    cluster.start_all();
-    cluster.settle().await;
-    cluster.isolate(0);
-    sleep(seconds(5)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.write(1, 1).await;
-    cluster.isolate(1);
-    for member in [1, 2] {
-        restart_with_clock(&mut cluster, member, seconds(60)).await;
-    }
-    cluster.network.heal();
-    for member in [1, 2] {
-        cluster.assert_waits(member).await;
-        assert!(cluster.files(member, "aside-").is_empty());
-    }
 }
 
 #[tokio::test(start_paused = true)]
