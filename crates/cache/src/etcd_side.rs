@@ -193,6 +193,18 @@ impl Upstream for EtcdSide {
         Some(Box::new(self.cache.mirror.test_for_replacement()?))
     }
 
+    fn redials(&self) -> u64 {
+        self.cache.mirror.redials()
+    }
+
+    fn redial(&self, seen: u64) {
+        self.cache.mirror.redial(seen);
+    }
+
+    fn probed_channel(&self) -> Option<Channel> {
+        self.cache.mirror.probed_channel()
+    }
+
     fn trusted_run(&self) -> u64 {
         self.cache.mirror.trusted_run()
     }

@@ -170,6 +170,20 @@ pub trait Upstream: Send + Sync + 'static {
         0
     }
 
+    /// How often [`Upstream::redial`] has replaced the shared connection.
+    fn redials(&self) -> u64 {
+        0
+    }
+
+    /// Replaces the shared connection, unless that was done since [`Upstream::redials`] gave `seen`.
+    /// Calls that are under way keep the old one.
+    fn redial(&self, _seen: u64) {}
+
+    /// The one connection that is known to reach the trusted server, even through a balancer.
+    fn probed_channel(&self) -> Option<Channel> {
+        None
+    }
+
     /// For a server that takes any call, whatever run it names: a test of whether the trusted one has
     /// gone since now.
     fn test_for_replacement(&self) -> Option<Box<dyn Fn() -> bool + Send + Sync>> {

@@ -60,7 +60,7 @@ impl<B: Backend> Call<B> {
         if route.run != 0
             && ![front.backend.cluster_run_id(), front.backend.run_id()].contains(&route.run)
         {
-            return Err(not_serving("the cache has yet to check its history"));
+            return Err(crate::unsent::other_run());
         }
         if route.needs_leader
             && method.kind != Kind::Health

@@ -35,6 +35,16 @@ const LAST_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// What a waiting call holds besides its request: its task, stream and buffers.
 const BYTES_PER_WAITING_CALL: usize = 8 << 10;
+/// How many connections to wrong servers a call keeps open, so that a balancer which counts
+/// connections chooses another server.
+const MAX_MISLED: usize = 16;
+
+/// Which connection a call takes.
+#[derive(Clone, Copy, PartialEq)]
+enum Lane {
+    Shared,
+    Dedicated,
+}
 
 fn decode<A: Message + Default>(framed: Vec<u8>) -> Result<A, Status> {
     A::decode(Bytes::from(framed).slice(grpc::PREFIX_BYTES..)).map_err(|error| {
@@ -86,9 +96,7 @@ impl<B: Backend> Call<B> {
         path: &'static str,
         request: impl Message,
     ) -> Result<Vec<u8>, Status> {
-        let (answer, _channel) = self
-            .deliver(upstream, || upstream.channel(), path, request)
-            .await?;
+        let (answer, _channel) = self.deliver(upstream, Lane::Shared, path, request).await?;
         self.only_message(answer).await
     }
 
@@ -131,13 +139,10 @@ impl<B: Backend> Call<B> {
     {
         self.method.passed_on.inc();
         let mut request = tonic::Request::new(requests);
-        let run = match &self.front.authority {
-            Authority::Upstream(upstream) => upstream.trusted_run(),
-            Authority::Local(_) => 0,
-        };
+        // It names no run: it writes nothing, and a balancer may never lead it to the trusted server.
         let route = Route {
             needs_leader: true,
-            ..self.onward_route(run)
+            ..self.onward_route(0)
         };
         route.write_to(request.metadata_mut().as_mut());
         let mut client = Grpc::new(channel).max_decoding_message_size(usize::MAX);
@@ -170,12 +175,7 @@ impl<B: Backend> Call<B> {
         request: impl Message + 'static,
     ) -> Result<(), Status> {
         let (answer, channel) = self
-            .deliver(
-                upstream,
-                || upstream.dedicated_channel(),
-                self.method.path,
-                request,
-            )
+            .deliver(upstream, Lane::Dedicated, self.method.path, request)
             .await?;
         let connection = self.peer.connection.clone();
         let (front, is_write) = (self.front.clone(), self.method.kind == Kind::Write);
@@ -220,7 +220,7 @@ impl<B: Backend> Call<B> {
     async fn deliver(
         &self,
         upstream: &dyn Upstream,
-        connect: impl Fn() -> Channel,
+        lane: Lane,
         path: &'static str,
         request: impl Message,
     ) -> Result<(http::Response<tonic::body::Body>, Channel), Status> {
@@ -230,9 +230,19 @@ impl<B: Backend> Call<B> {
         // `request` stays until it is answered, because it holds its part of the memory for requests.
         let (framed, mut started, mut memory) = (Bytes::from(framed), Instant::now(), None);
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
+        let mut misled = Vec::new();
         loop {
+            let redials = upstream.redials();
             let is_replaced = upstream.test_for_replacement();
-            let (channel, body) = (connect(), RevocableBody::new(framed.clone()));
+            let channel = match lane {
+                Lane::Dedicated => upstream.dedicated_channel(),
+                // The last resort, since clients' calls can hold up the probes.
+                Lane::Shared if misled.len() == MAX_MISLED && !self.may_wait_for_ever => {
+                    (upstream.probed_channel()).unwrap_or_else(|| upstream.channel())
+                }
+                Lane::Shared => upstream.channel(),
+            };
+            let body = RevocableBody::new(framed.clone());
             let sending =
                 self.send_once(channel.clone(), upstream.trusted_run(), path, body.clone());
             let left = self.delivery_timeout().saturating_sub(started.elapsed());
@@ -249,6 +259,15 @@ impl<B: Backend> Call<B> {
                     unsent::no_connection()
                 }
             };
+            // A balancer has led this connection to another server than the one for probes.
+            if unsent::is_other_run(&failure) {
+                if lane == Lane::Shared {
+                    upstream.redial(redials);
+                }
+                if misled.len() < MAX_MISLED {
+                    misled.push(channel);
+                }
+            }
             let bytes = BYTES_PER_WAITING_CALL + framed.len();
             memory = memory.or_else(|| self.front.unsent_calls.try_take(&self.peer, bytes));
             let wants_refusal = self.route.needs_leader && Error::NoLeader.is(&failure);

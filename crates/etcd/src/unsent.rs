@@ -13,6 +13,15 @@ pub fn not_serving(condition: impl std::fmt::Display) -> Status {
     Status::unavailable(format!("{NOT_SERVING}: {condition}"))
 }
 
+/// The refusal of a call that names a run which is not the server's.
+pub fn other_run() -> Status {
+    not_serving("the cache has yet to check its history")
+}
+
+pub fn is_other_run(failure: &Status) -> bool {
+    failure.message() == other_run().message()
+}
+
 /// The failure of a request that was taken back because no connection was made in time.
 pub fn no_connection() -> Status {
     Status::from_error(ConnectError("no connection was made in time".into()).into())

@@ -209,6 +209,16 @@ impl Mirror {
         self.upstream.members.preferred().passing_on()
     }
 
+    /// How often [`Mirror::redial`] has replaced that connection.
+    pub fn redials(&self) -> u64 {
+        self.upstream.members.preferred().redials()
+    }
+
+    /// Replaces that connection, unless that was done since [`Mirror::redials`] gave `seen`.
+    pub fn redial(&self, seen: u64) {
+        self.upstream.members.preferred().redial(seen);
+    }
+
     /// The connection of that probe while it lasts, for a tiny call that must not queue behind clients' calls.
     pub fn probed_channel(&self) -> Option<Channel> {
         self.upstream.members.preferred().probed_channel()

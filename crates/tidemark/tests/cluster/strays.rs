@@ -1,7 +1,8 @@
 //! One member leaves its cluster and serves a history of its own, at the address that caches know.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -298,4 +299,36 @@ async fn a_cache_that_knows_two_members_starts_while_one_is_down() {
     cache.start();
     cache.ready().await;
     assert_eq!(names_once_served(cache).await, ["a"]);
+}
+
+/// The balancer leads the first connection that carries a write to a server of another run.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_dials_anew_when_a_balancer_leads_its_writes_to_another_server() {
+    /// The proxy clones its handler for each connection, and so numbers them.
+    struct Numbered(u64, Arc<AtomicU64>);
+    impl Numbered {
+        fn number(&self) -> u64 {
+            self.0
+        }
+    }
+    impl Clone for Numbered {
+        fn clone(&self) -> Self {
+            Self(self.1.fetch_add(1, SeqCst) + 1, self.1.clone())
+        }
+    }
+    let mut cluster = Cluster::start(1, 0).await;
+    let (connection, wrong) = (Numbered(0, Arc::default()), Arc::new(OnceLock::new()));
+    let proxy = go_between(&cluster, move |mut request| {
+        let number = &connection.number();
+        if request.uri().path().ends_with("/Put") && wrong.get_or_init(|| *number) == number {
+            request.headers_mut().insert("tidemark-run", 1.into());
+        }
+        Continue(request)
+    });
+    let proxy = proxy.await;
+    cluster.add_cache(&proxy, &[]).start();
+    cluster.ready().await;
+    let client = cluster.caches[0].patient_etcd();
+    client.try_put("/written", "").await.unwrap();
+    assert!(cluster.stores[0].etcd().get("/written").await.is_some());
 }

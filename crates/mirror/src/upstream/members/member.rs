@@ -72,6 +72,7 @@ pub struct Member {
     pub(super) candidate: Mutex<Weak<Candidate>>,
     /// With the serial number of the trusted connection for probes that it was made beside, if any.
     passing_on: Mutex<(Option<u64>, Channel)>,
+    redials: AtomicU64,
     trusted_run: AtomicU64,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
@@ -103,6 +104,7 @@ impl Member {
             dialer: dialer.clone(),
             connections: connections.clone(),
             passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
+            redials: 0.into(),
             trusted_run: 0.into(),
             control,
             last_trusted: Mutex::default(),
@@ -183,6 +185,20 @@ impl Member {
             *shared = (beside, self.dial());
         }
         shared.1.clone()
+    }
+
+    /// See [`crate::Mirror::redials`].
+    pub fn redials(&self) -> u64 {
+        self.redials.load(SeqCst)
+    }
+
+    /// See [`crate::Mirror::redial`].
+    pub fn redial(&self, seen: u64) {
+        let mut shared = self.passing_on.lock();
+        if self.redials() == seen {
+            shared.1 = self.dial();
+            self.redials.fetch_add(1, SeqCst);
+        }
     }
 
     /// The run of the cluster, or else of the process, that was last trusted here. Zero if it named none.
