@@ -1,8 +1,6 @@
 # A cache that refuses every read for its mistyped prefix keeps the others' watches from resuming
 
-Status: open.
-
-Stop that cache, or correct its `--prefix`.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes.
 
@@ -10,4 +8,10 @@ Stop that cache, or correct its `--prefix`.
 
 **Cause.** A cache that has once been used keeps its definitions alive in the record, also after it has found its prefix to be wrong.
 
-**Tried and failed.** Nothing was tried. [The fix that brought this](resume_across_new_prefix.md) stays, because its bug was a wrong answer.
+**Fix.** While it refuses reads for its prefix, such a cache writes nothing and earns no lease in a dispute, so the others drop its definitions. If its prefix proves right after all, it announces them anew.
+
+**Test.** `a_cache_disputes_nothing_while_it_refuses_reads_for_its_prefix`, which failed without the fix.
+
+**Cost.** The other caches' watchers still list again until those definitions are dropped, since a list was served under them.
+
+**Tried and failed.** Nothing.

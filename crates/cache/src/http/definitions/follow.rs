@@ -208,11 +208,15 @@ impl HttpApi {
             let (looked, era, takes_part) = (
                 definitions.lease.now(),
                 mirror.era(),
-                definitions.takes_part(),
+                definitions.takes_part(mirror),
             );
             // A restored record may lack our meanings, and the others may have read it already.
             if std::mem::replace(&mut last_era, era) != era {
                 (seen, standing) = Default::default();
+            }
+            // It notes no counts meanwhile, so it could not tell afterwards which have stood still.
+            if !takes_part {
+                seen = Sightings::default();
             }
             let look = definitions.look(mirror, takes_part.then_some(&mut seen));
             let (record, read_at) = match timeout(DEFINITIONS_TIMEOUT, look).await {

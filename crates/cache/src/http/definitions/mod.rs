@@ -17,7 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kube::{Catalog, CollectionId, Meaning, Status, Verb, WatchStart};
-use tidemark_mirror::{Era, Need};
+use tidemark_mirror::{Era, Mirror, Need};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -114,9 +114,10 @@ impl Definitions {
         })
     }
 
-    /// Until it does, a cache writes nothing and disputes nothing.
-    fn takes_part(&self) -> bool {
-        self.is_used.load(Relaxed) || self.takes_part_from_start
+    /// Unless it does, a cache writes nothing, disputes nothing, and earns no lease in a dispute.
+    fn takes_part(&self, mirror: &Mirror) -> bool {
+        let refuses_reads = mirror.has_wrong_prefix() || mirror.misses_objects();
+        self.takes_part_from_start || self.is_used.load(Relaxed) && !refuses_reads
     }
 
     fn publish(&self, limits: Vec<(usize, Validity)>) {

@@ -146,6 +146,32 @@ async fn no_watch_resumes_across_a_change_of_prefix() {
 }
 
 #[tokio::test]
+async fn a_cache_disputes_nothing_while_it_refuses_reads_for_its_prefix() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let url = cluster.stores[0].url.clone();
+    cluster.add_cache(&url, &["--prefix=/registy/"]).start();
+    cluster.ready().await;
+    let (own, other) = (&cluster.caches[0], &cluster.caches[1]);
+    own.http().json(PODS).await;
+    // This also writes the store's first objects, which show the other's prefix to be wrong.
+    assert!(pods_expire(&cluster, other, own).await);
+    until("the dispute to end", async || {
+        !pods_expire(&cluster, own, own).await
+    })
+    .await;
+    assert_eq!(other.http().get(PODS).await.status, 429);
+
+    let store = cluster.stores[0].etcd();
+    store.put("/registy/pods/default/a", "{}").await;
+    until("the prefix to be right", async || {
+        other.http().get(PODS).await.status == 200
+    })
+    .await;
+    assert!(pods_expire(&cluster, other, own).await);
+    assert!(pods_expire(&cluster, own, other).await);
+}
+
+#[tokio::test]
 async fn a_cache_with_another_prefix_costs_nothing_if_it_has_its_own_tenant_or_serves_no_list() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "[[collection]]\nplural = 'pods'\nprefix = 'moved'").unwrap();
