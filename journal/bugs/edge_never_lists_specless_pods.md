@@ -1,6 +1,6 @@
 # Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec
 
-Status: not fixed. It shows only with a build of 0.4.0, which CI lacks, so `bugs/expected-failures.txt` and the README's known issues do not list it.
+Status: open.
 
 Upgrade the members before the edges, as the runbook says.
 
@@ -10,4 +10,6 @@ Upgrade the members before the edges, as the runbook says.
 
 **Cause.** A member of 0.4.0 does not say whether such a pod replaced one with a node. So the edge walks back through the versions of each, one key at a time, while its stream waits.
 
-**Tried and failed.** No fix was tried. The fix that brought this (fe515cbe) stays, because its bug was a wrong answer. The tester's script passes when the members run this release, so it cannot show the bug in CI.
+**Tried and failed.** No fix was tried. The fix that brought this (fe515cbe) stays, because its bug was a wrong answer.
+
+**Test.** `bugs/scripts/edge_never_lists_specless_pods.py`. It shows the bug only with a build of 0.4.0 in `$RELEASED`, which CI lacks. So it is marked `sometimes`.
