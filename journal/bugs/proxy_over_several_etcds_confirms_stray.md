@@ -10,4 +10,4 @@ Name etcd's members in `--upstream`, with no HTTP/2 proxy that deals calls out a
 
 **Cause.** By reading: [the fix for a proxy before one member](proxy_delivers_write_to_stray_etcd.md) asks only whether the cache's watch on etcd has ended. That watch lives on a healthy member, while the proxy deals each call out anew. Nothing compares the answer's cluster id with the cache's. The fault is older than that fix.
 
-**Tried and failed.** Nothing was tried: it was found too shortly before the release. Comparing cluster ids would not catch `--force-new-cluster`.
+**Tried and failed.** Failing each answer whose cluster id is not that of the trusted etcd. The script still lost 26 to 77 puts in each of four runs, so the check was not kept. The log of one run shows why: probes reach the stray too, and the cache changes history again and again. Comparing ids also cannot catch `--force-new-cluster`, with which three runs lost 130 to 948 of up to 4,008 puts.
