@@ -59,7 +59,7 @@ pub struct Status {
     pub predecessors: Vec<u64>,
     /// Members hand this on through a rolling restart, and take a new one after most voters were down.
     /// Zero until it is known.
-    pub cluster_run_id: u64,
+    pub cluster_uptime_id: u64,
     /// Whether this member may answer, and if not, why.
     pub phase: Phase,
     /// The current Raft term.

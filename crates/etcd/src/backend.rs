@@ -97,7 +97,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// The same for members of the store that have restarted in turn. Zero says nothing.
-    fn cluster_run_id(&self) -> u64 {
+    fn cluster_uptime_id(&self) -> u64 {
         0
     }
 
@@ -164,7 +164,7 @@ pub trait Upstream: Send + Sync + 'static {
         None
     }
 
-    /// The [`Backend::cluster_run_id`], or else the [`Backend::run_id`], of the server that the other
+    /// The [`Backend::cluster_uptime_id`], or else the [`Backend::run_id`], of the server that the other
     /// channels are meant to reach. Zero says nothing.
     fn trusted_run(&self) -> u64 {
         0

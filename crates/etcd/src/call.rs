@@ -58,7 +58,7 @@ impl<B: Backend> Call<B> {
         let route = Route::of(&head.headers)?;
         peer.caller.act_for(route.client);
         if route.run != 0
-            && ![front.backend.cluster_run_id(), front.backend.run_id()].contains(&route.run)
+            && ![front.backend.cluster_uptime_id(), front.backend.run_id()].contains(&route.run)
         {
             return Err(crate::unsent::other_run());
         }

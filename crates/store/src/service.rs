@@ -135,8 +135,8 @@ impl Backend for Service {
         self.0.run_id
     }
 
-    fn cluster_run_id(&self) -> u64 {
-        self.0.member.status.borrow().cluster_run_id
+    fn cluster_uptime_id(&self) -> u64 {
+        self.0.member.status.borrow().cluster_uptime_id
     }
 
     fn predecessors(&self) -> Vec<u64> {

@@ -296,7 +296,7 @@ impl<R: Send + 'static> Engine<R> {
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
             clock: self.shared.clock(),
-            cluster_run_id: Some(self.cluster_run.id),
+            cluster_uptime_id: Some(self.cluster_uptime.id),
             receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
                 (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
             })),
@@ -444,7 +444,7 @@ impl<R: Send + 'static> Engine<R> {
             peer.objection = None;
         }
         peer.report = Some(report.clone());
-        self.cluster_run.note(&report);
+        self.cluster_uptime.note(&report);
         if is_compatible {
             self.note_versions(membership.members.iter().map(|it| it.id), lowest_version);
         }

@@ -71,7 +71,7 @@ async fn own_answer<B: Backend>(
         names_history: front.backend.names_history(),
         era: front.backend.era(),
         run_id: front.backend.run_id(),
-        cluster_run_id: front.backend.cluster_run_id(),
+        cluster_uptime_id: front.backend.cluster_uptime_id(),
         predecessors: front.backend.predecessors(),
         is_cache: front.is_cache(),
         has_same_prefix: false,

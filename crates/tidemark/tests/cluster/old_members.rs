@@ -26,7 +26,7 @@ async fn old_member(cluster: &Cluster) -> String {
                 Ok(tonic::Response::new(ProbeResponse {
                     predecessors: Vec::new(),
                     run_id: 0,
-                    cluster_run_id: 0,
+                    cluster_uptime_id: 0,
                     ..store.probe(request).await?.into_inner()
                 }))
             }

@@ -55,7 +55,7 @@ pub struct Connection {
     /// The mirror's era and the server's run, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(Era, Run)>>,
     /// What the member called the run of its cluster in that answer, or zero.
-    pub cluster_run_id: AtomicU64,
+    pub cluster_uptime_id: AtomicU64,
     /// The same as `trusted_at`, when its contents were found to differ from the mirror's.
     pub differed_at: Mutex<Option<(Era, Run)>>,
     /// How long each step of a comparison may take.
@@ -101,7 +101,7 @@ impl Connection {
             serial: connections.fetch_add(1, SeqCst) + 1,
             greeted,
             trusted_at: Mutex::default(),
-            cluster_run_id: 0.into(),
+            cluster_uptime_id: 0.into(),
             differed_at: Mutex::default(),
             patience: Mutex::new(patience),
             roster: Mutex::default(),

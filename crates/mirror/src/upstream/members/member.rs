@@ -36,7 +36,7 @@ pub struct Answer {
     pub member_id: u64,
     pub run: Run,
     /// Alike on members that have restarted in turn. Zero says nothing.
-    pub cluster_run_id: u64,
+    pub cluster_uptime_id: u64,
     pub round_trip: Duration,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
@@ -45,7 +45,7 @@ pub struct Answer {
 impl Answer {
     /// The widest run that it is known to come from, or zero.
     pub(super) fn widest_run(&self) -> u64 {
-        match self.cluster_run_id {
+        match self.cluster_uptime_id {
             0 => self.run.id,
             id => id,
         }
@@ -145,7 +145,7 @@ impl Member {
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
         self.trusted_run.store(answer.widest_run(), Relaxed);
         *connection.trusted_at.lock() = Some((era, answer.run));
-        (connection.cluster_run_id).store(answer.cluster_run_id, Relaxed);
+        (connection.cluster_uptime_id).store(answer.cluster_uptime_id, Relaxed);
         *self.last_trusted.lock() = Some(connection.clone());
         self.has_diverged.store(false, Relaxed);
         self.note_seat(connection, answer.member_id);
@@ -201,7 +201,7 @@ impl Member {
         }
     }
 
-    /// The run of the cluster, or else of the process, that was last trusted here. Zero if it named none.
+    /// The uptime of the cluster, or else the run of the process, that was last trusted here. Zero if it named none.
     pub fn trusted_run(&self) -> u64 {
         self.trusted_run.load(Relaxed)
     }
@@ -324,7 +324,7 @@ impl Member {
                 is_cache,
                 member_id: header.member_id,
                 run,
-                cluster_run_id: answer.cluster_run_id,
+                cluster_uptime_id: answer.cluster_uptime_id,
                 round_trip,
                 is_replaced: false,
             };

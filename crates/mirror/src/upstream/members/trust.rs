@@ -155,7 +155,7 @@ impl Members {
         let is_suspect =
             member.has_diverged.load(Relaxed) || (member.is_stray() && !answer.names_history);
         let ran_beside = self.is_vouched(connection, probe.era, answer.run)
-            || self.is_trusted_cluster_run(probe.era, answer.cluster_run_id);
+            || self.is_trusted_cluster_uptime(probe.era, answer.cluster_uptime_id);
         if ran_beside && !is_suspect {
             return Ok(true);
         }
@@ -301,8 +301,8 @@ impl Members {
             && Run::of(&connection.greeted) == run
     }
 
-    fn is_trusted_cluster_run(&self, era: Era, id: u64) -> bool {
-        id != 0 && (self.trusted(era)).any(|(it, _)| it.cluster_run_id.load(Relaxed) == id)
+    fn is_trusted_cluster_uptime(&self, era: Era, id: u64) -> bool {
+        id != 0 && (self.trusted(era)).any(|(it, _)| it.cluster_uptime_id.load(Relaxed) == id)
     }
 
     /// Whether a cluster with these members lacks most members of the mirror's.
