@@ -73,6 +73,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After the way back from an import, a passed-on watch stayed silent](way_back_leaves_passed_on_watch_silent.md)
 - [A stray wins beside a cache that is starting](stray_wins_beside_starting_cache.md)
 - [Go's mutex could lose the key that it had taken over from a failed Lock call](go_mutex_loses_adopted_key.md)
+- [A Txn that resembled Go's mutex missed a key](txn_like_go_mutex_misses_key.md)
 - [A cache follows a stray through another cache](stray_wins_through_a_cache.md)
 - [A stray etcd with the cluster id wins beside a cache](stray_etcd_wins_beside_cache.md)
 - [A starting cache took a version from before a gap for the previous one](stale_previous_after_member_catches_up.md)

@@ -14,11 +14,11 @@ The last two show on 0.4.0 too.
 
 **Cause.** A key was taken for unused if nobody had written it since it was created. But Go's package only reads a key that exists. And a call that had not created the key took any waiting key for its own.
 
-**Fix.** A member recognizes the transaction that joins a line: create `NAME/LEASE` on that lease, or else read it. It adds a write of the key to the second branch, and leaves that out of the answer (`crates/etcd/src/waiting_line/takeover.rs`). The write is ordered with every deletion in the log, so Go either gets a key that stays or creates a new one.
+**Fix.** A member recognizes the transaction that joins a line: create `NAME/LEASE` on that lease, or else read it, [exactly as Go does](txn_like_go_mutex_misses_key.md). It adds a write of the key to the second branch, and leaves that out of the answer (`crates/etcd/src/waiting_line/takeover.rs`). The write is ordered with every deletion in the log, so Go either gets a key that stays or creates a new one.
 
 A call that did not create its key deletes it only while it has a valid mark. Marks are written only when every member is known to add the write, since one of 0.4.0 does not.
 
-**Test.** The last four tests in `crates/tidemark/tests/cluster/etcd_api/locks.rs`, and `bugs/scripts/go_mutex_loses_adopted_key.py`.
+**Test.** The last five tests in `crates/tidemark/tests/cluster/etcd_api/locks.rs`, and `bugs/scripts/go_mutex_loses_adopted_key.py`.
 
 **Cost.** Locking again on the same session makes a revision and a put event, where etcd makes none. While a member's release is old or unknown, a crashed member's calls block the lock until their leases end, as in etcd. [A cancelled retry](cancelled_retry_keeps_its_place.md) then no longer frees it, which is an open bug.
 

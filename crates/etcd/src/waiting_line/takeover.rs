@@ -6,8 +6,9 @@
 
 use bytes::Bytes;
 use tidemark_history::Revision;
+use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, TxnRequest};
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use super::{created_at, key_suffix};
 
@@ -26,22 +27,33 @@ pub fn write_key_if_taken_over(request: &mut TxnRequest) -> bool {
     true
 }
 
+/// Only Go's very requests count. Any other read could select or sort by what the added write changes.
 fn key_that_joins(request: &TxnRequest) -> Option<&Bytes> {
-    let (Some(Request::RequestPut(put)), Some(Request::RequestRange(get))) = (
-        &request.success.first()?.request,
-        &request.failure.first()?.request,
-    ) else {
+    let Some(Request::RequestPut(put)) = &request.success.first()?.request else {
         return None;
     };
-    let is_read = |it: &RequestOp| matches!(it.request, Some(Request::RequestRange(_)));
-    let is_named_after_lease = || {
-        let line = put.key.strip_suffix(key_suffix(put.lease).as_bytes());
-        line.is_some_and(|line| line.ends_with(b"/"))
+    if put.lease == 0 || request.compare != [created_at(put.key.clone(), Revision(0))] {
+        return None;
+    }
+    let line = put.key.strip_suffix(key_suffix(put.lease).as_bytes())?;
+    let name = line.strip_suffix(b"/")?;
+    let own = RangeRequest {
+        key: put.key.clone(),
+        ..RangeRequest::default()
     };
-    let joins = put.lease != 0
-        && get.key == put.key
-        && request.compare == [created_at(put.key.clone(), Revision(0))]
-        && request.failure.iter().all(is_read)
-        && is_named_after_lease();
+    let holder = RangeRequest {
+        key: put.key.slice(..line.len()),
+        range_end: [name, b"0"].concat().into(),
+        limit: 1,
+        sort_order: SortOrder::Ascend.into(),
+        sort_target: SortTarget::Create.into(),
+        ..RangeRequest::default()
+    };
+    let reads = [own, holder].map(|read| RequestOp {
+        request: Some(Request::RequestRange(read)),
+    });
+    // The mutex also asks for the holder, in both branches. The election does not.
+    let joins = (request.failure == reads || request.failure == reads[..1])
+        && request.success[1..] == request.failure[1..];
     joins.then_some(&put.key)
 }

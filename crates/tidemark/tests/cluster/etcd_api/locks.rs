@@ -8,6 +8,7 @@ use futures::future::join_all;
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::{
@@ -425,29 +426,41 @@ async fn a_call_at_a_cache_goes_on_waiting_when_its_member_sends_it_away() {
     assert_eq!(waiting.await.unwrap().unwrap(), format!("mutex/{lease:x}"));
 }
 
-/// Sends the transaction with which Go's mutex and election begin, and returns the key's first revision.
-async fn join_as_go_does(etcd: &Etcd, key: &str, lease: i64) -> i64 {
-    let only = |request| {
-        let request = Some(request);
-        vec![RequestOp { request }]
+/// The transaction with which Go's election begins, if `reads` is a plain read of `key`. Its mutex adds a
+/// second read to both branches.
+fn create_or_read(key: &str, lease: i64, reads: Vec<RangeRequest>) -> TxnRequest {
+    let operation = |request| RequestOp {
+        request: Some(request),
     };
-    let request = TxnRequest {
+    let failure = Vec::from_iter(reads.into_iter().map(Request::RequestRange).map(operation));
+    let mut success = failure.clone();
+    success[0] = operation(Request::RequestPut(PutRequest {
+        key: bytes(key),
+        lease,
+        ..PutRequest::default()
+    }));
+    TxnRequest {
         compare: vec![Compare {
             key: bytes(key),
             target: CompareTarget::Create.into(),
             target_union: Some(TargetUnion::CreateRevision(0)),
             ..Compare::default()
         }],
-        success: only(Request::RequestPut(PutRequest {
-            key: bytes(key),
-            lease,
-            ..PutRequest::default()
-        })),
-        failure: only(Request::RequestRange(RangeRequest {
-            key: bytes(key),
-            ..RangeRequest::default()
-        })),
-    };
+        success,
+        failure,
+    }
+}
+
+fn read_of(key: &str) -> RangeRequest {
+    RangeRequest {
+        key: bytes(key),
+        ..RangeRequest::default()
+    }
+}
+
+/// Sends the transaction with which Go's election begins, and returns the key's first revision.
+async fn join_as_go_does(etcd: &Etcd, key: &str, lease: i64) -> i64 {
+    let request = create_or_read(key, lease, vec![read_of(key)]);
     let answer = etcd.kv().txn(request).await.unwrap().into_inner();
     assert_eq!(answer.responses.len(), 1);
     match &answer.responses[0].response {
@@ -515,6 +528,44 @@ async fn the_same_transaction_writes_no_key_that_is_not_named_after_its_lease() 
     let created = join_as_go_does(&etcd, "services/a", lease).await;
     assert_eq!(join_as_go_does(&etcd, "services/a", lease).await, created);
     assert_eq!(etcd.revision().await, created);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_transaction_with_the_reads_of_go_writes_the_key_that_it_finds() {
+    let cluster = Cluster::start(1, 0).await;
+    let etcd = cluster.stores[0].etcd();
+    let lease = etcd.grant(600).await;
+    let key = format!("mutex/{lease:x}");
+    let created = join_as_go_does(&etcd, &key, lease).await;
+    let own = read_of(&key);
+    let holder = RangeRequest {
+        range_end: bytes("mutex0"),
+        limit: 1,
+        sort_order: SortOrder::Ascend.into(),
+        sort_target: SortTarget::Create.into(),
+        ..read_of("mutex/")
+    };
+    let unchanged = |read: &RangeRequest| RangeRequest {
+        max_mod_revision: created,
+        ..read.clone()
+    };
+    for (reads, writes) in [
+        (vec![unchanged(&own)], 0),
+        (vec![own.clone(), unchanged(&holder)], 0),
+        (vec![own.clone(), holder.clone(), unchanged(&own)], 0),
+        (vec![own.clone()], 1),
+        (vec![own, holder], 1),
+    ] {
+        let before = etcd.revision().await;
+        let request = create_or_read(&key, lease, reads.clone());
+        let answer = etcd.kv().txn(request).await.unwrap().into_inner();
+        let found = answer.responses.iter().map(|it| match &it.response {
+            Some(Response::ResponseRange(found)) => found.kvs.len(),
+            _ => 0,
+        });
+        assert_eq!(Vec::from_iter(found), vec![1; reads.len()], "{reads:?}");
+        assert_eq!(etcd.revision().await, before + writes, "{reads:?}");
+    }
 }
 
 /// A member of 0.4.0 would let Go take the key over without writing it.
