@@ -3,6 +3,7 @@
 The disks of three members are copied. The third member hangs from then on, and the two others confirm a pod, which the cache gets.
 While the cache is paused, the first two go back to their copies, the third wakes, and then goes back to its copy too. So the cache knows
 none of the three processes. CONTROL=1: the third member is killed before it wakes. Case `stays`: it wakes and is never restarted.
+That case reports a fault, but is outside the promises, which rest on a majority of the disks (see the journal's entry).
 """
 
 from alone import *

@@ -10,7 +10,11 @@ Status: fixed.
 
 **Fix.** It takes the id only from half of the voters or more, since every confirmed write is on one of those. When most voters have none, the one with the lowest member id begins a new run. Members that had heard it before that join the run on its word alone.
 
-In the script's case `stays`, the lagging member runs on, and the cache goes on with that process. Most disks have then lost what they had synced, which the promises exclude, and not all have gone back, which is what a cache promises to notice. The case does not depend on the id.
+The script's case `stays` breaks no promise. There the lagging member runs on, and the cache goes on with that process and lists the lost pod, as 0.4.0 does too.
+
+- Two of three disks have lost a write that they had synced. [The promises](../../docs/guarantees.md#what-the-promises-rest-on) rest on a majority keeping it, and the store itself loses that write.
+- A cache promises to notice if all members go back. Here the process that it follows never did, so the case does not depend on the id.
+- No member can tell: each has the disk and the memory that it would have if the write had never been made, and the two others had merely restarted.
 
 **Test.** `continuity::a_member_that_has_missed_a_write_does_not_vouch_for_older_disks` failed without the fix. The script is `bugs/scripts/lagging_member_hands_on_run.py`.
 
