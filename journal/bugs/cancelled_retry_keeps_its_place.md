@@ -18,3 +18,6 @@ Status: open.
 
 - Let the retry delete an unmarked key. A key that Go's package created looks the same, and so does one that it took over at a member of 0.4.0.
 - Write marks while a release is only unknown. That member may turn out to be of 0.4.0, and the case of a known old member would remain.
+
+Beside a member of 0.4.0 no fix is safe. Go's election may have taken the key over there, which is only a read. The log and the state of every newer member are then the same as if it had not.
+The retry would have to delete the key in one run, and would make two leaders if it did so in the other.
