@@ -46,6 +46,28 @@ impl<R: Send + 'static> Engine<R> {
         self.peers.values().find_map(|peer| peer.objection.clone())
     }
 
+    /// What the operator can do if this member waits for a peer that another overrule has taken away.
+    /// No poll counts that peer, although it answers.
+    pub(super) fn advice_on_rival(&self) -> Option<String> {
+        // An empty member has no history to offer, and must not suggest giving up the only one.
+        if self.raft.raft_log.last_index() == 0 {
+            return None;
+        }
+        let rival = self.recent_reports().find(|report| {
+            let is_rival = |theirs: &Membership| {
+                self.is_rival(theirs) && !theirs.superseded.contains(&self.membership.history)
+            };
+            report.membership.as_ref().is_some_and(is_rival)
+                && report.last.unwrap_or_default().index > 0
+        })?;
+        Some(format!(
+            "{} holds the data of another overrule, and only one history can go on; choose it, stop \
+             the members of the other, empty their data directories, which gives up their writes, and \
+             start them again; if the chosen member still waits, overrule on it again",
+            rival.name
+        ))
+    }
+
     /// Stops this member, until the peer keeps the same log or has lost its own.
     fn stand_down(&mut self, peer: MemberId, reason: String) {
         let peer = self.peers.get_mut(&peer).expect("it has just reported");

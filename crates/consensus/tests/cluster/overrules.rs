@@ -118,6 +118,33 @@ async fn of_two_members_that_were_overruled_apart_one_stops_when_they_meet() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn overruled_members_that_restart_before_they_meet_name_each_other() {
+    let mut cluster = lose_one_in_a_power_cut().await;
+    cluster.isolate(0);
+    sleep(seconds(5)).await;
+    for member in [0, 1] {
+        cluster.node(member).overrule(command(9, 8)).await.unwrap();
+        sleep(seconds(1)).await;
+        cluster.kill(member).await;
+        cluster.boot(member);
+    }
+    cluster.network.heal();
+    for (member, rival) in [(0, 1), (1, 0)] {
+        let reason = cluster.assert_waits(member).await;
+        let named = format!("{} holds the data of another overrule", name(rival));
+        assert!(reason.starts_with(&named), "{reason}");
+    }
+    // The operator does as they say.
+    cluster.kill(1).await;
+    cluster.wipe(1);
+    cluster.boot(1);
+    let reason = cluster.assert_waits(0).await;
+    assert!(reason.starts_with("waiting for m2:"), "{reason}");
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.write(0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn members_that_wrote_after_an_overrule_stop_and_keep_their_writes() {
     for is_restarted in [false, true] {
         let mut cluster = cut_one_off().await;
