@@ -477,7 +477,7 @@ async fn a_burst_of_requests_is_opened_bit_by_bit_and_a_ping_behind_it_goes_firs
     assert_eq!(client.most_unpolled.load(Relaxed), 128);
     let pongs = sent.windows(8).enumerate().filter(|it| it.1 == b"12345678");
     let pongs = Vec::from_iter(pongs.map(|(at, _)| at));
-    assert!(pongs.len() == 1 && pongs[0] < sent.len() / 10, "{pongs:?}");
+    assert!(pongs.len() == 1 && pongs[0] < sent.len() / 20, "{pongs:?}");
     assert_eq!(client.seen.lock().len(), REQUESTS);
 }
 
