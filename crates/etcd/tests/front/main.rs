@@ -40,6 +40,10 @@ struct Scripted {
     /// What a barrier waits for.
     store_revision: AtomicI64,
     era: AtomicU64,
+    /// etcd replaces its history under the same identity.
+    follows_etcd: AtomicBool,
+    /// The last revision that a replaced history is known to have used too.
+    reissued_through: AtomicI64,
     evacuated: CancellationToken,
     reached_back: CancellationToken,
     /// Ends a reach-back at its next poll, without a wake.
@@ -81,11 +85,12 @@ impl Backend for Scripted {
     async fn evacuated_since(&self, _: Instant) {
         self.evacuated.cancelled().await;
     }
-    /// Its history is replaced as etcd's is, under the same identity.
     fn names_history(&self) -> bool {
-        self.era() == 1
+        !self.follows_etcd.load(SeqCst)
     }
-
+    fn is_reissued(&self, revision: Revision) -> bool {
+        revision.0 <= self.reissued_through.load(SeqCst)
+    }
     fn era(&self) -> u64 {
         self.era.load(SeqCst)
     }
@@ -140,6 +145,8 @@ impl Server {
             history: history.reader(),
             store_revision: AtomicI64::default(),
             era: 1.into(),
+            follows_etcd: AtomicBool::default(),
+            reissued_through: i64::MIN.into(),
             evacuated: CancellationToken::new(),
             reached_back: CancellationToken::new(),
             reached_back_silently: AtomicBool::default(),

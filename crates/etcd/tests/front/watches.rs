@@ -263,19 +263,30 @@ async fn a_stream_that_waits_at_the_barrier_through_a_refill_is_sent_elsewhere()
 
 #[tokio::test(start_paused = true)]
 async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
-    let mut server = Server::at(10);
-    server.backend.era.store(2, SeqCst);
-    server.backend.store_revision.store(11, SeqCst);
-    let (requests, mut responses) = server.watch(&[]).await;
-    for start in [12, 13, 1000] {
-        let create = RequestUnion::CreateRequest(every_key_from(start));
-        requests.unbounded_send(create).unwrap();
-    }
-    sleep(Duration::from_secs(1)).await;
-    server.put("acknowledged", 1);
-    for expected in [(0, false), (1, false), (1, true), (2, false), (2, true)] {
-        let response = next(&mut responses).await;
-        assert_eq!((response.watch_id, response.canceled), expected);
+    // Behind our own store, the new history lies below the old while its head is a reissued revision.
+    for (follows_etcd, reissued_through) in [(true, i64::MIN), (false, 11)] {
+        let mut server = Server::at(10);
+        let backend = server.backend.clone();
+        backend.era.store(2, SeqCst);
+        backend.follows_etcd.store(follows_etcd, SeqCst);
+        backend.reissued_through.store(reissued_through, SeqCst);
+        backend.store_revision.store(11, SeqCst);
+        let (requests, mut responses) = server.watch(&[]).await;
+        for start in [12, 13, 1000] {
+            let create = RequestUnion::CreateRequest(every_key_from(start));
+            requests.unbounded_send(create).unwrap();
+        }
+        sleep(Duration::from_secs(1)).await;
+        server.put("acknowledged", 1);
+        let mut expected = vec![(0, false), (1, false), (1, true), (2, false), (2, true)];
+        if !follows_etcd {
+            // The first starts at a reissued revision, which its client has not read.
+            expected.insert(1, (0, true));
+        }
+        for expected in expected {
+            let response = next(&mut responses).await;
+            assert_eq!((response.watch_id, response.canceled), expected);
+        }
     }
 }
 
