@@ -641,7 +641,8 @@ async fn what_a_leader_logged_alone_counts_once_it_has_been_committed() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_wakes_and_dies_at_any_moment_joins_an_overrule() {
-    for awake_millis in [20, 700, 5_000] {
+    let rounds = [20, 700, 5_000].map(|awake_millis| [(awake_millis, true), (awake_millis, false)]);
+    for (awake_millis, dies) in rounds.concat() {
         let mut cluster = Cluster::start(3, 1).await;
         let (leader, dead, survivor) = cluster.roles().await;
         cluster.write(leader, 1).await;
@@ -653,12 +654,16 @@ async fn a_leader_that_wakes_and_dies_at_any_moment_joins_an_overrule() {
         let node = cluster.node(survivor);
         node.overrule(command(9, 8)).await.unwrap();
         let node = cluster.node(leader);
-        tokio::spawn(async move { node.propose(command(7, 8)).await });
+        let writing = tokio::spawn(async move { node.propose(command(7, 8)).await });
         cluster.set_frozen(leader, false);
         sleep(Duration::from_millis(awake_millis)).await;
-        cluster.cut_power(leader).await;
+        if dies {
+            cluster.cut_power(leader).await;
+        }
         cluster.network.heal();
         cluster.start_all();
+        let outcome = writing.await.unwrap();
+        assert!(outcome.is_err(), "{outcome:?} after {awake_millis} ms");
         cluster.assert_holds(&[0, 9]).await;
     }
 }
