@@ -315,7 +315,13 @@ async fn run_overrules(seed: u64) {
         // An emptied member may have given a rival history its majority back.
         let phase = run.cluster.status(kept).phase.to_string();
         if phase.contains("serves the history of another overrule") {
+            let own = run.cluster.status(kept).history;
+            let mut statuses = (0..3).map(|it| run.cluster.status(it));
+            let rival = statuses.find(|it| it.is_leader() && it.history != own);
+            let rival = rival.expect("nobody leads the rival history").history;
             run.empty(kept).await;
+            let leader = run.cluster.settle().await;
+            assert_eq!(run.cluster.status(leader).history, rival);
         }
     }
     run.assert_nothing_is_lost().await;
