@@ -1,5 +1,13 @@
 //! A cache that looks for its objects in the wrong place never says that there are none.
 
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use http_body_util::{BodyExt, Full};
+use tonic::body::Body;
+use tower::ServiceExt;
+
 use crate::harness::*;
 use crate::strays::names_once_served;
 
@@ -247,21 +255,46 @@ async fn objects_are_found_behind_any_number_of_other_directories() {
     }
 }
 
+/// Reads of the record of definitions do not count.
+async fn start_cache_and_count_its_ranges(cluster: &mut Cluster) -> Arc<AtomicUsize> {
+    let ranges = Arc::new(AtomicUsize::new(0));
+    let (counted, store) = (ranges.clone(), cluster.stores[0].etcd().channel);
+    start_cache_behind(cluster, &[], move |request| {
+        if request.uri().path() != "/etcdserverpb.KV/Range" {
+            return Continue(request);
+        }
+        let (counted, store) = (counted.clone(), store.clone());
+        Break(Box::pin(async move {
+            let (head, body) = request.into_parts();
+            let body = body.collect().await.unwrap().to_bytes();
+            if !String::from_utf8_lossy(&body).contains("tidemark_definitions") {
+                counted.fetch_add(1, SeqCst);
+            }
+            let request = http::Request::from_parts(head, Body::new(Full::new(body)));
+            store.oneshot(request).await.unwrap()
+        }))
+    })
+    .await;
+    ranges
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again_for_each_write() {
-    let cluster = store_with_caches(&[]).await;
+    let mut cluster = Cluster::start(1, 0).await;
+    put_keys_in_directories_of_their_own(&cluster.stores[0].etcd()).await;
+    let searches = start_cache_and_count_its_ranges(&mut cluster).await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
-    put_keys_in_directories_of_their_own(&store.etcd()).await;
-    cache.start();
     cache.ready().await;
     assert!(names_once_served(cache).await.is_empty());
+    assert!(searches.swap(0, SeqCst) > 0);
     let ranges = "tidemark_etcd_requests_total{method=\"Range\"}";
     let (began, before) = (std::time::Instant::now(), store.metric(ranges).await);
     for _ in 0..10 {
         store.etcd().put("/apps/counter", "").await;
         assert!(cache.http().names(ON_N1).await.is_empty());
     }
-    // The cache reads the record of definitions once a second.
+    assert_eq!(searches.load(SeqCst), 0);
+    // Nor has it gone to the store directly. It reads the record of definitions once a second.
     let made = store.metric(ranges).await - before;
     assert!(made <= began.elapsed().as_secs_f64() + 2.0, "{made}");
 }
