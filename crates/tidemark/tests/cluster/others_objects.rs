@@ -49,11 +49,12 @@ async fn told_to_n1(others_change: bool) -> Vec<(String, (u16, Option<String>, V
     full.start();
     full.ready().await;
     // A member may begin its index 100 ms after it serves, and knows nothing of what is compacted by
-    // then. Once it has cut a slice, it has begun.
+    // then. Once it has cut a slice, it has begun. This one names no owner, since the member must index
+    // without being asked.
     edge.start();
     edge.ready().await;
-    let own = format!("{PODS}?fieldSelector=spec.nodeName=n1");
-    assert!(edge.http().names(&own).await.is_empty());
+    assert!(edge.http().names(PODS).await.is_empty());
+    assert_eq!(edge.metric("tidemark_cache_slice_joins_total").await, 1.0);
     edge.kill();
     let store = cluster.stores[0].etcd();
     let change_theirs = async || {
