@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidemark_consensus::{MemoryDisk, Phase, Status};
+use tidemark_consensus::{ChangeError, Error, MemoryDisk, Phase, Status};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,12 +27,21 @@ struct Seen {
     founded: BTreeMap<u64, Instant>,
     /// Those of them whose founder then went on to wait, and not to serve.
     stuck: BTreeSet<u64>,
+    /// The value that each overrule writes, and whether a kill left its outcome unknown.
+    overrules: BTreeMap<u64, bool>,
 }
 
 impl Seen {
     fn new_value(&mut self) -> u64 {
         self.last_value += 1;
         self.last_value
+    }
+
+    /// The value of the overrule that began `history`, if the operator was told that it may have.
+    fn unknown_overrule_behind(&self, history: u64) -> Option<u64> {
+        let mut ledger = self.told[&history].ledger.iter().copied();
+        let latest = ledger.rfind(|it| self.overrules.contains_key(it));
+        latest.filter(|it| self.overrules[it])
     }
 }
 
@@ -156,8 +165,15 @@ impl Run {
         let (node, seen) = (self.cluster.node(machine), self.seen.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
             let value = seen.lock().new_value();
+            seen.lock().overrules.insert(value, false);
             // As the store does.
-            let Ok(history) = node.overrule_with(move |_| Ok(command(value, 8))).await else {
+            let outcome = node.overrule_with(move |_| Ok(command(value, 8))).await;
+            let Ok(history) = outcome else {
+                let is_unknown = matches!(outcome, Err(ChangeError::Request(Error::Unknown)));
+                let was_killed = node.status().borrow().phase == Phase::Stopped;
+                seen.lock()
+                    .overrules
+                    .insert(value, is_unknown && was_killed);
                 return;
             };
             seen.lock().founded.insert(history, Instant::now());
@@ -288,11 +304,12 @@ async fn run_overrules(seed: u64) {
         let seen = run.seen.lock();
         let served = seen.told.keys().filter(|it| **it != first_history);
         let unannounced = served.filter(|it| !seen.founded.contains_key(it));
-        assert_eq!(
-            unannounced.count(),
-            0,
-            "an overrule that failed took effect"
-        );
+        let mut unknown = BTreeSet::new();
+        for history in unannounced {
+            let overrule = seen.unknown_overrule_behind(*history);
+            let is_explained = overrule.is_some_and(|it| unknown.insert(it));
+            assert!(is_explained, "an overrule that failed took effect");
+        }
         let is_served = |history: &&u64| seen.told.contains_key(history);
         let late = seen.stuck.iter().find(is_served);
         assert_eq!(late, None, "an overrule took effect only later");

@@ -26,7 +26,7 @@ pub fn simulate<T>(seed: u64, run: impl AsyncFnOnce(u64) -> T) -> T {
 pub struct Told {
     last_value: u64,
     /// The longest ledger seen. Every other must be a prefix of it.
-    ledger: Vec<u64>,
+    pub ledger: Vec<u64>,
     /// Acknowledged values, by place.
     pub acknowledged: BTreeMap<usize, u64>,
     /// Values whose writes were said not to have happened.
