@@ -45,7 +45,8 @@ struct Clock {
     connections: usize,
     /// Whether its latest connection began after the servers had recovered.
     is_on_sound_connection: bool,
-    /// For how long such connections have had no full window, or one that was in vain.
+    /// For how long such connections have had no full window, or one that was in vain, and an earlier
+    /// connection has had room since the servers recovered.
     slack: Duration,
     /// When its present stream first had room, although the servers had recovered.
     idle_at: Option<Duration>,
@@ -57,6 +58,8 @@ struct Clock {
     at_the_limit: Option<Standing>,
     /// Its standing once its own time was up, or it had been held back for as long as the limit.
     at_the_end: Option<Standing>,
+    /// As in its standing once it was fresh, or else at the end. Later bookmarks delay nothing.
+    excess_marks: i64,
     is_fresh: bool,
 }
 
@@ -66,7 +69,9 @@ impl Clock {
     }
 
     fn step(&mut self, record: &Record, standing: &Standing, step: Duration, elapsed: Duration) {
-        self.is_fresh = record.is_fresh(standing);
+        if !replace(&mut self.is_fresh, record.is_fresh(standing)) {
+            self.excess_marks = standing.excess_marks;
+        }
         let has_room = standing.window.as_ref().and_then(Window::has_room);
         let revision = standing.copy.as_ref().map(|(_, revision)| *revision);
         let progress = (revision, standing.events_beyond);
@@ -84,7 +89,7 @@ impl Clock {
         if has_room == Some(false) {
             self.held_back += step;
             self.held_back_in_vain += if has_advanced { Duration::ZERO } else { step };
-        } else if self.is_on_sound_connection {
+        } else if self.is_on_sound_connection || (has_room.is_some() && record.has_recovered()) {
             self.slack += step;
         }
         match has_room.filter(|_| standing.is_flowing) {
@@ -158,7 +163,7 @@ impl Recovery {
                 "{finding}; its new connections wasted time"
             );
             ensure!(
-                late.excess_marks <= 0,
+                late.excess_marks <= 0 && clock.excess_marks <= 0,
                 "{finding}; it got more bookmarks than events"
             );
             tally.count(Count::HeldBackByWindow);
@@ -175,7 +180,8 @@ mod tests {
     /// Judges a slow reader that needs one event, which arrives after the last of `seconds`. In each its
     /// window is full (`F`) or has room (`i`), it has room while some server still recovers (`r`), or
     /// the reader begins a connection (`-`). A full window advances its copy, except inside an initial
-    /// state (`S`). It also gets so many bookmarks.
+    /// state (`S`). It also gets so many bookmarks, and one more in each full `B`. It may begin a
+    /// connection while some server still recovers (`o`), and one with room may bring nothing (`q`).
     fn is_accepted(seconds: &str, bookmarks: usize) -> bool {
         let (log, window) = (Log::default(), Window::new(1));
         let (mut reader, query) = (log.client("reader"), Query::prefix(Protocol::Http, "/"));
@@ -189,16 +195,17 @@ mod tests {
         (0..bookmarks).for_each(|_| reader.receive(Message::Mark(1)));
         let mut recovery = Recovery::default();
         for (second, state) in (1..).zip(seconds.chars()) {
-            window.sample((state != '-').then_some(!"FS".contains(state)));
+            window.sample((!"-o".contains(state)).then_some(!"FSB".contains(state)));
             match state {
-                '-' => reader.connect_through(Some(window.clone())),
+                'B' => reader.receive(Message::Mark(1)),
+                '-' | 'o' => reader.connect_through(Some(window.clone())),
                 'F' => reader.complete_through(&query, second as Revision - 100, 0),
                 _ => {}
             }
-            if state != '-' {
+            if !"-oq".contains(state) {
                 reader.receive_initial_object();
             }
-            if state != 'r' {
+            if !"ro".contains(state) {
                 other.succeed(other.start());
             }
             if second == seconds.len() {
@@ -249,5 +256,17 @@ mod tests {
         assert!(!is_accepted("FFFF---FFFFF", 0), "a slow reconnect");
         assert!(!is_accepted("SSSS-SSSS-SSSS", 0), "states that are cut");
         assert!(!is_accepted("FFFFFFFFFFF", 50), "needless bytes");
+    }
+
+    #[test]
+    fn it_gets_no_more_time_after_silence_on_a_connection_from_before_the_recovery() {
+        assert!(is_accepted("oqFFFFFFFFFF", 0));
+        assert!(!is_accepted("oqqqqqqqqFFF", 0));
+    }
+
+    #[test]
+    fn it_gets_no_more_time_for_needless_bookmarks_after_the_limit() {
+        assert!(is_accepted("rrFFFFFFFFFF", 0));
+        assert!(!is_accepted("rrFFFFFFFFBF", 0));
     }
 }
