@@ -4,7 +4,7 @@ use rand::RngExt;
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::{
-    Member, MemberAddRequest, MemberListRequest, MemberRemoveRequest, MoveLeaderRequest,
+    MemberAddRequest, MemberListRequest, MemberRemoveRequest, MoveLeaderRequest,
 };
 
 use super::{Actor, Setback, patiently};
@@ -17,31 +17,19 @@ impl Actor {
     /// Adds whichever store is no member. Once all vote, it moves the leader or removes one.
     pub(super) async fn operate(mut self) {
         // A removal that timed out may still happen, so no other is asked for until it has.
-        let (mut leaving, mut members) = (None, Vec::new());
-        let mut has_asked_outsider = false;
+        let mut leaving = None;
         loop {
-            // A rest after asking a machine that is no member would count against the servers.
-            if !(has_asked_outsider && self.log.faults_have_ended()) {
-                self.rest(50..800).await;
-            }
+            self.rest(50..800).await;
             self.choose_server(self.scenario.stores.clone());
             // Many changes are refused, and rightly, while members are down.
-            _ = patiently(self.change_members(&mut leaving, &mut members)).await;
-            let asked = url(self.log.server, ETCD_PORT);
-            let is_asked = |member: &Member| member.peer_ur_ls.contains(&asked);
-            has_asked_outsider = !members.is_empty() && !members.iter().any(is_asked);
+            _ = patiently(self.change_members(&mut leaving)).await;
         }
     }
 
-    /// Keeps `members` as it was last listed.
-    async fn change_members(
-        &mut self,
-        leaving: &mut Option<u64>,
-        members: &mut Vec<Member>,
-    ) -> Result<(), Setback> {
+    async fn change_members(&mut self, leaving: &mut Option<u64>) -> Result<(), Setback> {
         let (start, channel) = (self.log.start(), self.channel(None));
         let mut cluster = ClusterClient::new(channel.clone());
-        *members = cluster
+        let members = cluster
             .member_list(MemberListRequest { linearizable: true })
             .await?
             .into_inner()
@@ -68,12 +56,12 @@ impl Actor {
         } else if self.log.faults_have_ended() {
             self.log.succeed(start);
         } else if leaving.is_none() && self.random.random_bool(0.6) {
-            let target_id = pick(&mut self.random, members).id;
+            let target_id = pick(&mut self.random, &members).id;
             MaintenanceClient::new(channel)
                 .move_leader(MoveLeaderRequest { target_id })
                 .await?;
         } else {
-            let id = *leaving.get_or_insert(pick(&mut self.random, members).id);
+            let id = *leaving.get_or_insert(pick(&mut self.random, &members).id);
             cluster.member_remove(MemberRemoveRequest { id }).await?;
         }
         Ok(())
