@@ -209,6 +209,17 @@ impl Upstream for EtcdSide {
         self.cache.mirror.trusted_run()
     }
 
+    fn shared_run(&self) -> u64 {
+        match self.shortcut {
+            Some(_) => self.cache.mirror.trusted_run(),
+            None => self.cache.mirror.shared_run(),
+        }
+    }
+
+    async fn vouch_for(&self, channel: Channel, is_shared: bool) -> Option<u64> {
+        self.cache.mirror.vouch_for(channel, is_shared).await
+    }
+
     fn dedicated_channel(&self) -> Channel {
         self.cache.mirror.dedicated_channel()
     }

@@ -170,6 +170,17 @@ pub trait Upstream: Send + Sync + 'static {
         0
     }
 
+    /// The same for [`Upstream::channel`], which a balancer may have led to another server.
+    fn shared_run(&self) -> u64 {
+        0
+    }
+
+    /// What a call on `channel` should name, if its server proves to have the trusted one's history.
+    /// With `is_shared`, that becomes the [`Upstream::shared_run`] for a moment.
+    async fn vouch_for(&self, _channel: Channel, _is_shared: bool) -> Option<u64> {
+        None
+    }
+
     /// How often [`Upstream::redial`] has replaced the shared connection.
     fn redials(&self) -> u64 {
         0

@@ -11,7 +11,7 @@ use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
 use tidemark_net::Descriptor;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tonic::client::Grpc;
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
@@ -38,6 +38,8 @@ const BYTES_PER_WAITING_CALL: usize = 8 << 10;
 /// How many connections to wrong servers a call keeps open, so that a balancer which counts
 /// connections chooses another server.
 const MAX_MISLED: usize = 16;
+/// After so long with such servers, a small call takes the connection for probes.
+const MISLED_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Which connection a call takes.
 #[derive(Clone, Copy, PartialEq)]
@@ -230,21 +232,27 @@ impl<B: Backend> Call<B> {
         // `request` stays until it is answered, because it holds its part of the memory for requests.
         let (framed, mut started, mut memory) = (Bytes::from(framed), Instant::now(), None);
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
-        let mut misled = Vec::new();
+        let (mut misled, mut vouched) = (Vec::new(), None);
         loop {
             let redials = upstream.redials();
             let is_replaced = upstream.test_for_replacement();
-            let channel = match lane {
-                Lane::Dedicated => upstream.dedicated_channel(),
+            let was_vouched_for = vouched.is_some();
+            let is_stuck = !misled.is_empty() && started.elapsed() > MISLED_TIMEOUT;
+            let (channel, run) = if let Some(server) = vouched.take() {
+                server
+            } else if lane == Lane::Dedicated {
+                (upstream.dedicated_channel(), upstream.trusted_run())
+            } else if is_stuck
+                && !self.may_wait_for_ever
+                && let Some(probed) = upstream.probed_channel()
+            {
                 // The last resort, since clients' calls can hold up the probes.
-                Lane::Shared if misled.len() == MAX_MISLED && !self.may_wait_for_ever => {
-                    (upstream.probed_channel()).unwrap_or_else(|| upstream.channel())
-                }
-                Lane::Shared => upstream.channel(),
+                (probed, upstream.trusted_run())
+            } else {
+                (upstream.channel(), upstream.shared_run())
             };
             let body = RevocableBody::new(framed.clone());
-            let sending =
-                self.send_once(channel.clone(), upstream.trusted_run(), path, body.clone());
+            let sending = self.send_once(channel.clone(), run, path, body.clone());
             let left = self.delivery_timeout().saturating_sub(started.elapsed());
             let patience = dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
             let failure = match body.unless_unsent_after(patience, sending).await {
@@ -260,7 +268,15 @@ impl<B: Backend> Call<B> {
                 }
             };
             // A balancer has led this connection to another server than the one for probes.
-            if unsent::is_other_run(&failure) {
+            let is_misled = unsent::is_other_run(&failure);
+            if is_misled && !was_vouched_for {
+                let vouching = upstream.vouch_for(channel.clone(), lane == Lane::Shared);
+                match timeout(patience, vouching).await {
+                    Ok(run) => vouched = run.map(|run| (channel.clone(), run)),
+                    Err(_) => dial_timeout *= 2,
+                }
+            }
+            if is_misled && vouched.is_none() {
                 if lane == Lane::Shared {
                     upstream.redial(redials);
                 }
@@ -285,7 +301,9 @@ impl<B: Backend> Call<B> {
             {
                 return Err(from_upstream(failure));
             }
-            upstream.find_another().await;
+            if vouched.is_none() {
+                upstream.find_another().await;
+            }
         }
     }
 

@@ -225,6 +225,18 @@ impl Mirror {
     }
 
     /// What a call on [`Mirror::shared_channel`] should name, so that no other server takes it.
+    pub fn shared_run(&self) -> u64 {
+        self.upstream.members.preferred().shared_run()
+    }
+
+    /// What a call on `channel` should name, if its server proves to have the trusted one's history.
+    /// With `is_shared`, that becomes the [`Mirror::shared_run`] for a moment.
+    pub async fn vouch_for(&self, channel: Channel, is_shared: bool) -> Option<u64> {
+        let vouching = self.upstream.members.vouch_for(channel, is_shared).await;
+        (vouching.inspect_err(|why| tracing::debug!("a server gets no calls: {why}"))).ok()
+    }
+
+    /// What a call on any other connection should name.
     pub fn trusted_run(&self) -> u64 {
         self.upstream.members.preferred().trusted_run()
     }

@@ -2,6 +2,7 @@
 
 pub mod harness;
 
+mod balancers;
 mod bench;
 mod cache_faults;
 mod cache_load;

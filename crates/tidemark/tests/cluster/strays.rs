@@ -19,7 +19,7 @@ const PODS: &str = "/api/v1/pods";
 const STRAYS: &str = "tidemark_cache_stray_members";
 
 /// Takes the first store out of the cluster, empties it, and starts it as a cluster of its own.
-async fn split_off(cluster: &Cluster) {
+pub async fn split_off(cluster: &Cluster) {
     let (store, other) = (&cluster.stores[0], &cluster.stores[1]);
     store.kill();
     // If it heard the others, it would learn of its removal and stop.

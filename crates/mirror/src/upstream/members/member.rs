@@ -72,6 +72,8 @@ pub struct Member {
     pub(super) candidate: Mutex<Weak<Candidate>>,
     /// With the serial number of the trusted connection for probes that it was made beside, if any.
     passing_on: Mutex<(Option<u64>, Channel)>,
+    /// The run that this connection was last found to reach, and until when it may take calls.
+    pub(super) vouched_for: Mutex<Option<(u64, Instant)>>,
     redials: AtomicU64,
     trusted_run: AtomicU64,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
@@ -104,6 +106,7 @@ impl Member {
             dialer: dialer.clone(),
             connections: connections.clone(),
             passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
+            vouched_for: Mutex::default(),
             redials: 0.into(),
             trusted_run: 0.into(),
             control,
@@ -206,6 +209,14 @@ impl Member {
         self.trusted_run.load(Relaxed)
     }
 
+    /// See [`crate::Mirror::shared_run`].
+    pub fn shared_run(&self) -> u64 {
+        match *self.vouched_for.lock() {
+            Some((run, until)) if Instant::now() < until => run,
+            _ => self.trusted_run(),
+        }
+    }
+
     /// See [`crate::Mirror::test_for_replacement`].
     pub fn test_for_replacement(&self) -> Option<impl Fn() -> bool + use<>> {
         let control = self
@@ -219,7 +230,7 @@ impl Member {
         self.trusted_control().map(|it| it.channel.clone())
     }
 
-    fn trusted_control(&self) -> Option<Arc<Connection>> {
+    pub(super) fn trusted_control(&self) -> Option<Arc<Connection>> {
         let control = self.control.lock().clone();
         control.filter(|it| it.trusted_at.lock().is_some())
     }

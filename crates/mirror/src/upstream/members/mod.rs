@@ -1,5 +1,6 @@
 //! The upstream servers, and which of them to ask.
 
+mod balanced;
 mod connection;
 mod continuity;
 mod learning;

@@ -306,7 +306,7 @@ impl Members {
     }
 
     /// Whether a cluster with these members lacks most members of the mirror's.
-    fn has_split_off(&self, theirs: Option<&Roster>) -> bool {
+    pub(super) fn has_split_off(&self, theirs: Option<&Roster>) -> bool {
         let believed = self.believed.lock().clone();
         let own = believed.and_then(|it| it.roster);
         (theirs.zip(own)).is_some_and(|(theirs, own)| !theirs.continues(&own))

@@ -1,0 +1,96 @@
+//! A cache's upstream is a TCP balancer, which leads new connections to another server than the probes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_proto::v3lockpb::LockRequest;
+use tidemark_proto::v3lockpb::lock_client::LockClient;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::*;
+use crate::strays::split_off;
+
+/// Where the next connections go. The last address takes all later ones.
+#[derive(Clone, Default)]
+struct Balancer(Arc<Mutex<VecDeque<String>>>);
+
+impl Balancer {
+    /// Starts one before the server at `first`, and a cache behind it.
+    async fn with_cache(cluster: &mut Cluster, first: &str) -> Self {
+        let listener = TcpListener::bind((cluster.stores[0].ip, 0)).await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let balancer = Self::default();
+        balancer.lead_to(&[first]);
+        tokio::spawn(balancer.clone().serve(listener));
+        let cache = cluster.add_cache(&url, &[]);
+        cache.start();
+        cache.ready().await;
+        balancer
+    }
+
+    fn lead_to(&self, urls: &[&str]) {
+        *self.0.lock() = urls.iter().map(|it| it.replace("http://", "")).collect();
+    }
+
+    async fn serve(self, listener: TcpListener) {
+        loop {
+            let (mut client, _) = listener.accept().await.unwrap();
+            let address = match &mut *self.0.lock() {
+                last if last.len() == 1 => last[0].clone(),
+                several => several.pop_front().unwrap(),
+            };
+            tokio::spawn(async move {
+                let mut server = TcpStream::connect(address).await?;
+                client.set_nodelay(true)?;
+                server.set_nodelay(true)?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_call_is_passed_on_to_another_healthy_cache() {
+    let mut cluster = Cluster::start(1, 2).await;
+    let [probed, other] = [0, 1].map(|at| cluster.caches[at].etcd_url.clone());
+    let balancer = Balancer::with_cache(&mut cluster, &probed).await;
+    balancer.lead_to(&[&other]);
+    let client = cluster.caches[2].patient_etcd();
+    let lock = LockRequest {
+        name: "/mutex".into(),
+        lease: client.grant(600).await,
+    };
+    let mut locks = LockClient::new(client.channel.clone());
+    locks.lock(lock).await.unwrap();
+    assert_eq!(client.list("/mutex/").await.0.len(), 1);
+}
+
+/// No probe goes to the other cache, so nothing else would notice.
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_leave_the_other_cache_when_that_is_cut_off() {
+    let mut cluster = Cluster::start(1, 2).await;
+    let [probed, other] = [0, 1].map(|at| cluster.caches[at].etcd_url.clone());
+    let balancer = Balancer::with_cache(&mut cluster, &probed).await;
+    balancer.lead_to(&[&other, &probed]);
+    let client = cluster.caches[2].patient_etcd();
+    client.put("/before", "").await;
+    cluster.separate(&cluster.caches[1], &cluster.stores, Link::Cut);
+    until("it to notice", async || !cluster.caches[1].is_ready().await).await;
+    client.put("/after", "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_take_the_connection_for_probes_while_all_others_reach_a_stray() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let [stray, good] = [0, 1].map(|at| cluster.stores[at].url.clone());
+    split_off(&cluster).await;
+    let balancer = Balancer::with_cache(&mut cluster, &good).await;
+    // Its revision does not give it away.
+    let ahead = cluster.stores[1].etcd().revision().await;
+    while cluster.stores[0].etcd().put("/padding", "").await <= ahead {}
+    balancer.lead_to(&[&stray]);
+    cluster.caches[0].patient_etcd().put("/written", "").await;
+    assert_eq!(cluster.stores[0].etcd().get("/written").await, None);
+    assert!(cluster.stores[1].etcd().get("/written").await.is_some());
+}
