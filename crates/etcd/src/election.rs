@@ -133,17 +133,18 @@ pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
     let memory = waiting_line::admit(&call, request.name.len()).await?;
     let (mut writer, response) = call.begin_response(CHUNK_BYTES);
     tokio::spawn(async move {
+        let interruption = call.interruption();
         let sending = async {
-            match &call.front.authority {
+            match call.front.authority.clone() {
                 Authority::Local(_) => announce_leaders(&call.front, &line, &mut writer).await,
                 Authority::Upstream(upstream) => {
-                    relay_leaders(&call, &**upstream, request, &mut writer).await
+                    relay_leaders(&mut call, &*upstream, request, &mut writer).await
                 }
             }
         };
         let outcome = tokio::select! {
             biased;
-            status = call.interruption() => Err(status),
+            status = interruption => Err(status),
             outcome = sending => outcome,
         };
         writer.finish(outcome).await;
@@ -184,16 +185,14 @@ async fn announce_leaders<B: Backend>(
 }
 
 async fn relay_leaders<B: Backend>(
-    call: &Call<B>,
+    call: &mut Call<B>,
     upstream: &dyn Upstream,
     request: LeaderRequest,
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     let _descriptor = call.descriptor()?;
-    // The handle is kept to the end, or hyper would stop the pings that notice a frozen server.
-    let channel = upstream.dedicated_channel();
-    let opening = call.stream_upstream(channel.clone(), futures::stream::iter([request]));
-    let mut leaders = writer.unless_abandoned(opening).await??;
+    let opening = call.subscribe_upstream(upstream, request);
+    let (mut leaders, _channel) = writer.unless_abandoned(opening).await??;
     loop {
         let next: Option<LeaderResponse> = writer
             .unless_abandoned(leaders.message())

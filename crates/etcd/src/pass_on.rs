@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use tonic::client::Grpc;
 use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
-use tonic_prost::ProstCodec;
+use tonic_prost::{ProstCodec, ProstDecoder};
 use tower::ServiceExt;
 
 use crate::acknowledged::HEADER_BYTES;
@@ -152,6 +152,23 @@ impl<B: Backend> Call<B> {
         let path = PathAndQuery::from_static(self.method.path);
         let answers = client.streaming(request, path, ProstCodec::default()).await;
         Ok(answers.map_err(ended_by)?.into_inner())
+    }
+
+    /// Passes on a request that is answered with a stream that lasts. Keep the channel as long as the
+    /// stream. Errors that come later should go through [`ended_by`].
+    pub async fn subscribe_upstream<A: Message + Default + 'static>(
+        &mut self,
+        upstream: &dyn Upstream,
+        request: impl Message,
+    ) -> Result<(Streaming<A>, Channel), Status> {
+        // A server that is cut off from the store would only stay silent.
+        (self.route.needs_leader, self.may_wait_for_ever) = (true, true);
+        let delivery = self.deliver(upstream, Lane::Dedicated, self.method.path, request);
+        let (answer, channel) = delivery.await.map_err(ended_by)?;
+        let (head, body) = answer.into_parts();
+        let decoder = ProstDecoder::new(Default::default());
+        let answers = Streaming::new_response(decoder, body, head.status, None, Some(usize::MAX));
+        Ok((answers, channel))
     }
 
     /// For a connection upstream that lasts as long as this call. Large reads need none, since

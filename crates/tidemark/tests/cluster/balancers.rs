@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidemark_proto::v3electionpb::election_client::ElectionClient;
+use tidemark_proto::v3electionpb::{CampaignRequest, LeaderRequest};
 use tidemark_proto::v3lockpb::LockRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tokio::net::{TcpListener, TcpStream};
@@ -93,4 +95,27 @@ async fn writes_take_the_connection_for_probes_while_all_others_reach_a_stray() 
     cluster.caches[0].patient_etcd().put("/written", "").await;
     assert_eq!(cluster.stores[0].etcd().get("/written").await, None);
     assert!(cluster.stores[1].etcd().get("/written").await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_does_not_stay_with_a_stray() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let [stray, good] = [0, 1].map(|at| cluster.stores[at].url.clone());
+    split_off(&cluster).await;
+    let balancer = Balancer::with_cache(&mut cluster, &good).await;
+    for (store, value) in cluster.stores.iter().zip(["stray", "true"]) {
+        let campaign = CampaignRequest {
+            name: "/vote".into(),
+            lease: store.etcd().grant(600).await,
+            value: value.into(),
+        };
+        let mut election = ElectionClient::new(store.etcd().channel);
+        election.campaign(campaign).await.unwrap();
+    }
+    balancer.lead_to(&[&stray, &good]);
+    let mut election = ElectionClient::new(cluster.caches[0].patient_etcd().channel);
+    let name = "/vote".into();
+    let mut leaders = election.observe(LeaderRequest { name }).await.unwrap();
+    let leader = patiently("a leader", leaders.get_mut().message()).await;
+    assert_eq!(leader.unwrap().unwrap().kv.unwrap().value, "true");
 }

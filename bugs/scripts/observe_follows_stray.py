@@ -1,0 +1,42 @@
+"""Right: only a server that the cache trusts takes its calls, so Observe names the election's true leader (E11).
+
+Three members behind HAProxy (`mode tcp`) are the cache's --upstream. One member is removed, and comes back empty and without --members, as a cluster
+of its own. The cache goes on following the two others. CONTROL=1: that member stays down.
+"""
+
+from alone import *
+from etcdrig import SIDE, Kv, launch
+
+PROXY, E = BASE + 3, "/v3electionpb.Election/"
+
+
+def check(rig):
+    members, ports = rig.three_stores(), rig.stores
+    rig.put("/registry/pods/a/p", pod("p"))
+    (rig.dir / "haproxy.cfg").write_text(
+        "global\n nbthread 1\n maxconn 200\ndefaults\n mode tcp\n retries 3\n option redispatch 1\n timeout connect 1s\n timeout client 1h\n"
+        f" timeout server 1h\nlisten store\n bind 127.0.0.1:{PROXY}\n balance roundrobin\n"
+        + "".join(f" server s{it} 127.0.0.1:{it}\n" for it in ports)
+    )
+    launch(rig, PROXY, os.environ.get("HAPROXY", "haproxy"), "-db", "-f", "haproxy.cfg")
+    rig.stores = [PROXY]
+    rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
+    rig.run("member", "remove", f"s{ports[2]}", "--endpoints", url(ports[0]))
+    rig.kill(members[2]), time.sleep(4)
+    if not os.environ.get("CONTROL"):
+        rig.spawn(ports[2], "store", "--data-dir", "stray"), rig.ready(ports[2])
+    lease = Kv(SIDE).call("Lease/LeaseGrant", f1=600)[2]
+    need(Kv(SIDE).call(E + "Campaign", f1="vote", f2=lease, f3="true leader"), "no campaign")
+    seen = []
+    for _ in range(6):
+        kv = Kv(SIDE, 4)
+        try:
+            answer = kv.call(E + "Observe", f1="vote")
+            seen.append(answer[2, 5].decode() if answer else "error")
+        except TimeoutError:
+            seen.append("silence")
+    print(seen, "Leader:", Kv(SIDE).call(E + "Leader", f1="vote")[2, 5], "/readyz", get(FULL, "/readyz")[0])
+    return [f"{seen.count('silence')} of 6 observers hear nothing of the leader, and get no error"] * ("silence" in seen)
+
+
+main(check)
