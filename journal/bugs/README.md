@@ -67,7 +67,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache leaves its store for an empty cluster at former addresses](caches_follow_former_addresses.md)
 - [A stray at the only address replaces the members that a cache knows](stray_wins_at_only_address.md)
 - [A stray behind an HTTP/2 proxy told a cache who the members were](stray_behind_proxy_names_the_members.md)
-- [Behind an HTTP/2 proxy, a cache passes on a stray etcd's refusal](stray_etcds_refusal_is_passed_on.md) (**open**)
+- [Behind an HTTP/2 proxy, a cache passes on a stray etcd's refusal](stray_etcds_refusal_is_passed_on.md)
 - [Behind a balancer, Observe followed a stray](observe_follows_stray.md)
 - [A fork confirmed a renewal through a cache that was comparing its state](fork_confirms_renewal.md)
 - [A lagging member vouched for members on older disks](lagging_member_hands_on_run.md)

@@ -272,10 +272,13 @@ impl<B: Backend> Call<B> {
             let sending = self.send_once(channel.clone(), run, path, body.clone());
             let left = self.delivery_timeout().saturating_sub(started.elapsed());
             let patience = dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
-            let failure = match body.unless_unsent_after(patience, sending).await {
-                // A proxy may have held the request until a stray had taken that server's place.
-                Some(Ok(_)) if is_replaced.is_some_and(|test| test()) => {
-                    return Err(unreachable("it may have been restarted"));
+            let outcome = body.unless_unsent_after(patience, sending).await;
+            // A proxy may have held the request until a stray had taken that server's place.
+            let is_in_doubt = is_replaced.is_some_and(|test| test());
+            let failure = match outcome {
+                Some(Ok(_)) if is_in_doubt => unreachable("it may have been restarted"),
+                Some(Err(refusal)) if is_in_doubt && !unsent::had_no_effect(&refusal) => {
+                    unreachable("it may have been restarted")
                 }
                 Some(Ok(answer)) => return Ok((answer, channel)),
                 Some(Err(failure)) => failure,

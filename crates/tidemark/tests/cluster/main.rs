@@ -18,6 +18,7 @@ mod etcd_rights;
 mod http_api;
 mod imitations;
 mod input;
+mod late_answers;
 mod limits;
 mod moving_members;
 mod needless_relists;

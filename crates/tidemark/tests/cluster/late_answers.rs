@@ -1,0 +1,63 @@
+//! An HTTP/2 proxy delivers a call to etcd after the cache has lost the process that it trusted.
+
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tidemark_proto::etcdserverpb::PutRequest;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+use tonic::{Code, Status};
+use tower::ServiceExt;
+
+use crate::harness::*;
+
+/// Makes a `call` at a cache that takes the store for etcd. The proxy holds `method` until `fault` is over.
+async fn held_during<T>(
+    cluster: &mut Cluster,
+    method: &'static str,
+    call: impl AsyncFnOnce(Etcd) -> T,
+    fault: impl AsyncFnOnce(&Node),
+) -> T {
+    let (is_held, is_over) = (Arc::new(Notify::new()), CancellationToken::new());
+    let (held, over) = (is_held.clone(), is_over.clone());
+    let behind = cluster.stores[0].patient_etcd().channel;
+    start_cache_behind(cluster, &[], move |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        path if path.ends_with(method) && !over.is_cancelled() => {
+            held.notify_one();
+            let (over, behind) = (over.clone().cancelled_owned(), behind.clone());
+            let answer = over.then(|()| behind.oneshot(request));
+            Break(answer.map(Result::unwrap).boxed())
+        }
+        _ => Continue(request),
+    })
+    .await;
+    cluster.ready().await;
+    let meanwhile = async {
+        is_held.notified().await;
+        fault(&cluster.stores[0]).await;
+        is_over.cancel();
+    };
+    tokio::join!(call(cluster.caches[0].patient_etcd()), meanwhile).0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_refusal_of_a_stray_is_not_passed_on() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let request = PutRequest {
+        key: "/late".into(),
+        lease: cluster.stores[0].etcd().grant(600).await,
+        ..PutRequest::default()
+    };
+    let put = async |cache: Etcd| cache.kv().put(request).await;
+    let come_back_empty = async |store: &Node| {
+        store.kill();
+        store.wipe();
+        store.start();
+        store.ready().await;
+    };
+    let answer = held_during(&mut cluster, "/Put", put, come_back_empty).await;
+    let refusal = answer.unwrap_err();
+    assert_eq!(refusal.code(), Code::Unavailable, "{refusal}");
+}
