@@ -275,6 +275,9 @@ impl<B: Backend> Call<B> {
             let outcome = body.unless_unsent_after(patience, sending).await;
             // A proxy may have held the request until a stray had taken that server's place.
             let is_in_doubt = is_replaced.is_some_and(|test| test());
+            // etcd answers a second Lock or Campaign with the first one's key, if that holds the lock.
+            let asks_again =
+                is_in_doubt && self.may_wait_for_ever && matches!(outcome, Some(Ok(_)));
             let failure = match outcome {
                 Some(Ok(_)) if is_in_doubt => unreachable("it may have been restarted"),
                 Some(Err(refusal)) if is_in_doubt && !unsent::had_no_effect(&refusal) => {
@@ -311,10 +314,10 @@ impl<B: Backend> Call<B> {
             let was_sent_away = self.may_wait_for_ever
                 && Error::Stopped.is(&failure)
                 && self.front.backend.names_history();
-            if was_sent_away {
+            if was_sent_away || asks_again {
                 started = Instant::now();
             }
-            if !(was_sent_away || unsent::had_no_effect(&failure))
+            if !(was_sent_away || asks_again || unsent::had_no_effect(&failure))
                 || wants_refusal
                 || memory.is_none()
                 || !self.may_wait(started)

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tidemark_proto::etcdserverpb::PutRequest;
+use tidemark_proto::v3lockpb::LockRequest;
+use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
@@ -60,4 +62,19 @@ async fn the_refusal_of_a_stray_is_not_passed_on() {
     let answer = held_during(&mut cluster, "/Put", put, come_back_empty).await;
     let refusal = answer.unwrap_err();
     assert_eq!(refusal.code(), Code::Unavailable, "{refusal}");
+}
+
+/// The cache cannot tell this restart from a reload of the proxy.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_that_was_granted_meanwhile_reaches_its_caller() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let request = LockRequest {
+        name: "/mutex".into(),
+        lease: cluster.stores[0].etcd().grant(600).await,
+    };
+    let lock = async |cache: Etcd| LockClient::new(cache.channel).lock(request).await;
+    let locked = held_during(&mut cluster, "/Lock", lock, Node::restart).await;
+    let key = locked.unwrap().into_inner().key;
+    let (line, _) = cluster.stores[0].etcd().list("/mutex/").await;
+    assert_eq!(Vec::from_iter(line.into_iter().map(|it| it.key)), [key]);
 }
