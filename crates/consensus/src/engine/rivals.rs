@@ -121,7 +121,7 @@ impl<R: Send + 'static> Engine<R> {
         let name = &report.name;
         let doubt = |whom| {
             format!(
-                "{name} serves the history of an overrule, and only {whom} can tell whether this \
+                "{name} keeps the history of an overrule, and only {whom} can tell whether this \
                  member has taken writes since; to give up any such writes, empty its data directory"
             )
         };
@@ -129,7 +129,7 @@ impl<R: Send + 'static> Engine<R> {
             Some(ending) if self.membership.disowns(ending) => return,
             Some(ending) if Some(self.last_position()) <= ending.last => None,
             Some(ending) if self.has_written_since(ending, report) => Some(format!(
-                "{name} serves the history of an overrule, but this member has taken writes since \
+                "{name} keeps the history of an overrule, but this member has taken writes since \
                  that overrule; to give them up, empty this member's data directory; to keep them, \
                  stop the members of the new history and empty theirs"
             )),
@@ -148,8 +148,8 @@ impl<R: Send + 'static> Engine<R> {
                 theirs,
                 "an overrule has ended this member's history",
             ),
-            Some(reason) if report.trusted => self.stand_down(report.id, reason),
-            Some(_) => {}
+            // Also if the peer does not serve. It may have confirmed writes before a restart.
+            Some(reason) => self.stand_down(report.id, reason),
         }
     }
 
@@ -175,12 +175,11 @@ impl<R: Send + 'static> Engine<R> {
             return;
         };
         let is_founder = ending.founder == self.id;
-        let waits_alone = self.trust.promises().is_none() && self.membership.voters().eq([self.id]);
         if !report.has_leader {
             // It will join, or stop.
         } else if theirs.disowns(ending) && is_founder {
             self.exit = Some(Exit::Failed(Fatal::Removed));
-        } else if theirs.disowns(ending) || waits_alone {
+        } else if theirs.disowns(ending) {
             let reason = format!(
                 "this member keeps the history of an overrule, but {} has gone on with the former \
                  one; to rejoin it, empty this member's data directory",

@@ -170,6 +170,37 @@ async fn members_that_wrote_after_an_overrule_stop_and_keep_their_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn members_that_wrote_after_an_overrule_also_stop_for_a_founder_that_has_restarted() {
+    for (kept, emptied) in [(0, &[1, 2][..]), (1, &[0])] {
+        let mut cluster = cut_one_off().await;
+        cluster.node(0).overrule(command(9, 8)).await.unwrap();
+        cluster.node(0).propose(command(10, 8)).await.unwrap();
+        cluster.node(1).propose(command(11, 8)).await.unwrap();
+        cluster.kill(0).await;
+        cluster.boot(0);
+        cluster.network.heal();
+        for member in [1, 2] {
+            let reason = cluster.assert_waits(member).await;
+            assert!(reason.contains("has taken writes since"), "{reason}");
+        }
+        let reason = cluster.assert_waits(0).await;
+        assert!(reason.starts_with("waiting for m1, m2:"), "{reason}");
+        // The operator may choose either side.
+        let history = cluster.status(kept).history;
+        for &member in emptied {
+            cluster.kill(member).await;
+            cluster.wipe(member);
+            cluster.boot(member);
+            sleep(seconds(10)).await;
+        }
+        for member in 0..3 {
+            let status = cluster.status(member);
+            assert_eq!((status.phase, status.history), (Phase::Serving, history));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_removed_member_ends_no_history() {
     let mut cluster = cut_one_off().await;
     let id = cluster.status(0).id;
