@@ -1,4 +1,4 @@
-"""Right: "behind an HTTP/2 proxy [caches] follow no stray and confirm no write of one" (CHANGELOG.md).
+"""Right: behind an HTTP/2 proxy, a cache confirms no write of a stray. In front of etcd it may refuse the proxy at its start.
 
 A cache reaches three etcd members through one address of HAProxy in `mode http`, which deals the calls out to all three. One member is
 killed, and comes back on an empty disk as a cluster of its own. V (0 to 2) says which. It must not be the one that has
@@ -25,7 +25,12 @@ def check(rig):
     )
     launch(rig, PROXY, os.environ.get("HAPROXY", "haproxy"), "-db", "-f", "haproxy.cfg")
     rig.stores = [PROXY]
-    rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
+    cache = rig.spawn(FULL, "cache", "--upstream", url(PROXY), "--etcd-listen", f"127.0.0.1:{SIDE}")
+    need(until(lambda: cache.poll() is not None or get(FULL, "/readyz", 2)[0] == 200, 60), "the cache did not get ready")
+    if cache.poll() is not None:
+        need(not IS_OURS and "to several etcd members" in (rig.dir / f"{FULL}.log").read_text(), "the cache failed for another reason")
+        print("the cache refused the proxy before it took any write")
+        return []
     confirmed, is_over = {}, threading.Event()
 
     def write(nth):

@@ -25,6 +25,11 @@ pub enum Unsuitable {
     )]
     GrpcProxy { url: String },
     #[error(
+        "{url} is a proxy that deals the calls of one connection out to several etcd members, so a stray \
+         member could confirm writes and lose them; give --upstream the members themselves, or an address for each"
+    )]
+    SeveralMembers { url: String },
+    #[error(
         "{url} tells its version only to etcd's role root, and does not serve /version on this port, so \
          freshness cannot be proven; give this cache's user that role, or drop etcd's --listen-client-http-urls"
     )]

@@ -1,7 +1,7 @@
 //! One member leaves its cluster and serves a history of its own, at the address that caches know.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -331,4 +331,23 @@ async fn a_cache_dials_anew_when_a_balancer_leads_its_writes_to_another_server()
     let client = cluster.caches[0].patient_etcd();
     client.try_put("/written", "").await.unwrap();
     assert!(cluster.stores[0].etcd().get("/written").await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proxy_that_deals_calls_out_to_several_etcd_members_is_refused() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let members = Vec::from_iter(cluster.stores.iter().map(|it| it.etcd().channel));
+    let calls = Arc::new(AtomicUsize::new(0));
+    let proxy = go_between(&cluster, move |request| {
+        if request.uri().path().starts_with("/tidemark.") {
+            return refuse(Status::unimplemented(""));
+        }
+        let member = members[calls.fetch_add(1, SeqCst) % members.len()].clone();
+        Break(member.oneshot(request).map(Result::unwrap).boxed())
+    });
+    let proxy = proxy.await;
+    cluster.add_cache(&proxy, &[]).start();
+    let cache = &cluster.caches[0];
+    assert!(!cache.exited().await.success());
+    assert!(cache.log().contains("to several etcd members"));
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use anyhow::ensure;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
@@ -24,7 +25,7 @@ use crate::Era;
 use crate::timing::PROBE_TIMEOUT;
 use crate::upstream::absent_key;
 use crate::upstream::retry::Patience;
-use crate::upstream::unsuitable::check_members;
+use crate::upstream::unsuitable::{Unsuitable, check_members};
 
 /// One server process, for as long as it holds one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +93,10 @@ impl Connection {
             Err(_) => {
                 timeout(PROBE_TIMEOUT, check_version(&url, &channel)).await??;
                 let opening = timeout(PROBE_TIMEOUT, Sentinel::open(channel.clone(), keys));
-                sentinel = Some(opening.await?.map_err(explain)?);
+                let mut opened = opening.await?.map_err(explain)?;
+                let checking = check_one_member(&url, &channel, keys, &mut opened);
+                timeout(PROBE_TIMEOUT, checking).await??;
+                sentinel = Some(opened);
             }
         }
         Ok(Self {
@@ -158,7 +162,14 @@ impl Connection {
 
     /// Reads the revision linearizably.
     pub async fn probe(&self, applied: Revision) -> tonic::Result<ProbeResponse> {
-        self.unless_broken(self.ask_for_revision(applied).await)
+        let answer = self.unless_broken(self.ask_for_revision(applied).await)?;
+        let header = answer.header.unwrap_or_default();
+        // A proxy that fails over leaves the sentinel with the member that it used before.
+        if (self.sentinel.lock().as_ref()).is_some_and(|it| it.is_at_other_member(header)) {
+            let moved = Status::from_error("it leads to another member by now".into());
+            return self.unless_broken(Err(moved));
+        }
+        Ok(answer)
     }
 
     /// A proxy keeps a connection open although its server has gone, so one sign of that is final.
@@ -219,6 +230,32 @@ pub async fn greet(channel: &Channel, keys: &KeyRange) -> tonic::Result<ProbeRes
     };
     let answer = BarrierClient::new(channel.clone()).probe(greeting).await;
     answer.map(tonic::Response::into_inner)
+}
+
+/// Fails if a proxy deals the calls on `channel` out to several members of etcd. Any probe, copy or
+/// write could then reach a stray, while the sentinel lives on.
+async fn check_one_member(
+    url: &str,
+    channel: &Channel,
+    keys: &KeyRange,
+    sentinel: &mut Sentinel,
+) -> anyhow::Result<()> {
+    /// A proxy that picks among three members at random passes once in 6,561 times. Probes then catch it.
+    const SAMPLES: usize = 8;
+    let request = RangeRequest {
+        key: absent_key(keys),
+        count_only: true,
+        serializable: true,
+        ..RangeRequest::default()
+    };
+    let read = async || KvClient::new(channel.clone()).range(request.clone()).await;
+    let answers = join_all((0..SAMPLES).map(|_| read())).await;
+    ensure!(!sentinel.has_ended(), "it may have been restarted");
+    let mut headers = (answers.into_iter()).filter_map(|it| it.ok()?.into_inner().header);
+    match headers.any(|header| sentinel.is_at_other_member(header)) {
+        true => Err(Unsuitable::SeveralMembers { url: url.into() }.into()),
+        false => Ok(()),
+    }
 }
 
 /// `None` if the server refuses.

@@ -10,7 +10,7 @@ use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
+    ResponseHeader, WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
 };
 use tokio::time::Instant;
 use tonic::Streaming;
@@ -23,6 +23,8 @@ pub struct Sentinel {
     requests: mpsc::Sender<WatchRequest>,
     responses: Streaming<WatchResponse>,
     last_request: Instant,
+    /// The member that holds the watch, or zero. The watch says nothing about any other.
+    member_id: u64,
 }
 
 impl Sentinel {
@@ -44,7 +46,13 @@ impl Sentinel {
             requests,
             responses,
             last_request: Instant::now(),
+            member_id: 0,
         })
+    }
+
+    /// Whether an answer with this header is known to come from another member than the watch's.
+    pub fn is_at_other_member(&self, header: ResponseHeader) -> bool {
+        ![0, header.member_id].contains(&self.member_id) && header.member_id != 0
     }
 
     /// Looks at what has arrived, and waits for nothing.
@@ -57,6 +65,9 @@ impl Sentinel {
         loop {
             match self.responses.message().now_or_never() {
                 None => return false,
+                Some(Ok(Some(response))) if self.member_id == 0 => {
+                    self.member_id = response.header.unwrap_or_default().member_id;
+                }
                 Some(Ok(Some(_))) => {}
                 Some(_) => return true,
             }
