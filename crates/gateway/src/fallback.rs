@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use http::request::Parts;
+use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::Memory;
+use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::{Attributes, Verb, is_true, option};
 use crate::refusal::Refusal;
 use crate::turns::{Limits, Taker, Turn, Turns};
@@ -91,6 +93,18 @@ pub async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Ref
             "the store's revision is not known".into(),
         )),
     }
+}
+
+/// The store's current revision, which a consistent list bears.
+pub async fn revision_at_apiserver(servers: &ApiServers) -> Option<i64> {
+    let asking = servers.ask(Query::get("/api/v1/namespaces?limit=1", JSON));
+    let list: Value = timeout(REVISION_PATIENCE, asking)
+        .await
+        .ok()?
+        .ok()?
+        .json()
+        .ok()?;
+    list["metadata"]["resourceVersion"].as_str()?.parse().ok()
 }
 
 /// The request to pass on in place of a streamed list that names a revision. From memory its state

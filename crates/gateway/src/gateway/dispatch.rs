@@ -16,7 +16,8 @@ use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
 use crate::caller::Credential;
 use crate::fallback::{
-    URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent, wait_for_return,
+    URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent,
+    revision_at_apiserver, wait_for_return,
 };
 use crate::form;
 use crate::forward::Errand;
@@ -241,8 +242,19 @@ impl Gateway {
         Ok(
             self.memory.may_share_revisions() && self.unseen_end.may_include(restores, revision)
                 || self.memory.may_be_from_before_restore(revision)
-                || !has_reached(&*self.memory, revision).await?,
+                || !self.store_has_reached(revision).await?,
         )
+    }
+
+    /// The store may be away only for this cache, and kube-apiserver then knows how far it is.
+    async fn store_has_reached(&self, revision: i64) -> Result<bool, Refusal> {
+        match has_reached(&*self.memory, revision).await {
+            Err(unknown) if !self.is_store_down.load(Relaxed) => {
+                let current = Box::pin(revision_at_apiserver(&self.servers)).await;
+                Ok(revision <= current.ok_or(unknown)?)
+            }
+            outcome => outcome,
+        }
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.

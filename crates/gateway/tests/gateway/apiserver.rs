@@ -217,6 +217,7 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
         "readyz" if script.is_unready => (500, json!({})),
         "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
         "apiservices" => (200, json!({"items": script.api_services})),
+        "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),
         "extension-apiserver-authentication" => {
             let data = json!({

@@ -11,7 +11,7 @@ use tidemark_net::Peer;
 use tokio::task::JoinSet;
 
 use crate::apiserver::{PODS, REVIEWS, Seen};
-use crate::memory::UNSEEN_REVISION;
+use crate::memory::{REVISION, UNSEEN_REVISION};
 use crate::world::{World, eventually, get, source, uncertified, within_a_minute};
 
 const ONE_POD: &str = "/api/v1/namespaces/a/pods/p1";
@@ -361,4 +361,22 @@ async fn after_a_restore_that_raised_the_revision_a_new_one_resumes_on_any_conne
     world.memory.0.lock().has_jumped = true;
     let resume = format!("{PODS}?watch=1&resourceVersion={UNSEEN_REVISION}");
     assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "memory");
+}
+
+#[tokio::test]
+async fn after_a_restore_a_cache_that_is_cut_off_asks_kube_apiserver_how_far_the_store_is() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.memory.0.lock().was_restored = true;
+    world.memory.0.lock().has_jumped = true;
+    world.memory.0.lock().is_filling = true;
+    world.memory.0.lock().is_cut_off = true;
+    let resume = format!("/api/v1/events?watch=1&resourceVersion={UNSEEN_REVISION}");
+    for (current, way) in [
+        (UNSEEN_REVISION - 1, "410"),
+        (UNSEEN_REVISION, &world.servers[0].url),
+    ] {
+        world.script.lock().revision_offset = current - REVISION;
+        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), way);
+    }
 }
