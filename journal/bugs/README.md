@@ -7,6 +7,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
 - [A proxy held writes for a stray etcd, and the cache confirmed them](proxy_delivers_write_to_stray_etcd.md)
 - [Behind a proxy over several etcd members, a cache confirms a stray's writes](proxy_over_several_etcds_confirms_stray.md)
+- [Behind a balancer over several etcd members, a cache confirmed a stray's writes](balancer_leads_writes_to_stray_etcd.md)
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
 - [A corrected clock hides writes since an overrule](overrule_outlives_corrected_clock.md) (**open**)

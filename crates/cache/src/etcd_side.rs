@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_mirror::{Index, Need};
+use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -191,6 +192,18 @@ impl Upstream for EtcdSide {
 
     fn test_for_replacement(&self) -> Option<Box<dyn Fn() -> bool + Send + Sync>> {
         Some(Box::new(self.cache.mirror.test_for_replacement()?))
+    }
+
+    fn is_etcd(&self) -> bool {
+        self.cache.mirror.leads_to_etcd()
+    }
+
+    async fn check_origin(
+        &self,
+        channel: &Channel,
+        header: Option<ResponseHeader>,
+    ) -> Result<(), Status> {
+        self.cache.mirror.check_origin(channel, header).await
     }
 
     fn redials(&self) -> u64 {

@@ -48,7 +48,7 @@ impl Acknowledged {
 }
 
 /// Every answer of etcd's begins with its header, as field 1.
-fn header_of(framed: &[u8]) -> Option<ResponseHeader> {
+pub fn header_of(framed: &[u8]) -> Option<ResponseHeader> {
     let field = framed.get(PREFIX_BYTES..)?.strip_prefix(&[0x0a])?;
     ResponseHeader::decode_length_delimited(field).ok()
 }

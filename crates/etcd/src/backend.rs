@@ -201,6 +201,20 @@ pub trait Upstream: Send + Sync + 'static {
         None
     }
 
+    /// Whether it is etcd itself, whose answers need [`Upstream::check_origin`].
+    fn is_etcd(&self) -> bool {
+        false
+    }
+
+    /// Fails if the answer that has just come on `channel` may be from a member that has left the cluster.
+    async fn check_origin(
+        &self,
+        _channel: &Channel,
+        _header: Option<pb::ResponseHeader>,
+    ) -> Result<(), Status> {
+        Ok(())
+    }
+
     /// A way past the clients' calls, if other caches cannot serve until their read of `key` is answered.
     fn shortcut_for(&self, _key: &[u8]) -> Option<Box<dyn Upstream>> {
         None

@@ -27,6 +27,7 @@ mod revocable;
 mod route;
 mod routes;
 mod slices;
+mod stray;
 mod tally;
 mod unsent;
 mod waiting_line;

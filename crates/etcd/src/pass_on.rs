@@ -25,7 +25,7 @@ use crate::grpc::{self, Reply, ResponseWriter};
 use crate::metrics::Kind;
 use crate::revocable::RevocableBody;
 use crate::route::Route;
-use crate::{budget, bulk, cut_off, unsent};
+use crate::{budget, bulk, cut_off, stray, unsent};
 
 /// How long a request may wait for some server to take it.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -147,11 +147,15 @@ impl<B: Backend> Call<B> {
             ..self.onward_route(0)
         };
         route.write_to(request.metadata_mut().as_mut());
-        let mut client = Grpc::new(channel).max_decoding_message_size(usize::MAX);
+        let mut client = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
         client.ready().await.map_err(unreachable)?;
         let path = PathAndQuery::from_static(self.method.path);
         let answers = client.streaming(request, path, ProstCodec::default()).await;
-        Ok(answers.map_err(ended_by)?.into_inner())
+        let answers = answers.map_err(ended_by)?.into_inner();
+        if let Authority::Upstream(upstream) = &self.front.authority {
+            upstream.check_origin(&channel, None).await?;
+        }
+        Ok(answers)
     }
 
     /// Passes on a request that is answered with a stream that lasts. Keep the channel as long as the
@@ -345,22 +349,28 @@ impl<B: Backend> Call<B> {
             .expect("the path is a constant");
         self.onward_route(run).write_to(request.headers_mut());
         let answer = match self.may_wait_for_ever {
-            false => channel.oneshot(request).await,
+            false => channel.clone().oneshot(request).await,
             true => tokio::select! {
                 biased;
                 answer = channel.clone().oneshot(request) => answer,
-                () = Box::pin(cut_off::awaited(&*self.front.backend, channel)) => {
+                () = Box::pin(cut_off::awaited(&*self.front.backend, channel.clone())) => {
                     return Err(unreachable("it is cut off from the store"));
                 }
             },
         };
         let answer = answer.map_err(|error| Status::from_error(error.into()))?;
-        match Status::from_header_map(answer.headers()) {
+        let outcome = match Status::from_header_map(answer.headers()) {
             Some(refusal) if refusal.code() != Code::Ok => Err(refusal),
             _ if answer.status() == http::StatusCode::NOT_FOUND => Err(Status::unimplemented(
                 format!("tidemark: the upstream server does not serve {path}"),
             )),
             _ => Ok(answer),
+        };
+        match &self.front.authority {
+            Authority::Upstream(upstream) if upstream.is_etcd() => {
+                Box::pin(stray::screen(&**upstream, &channel, outcome)).await
+            }
+            _ => outcome,
         }
     }
 

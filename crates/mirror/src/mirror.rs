@@ -9,8 +9,10 @@ use rand::{RngExt, SeedableRng};
 use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision};
 use tidemark_kube::Catalog;
 use tidemark_net::{Dialer, threads};
+use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tonic::Status;
 use tonic::transport::Channel;
 
 use crate::barrier::Holding;
@@ -249,6 +251,24 @@ impl Mirror {
     /// Where to renew leases while that connection leads nowhere, and the run to name there.
     pub fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
         self.upstream.members.channel_for_renewals()
+    }
+
+    /// Whether calls go to etcd itself, and so need [`Mirror::check_origin`].
+    pub fn leads_to_etcd(&self) -> bool {
+        self.upstream.members.lead_to_etcd()
+    }
+
+    /// Fails if the answer that has just come on `channel` may be a stray etcd's. A refusal has no `header`.
+    pub async fn check_origin(
+        &self,
+        channel: &Channel,
+        header: Option<ResponseHeader>,
+    ) -> tonic::Result<()> {
+        let checking = self.upstream.members.check_origin(channel, header).await;
+        checking.map_err(|why| {
+            let why = why.root_cause();
+            Status::unavailable(format!("tidemark: lost the upstream server: {why}"))
+        })
     }
 
     /// A new connection to the member of [`Mirror::shared_channel`].

@@ -185,7 +185,9 @@ impl DefaultsRecord {
             key: self.key.clone(),
             ..RangeRequest::default()
         };
-        let found = KvClient::new(mirror.shared_channel()).range(read).await?;
+        let channel = mirror.shared_channel();
+        let found = KvClient::new(channel.clone()).range(read).await?;
+        (mirror.check_origin(&channel, found.get_ref().header)).await?;
         let read_at = found.get_ref().header.unwrap_or_default().revision;
         let found = found.into_inner().kvs.pop().unwrap_or_default();
         let value = String::from_utf8_lossy(&found.value);
@@ -224,8 +226,10 @@ impl DefaultsRecord {
             success: vec![RequestOp { request: Some(put) }],
             failure: Vec::new(),
         };
-        let outcome = KvClient::new(mirror.shared_channel()).txn(write).await?;
+        let channel = mirror.shared_channel();
+        let outcome = KvClient::new(channel.clone()).txn(write).await?;
         let outcome = outcome.into_inner();
+        mirror.check_origin(&channel, outcome.header).await?;
         let header = outcome.header.filter(|_| outcome.succeeded);
         Ok(header.map(|it| it.revision))
     }

@@ -6,10 +6,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
-use tidemark_proto::etcdserverpb::{MemberListRequest, MemberListResponse};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{
+    MemberListRequest, MemberListResponse, PutRequest, RangeRequest, RequestOp, TxnRequest,
+};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
-use tonic::Status;
+use tonic::{Code, Status};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
@@ -350,4 +354,71 @@ async fn a_proxy_that_deals_calls_out_to_several_etcd_members_is_refused() {
     let cache = &cluster.caches[0];
     assert!(!cache.exited().await.success());
     assert!(cache.log().contains("to several etcd members"));
+}
+
+/// The cache's probes stay with a healthy member, so nothing else tells it of the stray.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_balancer_leads_to_a_stray_etcd_is_not_confirmed() {
+    /// The proxy clones its handler for each connection. A connection gets its server at its first call.
+    struct Balanced(OnceLock<usize>, Arc<AtomicUsize>);
+    impl Balanced {
+        fn server(&self) -> usize {
+            *self.0.get_or_init(|| self.1.load(SeqCst))
+        }
+    }
+    impl Clone for Balanced {
+        fn clone(&self) -> Self {
+            Self(OnceLock::new(), self.1.clone())
+        }
+    }
+    let mut cluster = Cluster::start(3, 0).await;
+    split_off(&cluster).await;
+    let members = Vec::from_iter(cluster.stores.iter().map(|it| it.etcd().channel));
+    let next = Arc::new(AtomicUsize::new(1));
+    let connection = Balanced(OnceLock::new(), next.clone());
+    let proxy = go_between(&cluster, move |request| {
+        let member = members[connection.server()].clone();
+        match request.uri().path().starts_with("/tidemark.") {
+            true => refuse(Status::unimplemented("")),
+            false => Break(member.oneshot(request).map(Result::unwrap).boxed()),
+        }
+    });
+    let proxy = proxy.await;
+    cluster.add_cache(&proxy, &[]).start();
+    cluster.ready().await;
+    let client = cluster.caches[0].patient_etcd();
+    let outside = RangeRequest {
+        key: "/a".into(),
+        range_end: "/b".into(),
+        ..RangeRequest::default()
+    };
+    // It takes a connection of its own.
+    let write = TxnRequest {
+        success: vec![
+            RequestOp {
+                request: Some(Request::RequestRange(outside)),
+            },
+            RequestOp {
+                request: Some(Request::RequestPut(PutRequest {
+                    key: "/written".into(),
+                    ..PutRequest::default()
+                })),
+            },
+        ],
+        ..TxnRequest::default()
+    };
+    for (server, expected) in [(0, Err(Code::Unavailable)), (2, Ok(()))] {
+        next.store(server, SeqCst);
+        let answer = KvClient::new(client.channel.clone())
+            .txn(write.clone())
+            .await;
+        assert_eq!(answer.map(drop).map_err(|it| it.code()), expected);
+        assert!(
+            cluster.stores[server]
+                .etcd()
+                .get("/written")
+                .await
+                .is_some()
+        );
+    }
 }

@@ -139,6 +139,12 @@ impl Connection {
         self.unless_broken(Ok(())).is_err()
     }
 
+    /// Whether its sentinel lives, at the member that has answered with `header`.
+    pub fn watches(&self, header: ResponseHeader) -> bool {
+        !self.is_known_to_be_broken()
+            && (self.sentinel.lock().as_ref()).is_some_and(|it| it.is_at_member(header))
+    }
+
     /// Succeeds if the run that was trusted is still there. It need not have a leader.
     pub async fn check_alive(&self) -> anyhow::Result<()> {
         let answer = greet(&self.channel, &self.keys).await;
@@ -260,20 +266,24 @@ async fn check_one_member(
 
 /// `None` if the server refuses.
 pub async fn read_roster(url: &str, channel: &Channel) -> anyhow::Result<Option<Roster>> {
-    let mut cluster = ClusterClient::new(channel.clone());
-    let members: MemberListResponse = match cluster.member_list(MemberListRequest::default()).await
-    {
-        Ok(members) => members.into_inner(),
-        Err(failure) if is_broken(&failure) => return Err(failure.into()),
-        Err(refusal) => match refusal.code() {
-            Code::PermissionDenied | Code::Unauthenticated | Code::Unimplemented => {
-                return Ok(None);
-            }
-            _ => return Err(refusal.into()),
-        },
+    let Some(members) = list_members(channel).await? else {
+        return Ok(None);
     };
     check_members(url, &members)?;
     Ok(Some(Roster::new(members.members)))
+}
+
+/// `None` if the server refuses.
+pub async fn list_members(channel: &Channel) -> anyhow::Result<Option<MemberListResponse>> {
+    let mut cluster = ClusterClient::new(channel.clone());
+    match cluster.member_list(MemberListRequest::default()).await {
+        Ok(members) => Ok(Some(members.into_inner())),
+        Err(failure) if is_broken(&failure) => Err(failure.into()),
+        Err(refusal) => match refusal.code() {
+            Code::PermissionDenied | Code::Unauthenticated | Code::Unimplemented => Ok(None),
+            _ => Err(refusal.into()),
+        },
+    }
 }
 
 pub fn explain(failure: Status) -> anyhow::Error {

@@ -5,6 +5,7 @@ mod connection;
 mod continuity;
 mod learning;
 mod member;
+mod origin;
 mod probing;
 mod roster;
 mod sentinel;

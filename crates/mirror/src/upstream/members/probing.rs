@@ -35,6 +35,7 @@ pub(super) struct Reply {
 #[derive(Clone)]
 pub(super) struct Believed {
     pub connection: Arc<Connection>,
+    pub identity: HistoryId,
     pub roster: Option<Arc<Roster>>,
     pub predecessors: Vec<HistoryId>,
 }
@@ -260,6 +261,7 @@ impl Members {
         self.preferred.store(member.position, Relaxed);
         let believed = Believed {
             connection: reply.connection.clone(),
+            identity: reply.answer.identity,
             roster: reply.connection.roster.lock().clone(),
             predecessors: reply.connection.predecessors.lock().clone(),
         };

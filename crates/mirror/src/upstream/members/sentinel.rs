@@ -50,6 +50,11 @@ impl Sentinel {
         })
     }
 
+    /// Whether an answer with this header comes from the watch's member.
+    pub fn is_at_member(&self, header: ResponseHeader) -> bool {
+        self.member_id != 0 && self.member_id == header.member_id
+    }
+
     /// Whether an answer with this header is known to come from another member than the watch's.
     pub fn is_at_other_member(&self, header: ResponseHeader) -> bool {
         ![0, header.member_id].contains(&self.member_id) && header.member_id != 0

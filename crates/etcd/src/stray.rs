@@ -1,0 +1,33 @@
+//! Keeps from clients what an etcd member says once it has left its cluster.
+
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use tonic::body::Body;
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use crate::acknowledged::header_of;
+use crate::backend::Upstream;
+
+/// Returns the `outcome` of a call on `channel`, unless a stray may have given it.
+pub async fn screen(
+    upstream: &dyn Upstream,
+    channel: &Channel,
+    outcome: Result<http::Response<Body>, Status>,
+) -> Result<http::Response<Body>, Status> {
+    let (header, outcome) = match outcome {
+        // That says nothing about the data, and may be a reason to send the call again.
+        Err(refusal) if refusal.code() == Code::Unavailable => return Err(refusal),
+        Err(refusal) => (None, Err(refusal)),
+        Ok(answer) => {
+            let (head, mut body) = answer.into_parts();
+            let first = body.frame().await;
+            let header = (first.as_ref()).and_then(|it| header_of(it.as_ref().ok()?.data_ref()?));
+            let whole = StreamBody::new(stream::iter(first).chain(BodyStream::new(body)));
+            let answer = http::Response::from_parts(head, Body::new(whole));
+            (header, Ok(answer))
+        }
+    };
+    upstream.check_origin(channel, header).await?;
+    outcome
+}
