@@ -9,12 +9,12 @@ Status: fixed.
 **Cause.** A call named the run that answered the probes, and every other server refused it. The cache could only dial again, or take the connection for probes, which such calls must not hold up.
 
 **Fix.** After that refusal the cache checks the server by [the usual rule](../trust.md). It greets the server, probes the trusted one, and then probes the server. If both runs have lasted, and identity, revision and members agree, the call goes out again on the same connection and names the new run.
-Calls on the shared connection go on naming it for 0.5 s. Then the check is due again, because no other probe would notice that this server is cut off.
+Every call also names the runs at that address which have passed this check or a probe in the last 0.5 s. Then the check is due again, because no other probe would notice that this server is cut off.
 Dialling anew remains for a server that fails the check, such as a stray.
 
-**Test.** `balancers::every_kind_of_call_is_passed_on_to_another_healthy_cache` failed without the fix. The script is `bugs/scripts/balancer_fails_locks_and_ranges.py`, in which each call now takes 0.1 s at most.
+**Test.** `balancers::every_kind_of_call_is_passed_on_to_another_healthy_cache` and `a_write_is_taken_by_a_cache_that_answered_an_earlier_probe` failed without the fix. The script is `bugs/scripts/balancer_fails_locks_and_ranges.py`, in which each call now takes 0.1 s at most.
 
 **Cost.** A refused call takes four more round trips, or five if etcd is the store. If the server answers no probe, as while it starts or is cut off, the call waits 1 s before it dials again.
 While a balancer leads every new connection to such a server or to a stray, locks and large reads still fail after 10 s, since they can reach no server that may take them.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Naming only one run in a call. Behind an HTTP/2 proxy that deals calls out to two caches, a lone client's calls then took up to 10 s, and some failed. Now they take up to 1.5 s on a busy machine, against 0.1 s with 0.4.0: a new connection is still tried until its check reaches the run that was trusted last.

@@ -222,15 +222,12 @@ impl Upstream for EtcdSide {
         self.cache.mirror.trusted_run()
     }
 
-    fn shared_run(&self) -> u64 {
-        match self.shortcut {
-            Some(_) => self.cache.mirror.trusted_run(),
-            None => self.cache.mirror.shared_run(),
-        }
+    fn proven_runs(&self) -> Vec<u64> {
+        self.cache.mirror.proven_runs()
     }
 
-    async fn vouch_for(&self, channel: Channel, is_shared: bool) -> Option<u64> {
-        self.cache.mirror.vouch_for(channel, is_shared).await
+    async fn vouch_for(&self, channel: Channel) -> Option<u64> {
+        self.cache.mirror.vouch_for(channel).await
     }
 
     fn dedicated_channel(&self) -> Channel {

@@ -170,14 +170,13 @@ pub trait Upstream: Send + Sync + 'static {
         0
     }
 
-    /// The same for [`Upstream::channel`], which a balancer may have led to another server.
-    fn shared_run(&self) -> u64 {
-        0
+    /// The runs behind a balancer that have just proved to have that server's history.
+    fn proven_runs(&self) -> Vec<u64> {
+        Vec::new()
     }
 
-    /// What a call on `channel` should name, if its server proves to have the trusted one's history.
-    /// With `is_shared`, that becomes the [`Upstream::shared_run`] for a moment.
-    async fn vouch_for(&self, _channel: Channel, _is_shared: bool) -> Option<u64> {
+    /// The run of the server behind `channel`, if it proves to have that history.
+    async fn vouch_for(&self, _channel: Channel) -> Option<u64> {
         None
     }
 

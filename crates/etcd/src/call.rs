@@ -18,7 +18,7 @@ use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 use crate::grpc::{self, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
-use crate::route::Route;
+use crate::route::{Route, allowed_runs};
 use crate::tally::Tally;
 use crate::unsent::not_serving;
 use crate::{access, bulk};
@@ -57,9 +57,9 @@ impl<B: Backend> Call<B> {
         access::require(method.kind == Kind::Health || peer.caller.may_read())?;
         let route = Route::of(&head.headers)?;
         peer.caller.act_for(route.client);
-        if route.run != 0
-            && ![front.backend.cluster_uptime_id(), front.backend.run_id()].contains(&route.run)
-        {
+        let is_own =
+            |run| [front.backend.cluster_uptime_id(), front.backend.run_id()].contains(&run);
+        if route.run != 0 && !is_own(route.run) && !allowed_runs(&head.headers).any(is_own) {
             return Err(crate::unsent::other_run());
         }
         if route.needs_leader

@@ -24,7 +24,7 @@ use crate::call::Call;
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::metrics::Kind;
 use crate::revocable::RevocableBody;
-use crate::route::Route;
+use crate::route::{self, Route};
 use crate::{budget, bulk, cut_off, stray, unsent};
 
 /// How long a request may wait for some server to take it.
@@ -270,7 +270,7 @@ impl<B: Backend> Call<B> {
                 // The last resort, since clients' calls can hold up the probes.
                 (probed, upstream.trusted_run())
             } else {
-                (upstream.channel(), upstream.shared_run())
+                (upstream.channel(), upstream.trusted_run())
             };
             let body = RevocableBody::new(framed.clone());
             let sending = self.send_once(channel.clone(), run, path, body.clone());
@@ -297,7 +297,7 @@ impl<B: Backend> Call<B> {
             // A balancer has led this connection to another server than the one for probes.
             let is_misled = unsent::is_other_run(&failure);
             if is_misled && !was_vouched_for {
-                let vouching = upstream.vouch_for(channel.clone(), lane == Lane::Shared);
+                let vouching = upstream.vouch_for(channel.clone());
                 match timeout(patience, vouching).await {
                     Ok(run) => vouched = run.map(|run| (channel.clone(), run)),
                     Err(_) => dial_timeout *= 2,
@@ -347,6 +347,10 @@ impl<B: Backend> Call<B> {
             .header("te", "trailers")
             .body(tonic::body::Body::new(body))
             .expect("the path is a constant");
+        if let Authority::Upstream(upstream) = &self.front.authority {
+            let others = upstream.proven_runs().into_iter().filter(|&it| it != run);
+            route::allow_runs(request.headers_mut(), others);
+        }
         self.onward_route(run).write_to(request.headers_mut());
         let answer = match self.may_wait_for_ever {
             false => channel.clone().oneshot(request).await,

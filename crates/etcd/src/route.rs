@@ -10,6 +10,7 @@ const FROM_MEMBER: &str = "tidemark-from-member";
 const FROM_CACHE: &str = "tidemark-from-cache";
 const HISTORY: &str = "tidemark-member-history";
 const RUN: &str = "tidemark-run";
+const OTHER_RUN: &str = "tidemark-other-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const CLIENT: &str = "tidemark-client";
 const CONNECTION: &str = "tidemark-connection";
@@ -30,7 +31,7 @@ pub struct Route {
     /// that history may take the write.
     pub history: u64,
     /// The run of the server, or of its cluster, that the last cache trusts. No other may take the call,
-    /// since a proxy can lead one connection to several. Zero says nothing.
+    /// since a proxy can lead one connection to several, unless [`allow_runs`] adds it. Zero says nothing.
     pub run: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
@@ -93,6 +94,18 @@ impl Route {
             }
         }
     }
+}
+
+/// Lets the servers of `runs` take a request too.
+pub fn allow_runs(headers: &mut HeaderMap, runs: impl Iterator<Item = u64>) {
+    for run in runs.filter(|&run| run != 0) {
+        headers.append(OTHER_RUN, run.into());
+    }
+}
+
+/// What [`allow_runs`] has added.
+pub fn allowed_runs(headers: &HeaderMap) -> impl Iterator<Item = u64> {
+    (headers.get_all(OTHER_RUN).iter()).filter_map(|value| value.to_str().ok()?.parse().ok())
 }
 
 /// Zero if the header is missing or malformed.

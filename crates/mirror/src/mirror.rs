@@ -226,19 +226,18 @@ impl Mirror {
         self.upstream.members.preferred().probed_channel()
     }
 
-    /// What a call on [`Mirror::shared_channel`] should name, so that no other server takes it.
-    pub fn shared_run(&self) -> u64 {
-        self.upstream.members.preferred().shared_run()
+    /// The runs at that address that have just proved to have this history, and so may take a call too.
+    pub fn proven_runs(&self) -> Vec<u64> {
+        self.upstream.members.preferred().proven_runs()
     }
 
-    /// What a call on `channel` should name, if its server proves to have the trusted one's history.
-    /// With `is_shared`, that becomes the [`Mirror::shared_run`] for a moment.
-    pub async fn vouch_for(&self, channel: Channel, is_shared: bool) -> Option<u64> {
-        let vouching = self.upstream.members.vouch_for(channel, is_shared).await;
+    /// The run of the server behind `channel`, if it proves to have the trusted one's history.
+    pub async fn vouch_for(&self, channel: Channel) -> Option<u64> {
+        let vouching = self.upstream.members.vouch_for(channel).await;
         (vouching.inspect_err(|why| tracing::debug!("a server gets no calls: {why}"))).ok()
     }
 
-    /// What a call on any other connection should name.
+    /// What a call on [`Mirror::shared_channel`] should name, so that no other server takes it.
     pub fn trusted_run(&self) -> u64 {
         self.upstream.members.preferred().trusted_run()
     }

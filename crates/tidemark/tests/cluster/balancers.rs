@@ -1,14 +1,18 @@
-//! A cache's upstream is a TCP balancer, which leads new connections to another server than the probes.
+//! A cache's upstream is a balancer, which leads calls to another server than the probes.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow::Break;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_proto::v3electionpb::election_client::ElectionClient;
 use tidemark_proto::v3electionpb::{CampaignRequest, LeaderRequest};
 use tidemark_proto::v3lockpb::LockRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tokio::net::{TcpListener, TcpStream};
+use tower::ServiceExt;
 
 use crate::harness::*;
 use crate::strays::split_off;
@@ -118,4 +122,22 @@ async fn an_observer_does_not_stay_with_a_stray() {
     let mut leaders = election.observe(LeaderRequest { name }).await.unwrap();
     let leader = patiently("a leader", leaders.get_mut().message()).await;
     assert_eq!(leader.unwrap().unwrap().kv.unwrap().value, "true");
+}
+
+/// An HTTP/2 proxy deals out each call anew. This one turns to the other cache at each write.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_is_taken_by_a_cache_that_answered_an_earlier_probe() {
+    let mut cluster = Cluster::start(1, 2).await;
+    let caches = [0, 1].map(|at| cluster.caches[at].patient_etcd().channel);
+    let writes = Arc::new(AtomicUsize::new(0));
+    start_cache_behind(&mut cluster, &[], move |request| {
+        if request.uri().path().ends_with("/Put") {
+            writes.fetch_add(1, SeqCst);
+        }
+        let answer = caches[writes.load(SeqCst) % 2].clone().oneshot(request);
+        Break(answer.map(Result::unwrap).boxed())
+    })
+    .await;
+    cluster.ready().await;
+    cluster.caches[2].patient_etcd().put("/written", "").await;
 }

@@ -5,12 +5,11 @@
 
 use anyhow::{Context, ensure};
 use tidemark_history::Revision;
-use tokio::time::Instant;
 use tonic::transport::Channel;
 
 use super::Members;
 use super::connection::{Connection, Run};
-use crate::timing::{REPLAY_TIMEOUT, VOUCH_LIFETIME};
+use crate::timing::REPLAY_TIMEOUT;
 use crate::upstream::retry::Patience;
 
 /// Spares a server the search for the latest change.
@@ -18,10 +17,10 @@ const UP_TO_DATE: Revision = Revision(i64::MAX);
 
 impl Members {
     /// See [`crate::Mirror::vouch_for`].
-    pub async fn vouch_for(&self, channel: Channel, is_shared: bool) -> anyhow::Result<u64> {
+    pub async fn vouch_for(&self, channel: Channel) -> anyhow::Result<u64> {
         let member = self.preferred();
         let control = member.trusted_control().context("no server is trusted")?;
-        let (_, trusted) = (*control.trusted_at.lock()).context("no server is trusted")?;
+        let (era, trusted) = (*control.trusted_at.lock()).context("no server is trusted")?;
         let (url, patience) = (member.address(), Patience::new(REPLAY_TIMEOUT));
         let other = Connection::open(channel, url, patience, &self.keys, &self.connections).await?;
         let run = Run::of(&other.greeted);
@@ -39,9 +38,7 @@ impl Members {
             theirs.cluster_id == ours.cluster_id && theirs.revision >= ours.revision,
             "it serves another history"
         );
-        if is_shared {
-            *member.vouched_for.lock() = Some((run.id, Instant::now() + VOUCH_LIFETIME));
-        }
+        member.note_proof(run.id, era);
         Ok(run.id)
     }
 }

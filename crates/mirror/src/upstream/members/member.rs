@@ -18,7 +18,7 @@ use super::learning::Place;
 use super::trust::Candidate;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT, VOUCH_LIFETIME};
 use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::{Unsuitable, check_identity};
 
@@ -72,10 +72,10 @@ pub struct Member {
     pub(super) candidate: Mutex<Weak<Candidate>>,
     /// With the serial number of the trusted connection for probes that it was made beside, if any.
     passing_on: Mutex<(Option<u64>, Channel)>,
-    /// The run that this connection was last found to reach, and until when it may take calls.
-    pub(super) vouched_for: Mutex<Option<(u64, Instant)>>,
     redials: AtomicU64,
     trusted_run: AtomicU64,
+    /// The runs at this address that have proved to have the history of an era, and when they last did.
+    proven_runs: Mutex<Vec<(u64, Era, Instant)>>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
     /// Its latest answer was a vote for a history that the mirror does not follow.
@@ -106,9 +106,9 @@ impl Member {
             dialer: dialer.clone(),
             connections: connections.clone(),
             passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
-            vouched_for: Mutex::default(),
             redials: 0.into(),
             trusted_run: 0.into(),
+            proven_runs: Mutex::default(),
             control,
             last_trusted: Mutex::default(),
             first_unrecorded: Mutex::default(),
@@ -147,6 +147,7 @@ impl Member {
     /// Notes that `answer` has come over `connection` from the history of `era`.
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
         self.trusted_run.store(answer.widest_run(), Relaxed);
+        self.note_proof(answer.widest_run(), era);
         *connection.trusted_at.lock() = Some((era, answer.run));
         (connection.cluster_uptime_id).store(answer.cluster_uptime_id, Relaxed);
         *self.last_trusted.lock() = Some(connection.clone());
@@ -209,12 +210,17 @@ impl Member {
         self.trusted_run.load(Relaxed)
     }
 
-    /// See [`crate::Mirror::shared_run`].
-    pub fn shared_run(&self) -> u64 {
-        match *self.vouched_for.lock() {
-            Some((run, until)) if Instant::now() < until => run,
-            _ => self.trusted_run(),
-        }
+    pub(super) fn note_proof(&self, run: u64, era: Era) {
+        let mut runs = self.proven_runs.lock();
+        runs.retain(|it| it.0 != run && it.1 == era && it.2.elapsed() < VOUCH_LIFETIME);
+        runs.push((run, era, Instant::now()));
+    }
+
+    /// See [`crate::Mirror::proven_runs`].
+    pub fn proven_runs(&self) -> Vec<u64> {
+        let runs = self.proven_runs.lock();
+        let recent = runs.iter().filter(|it| it.2.elapsed() < VOUCH_LIFETIME);
+        recent.map(|it| it.0).collect()
     }
 
     /// See [`crate::Mirror::test_for_replacement`].
