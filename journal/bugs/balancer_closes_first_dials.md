@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** `ready` has enough retries for one dial to mark every cache down, and then a backup server. That is HAProxy itself, which takes the connection again into `starting`.
 
-**Test.** `bugs/scripts/balancer_closes_first_dials.py`, which needs HAProxy and ran with 2.6.12. No dial is closed now, also with 1, 2 or 8 nodes, or with the proxy protocol. The held ones are answered as soon as before.
+**Test.** `deploy::the_balancer_holds_a_dial_that_comes_before_it_has_noticed_an_outage` failed without the fix. The script is `bugs/scripts/balancer_closes_first_dials.py`, which needs HAProxy and ran with 2.6.12. No dial is closed now, also with 1, 2 or 8 nodes, or with the proxy protocol. The held ones are answered as soon as before.
 
 **Cost.** Those few connections pass through HAProxy twice for as long as they last. The file names each cache in one more line.
 

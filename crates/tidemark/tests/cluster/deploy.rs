@@ -1,5 +1,8 @@
 //! The files under `deploy/` fit the binary.
 
+use std::process::Command;
+use std::time::Duration;
+
 use crate::harness::*;
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
@@ -83,4 +86,31 @@ async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
     );
     let error = run(&[]).await;
     assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
+}
+
+#[tokio::test]
+async fn the_balancer_holds_a_dial_that_comes_before_it_has_noticed_an_outage() {
+    let cluster = Cluster::start(1, 1).await;
+    let (cache, listen) = (&cluster.caches[0], format!("{}:7690", cluster.stores[0].ip));
+    let config = Command::new(format!("{DEPLOY}/../scripts/haproxy-config"))
+        .arg(&listen)
+        .args([&cache.url.replace("http://", ""); 3])
+        .output();
+    let file = cluster.path().join("haproxy.cfg");
+    std::fs::write(&file, config.unwrap().stdout).unwrap();
+    let mut haproxy = Command::new("setpriv");
+    haproxy.args(["--pdeathsig", "KILL", "haproxy", "-db", "-n", "100", "-f"]);
+    let _haproxy = Process::spawn(haproxy.arg(file), &cluster.path().join("haproxy.log"));
+    let security = cluster.administrator.load().unwrap();
+    let client = Http::new(&security, &format!("http://{listen}"));
+    until("the balancer", async || {
+        client.try_get("/livez").await.is_ok()
+    })
+    .await;
+    cache.kill();
+    let mut dial = std::pin::pin!(client.try_get("/livez"));
+    let early = tokio::time::timeout(Duration::from_secs(1), &mut dial).await;
+    assert!(early.is_err(), "the connection was closed");
+    cache.start();
+    assert_eq!(dial.await.unwrap().status, 200);
 }
