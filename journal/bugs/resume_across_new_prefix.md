@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Each prefix had a record of its own, so that several tenants could share a store. A request does not say which prefix its revision was served under, and nothing told a change from a second tenant.
 
-**Fix.** All caches share one record, in which `/registry/` is implied. So another prefix is another definition of every collection. Tenants say that they are tenants: `--tenant` names their record, and the prefix that it implies. A cache with another prefix than its tenant's writes nothing until it serves a list or a watch, so a mistyped one, or one for etcd's clients, disturbs nobody, or [only until it refuses reads](refusing_cache_disputes_for_good.md) if it has served one on an empty store.
+**Fix.** All caches share one record, in which `/registry/` is implied. So another prefix is another definition of every collection. Tenants say that they are tenants: `--tenant` names their record, and the prefix that it implies. A cache with another prefix than its tenant's writes nothing until it serves a list, a watch or [a get](get_then_watch_crosses_prefix.md), so a mistyped one, or one for etcd's clients, disturbs nobody, or [only until it refuses reads](refusing_cache_disputes_for_good.md) if it has served one on an empty store.
 
 **Test.** `no_watch_resumes_across_a_change_of_prefix` in `crates/tidemark/tests/cluster/http_api/definitions.rs`. The test after it covers tenants and mistyped prefixes. Two tests in `wrong_prefix.rs` resume under another prefix from before any cache served it, so they now give `--tenant`.
 

@@ -34,6 +34,8 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     }
     let (found, revision) = (found.cloned(), snapshot.revision);
     drop((view, snapshot));
+    // The client may go on to watch from the object's revision, or from that of a 404.
+    call.wait_until_cleared(revision).await?;
     let mut renderer = call.read.renderer();
     prepare::few(found.as_slice(), &mut renderer)?;
     let encoding = renderer.format().encoding;

@@ -249,8 +249,7 @@ impl HttpApi {
 async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, Status> {
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
     let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
-    let is_get = matches!(call.read.verb, Verb::Get(_));
-    if call.shown.is_none() && !is_get {
+    if call.shown.is_none() {
         call.wait_for_definitions().await?;
     }
     call.rule_out_misplaced().await?;

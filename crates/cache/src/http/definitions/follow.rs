@@ -223,7 +223,7 @@ impl HttpApi {
                 Ok(Ok(Outcome::Recorded(record, read_at))) => (Some(record), Some(read_at)),
                 Ok(Ok(Outcome::Refused(record, why))) => {
                     if !std::mem::replace(&mut has_warned, true) {
-                        tracing::warn!(key = ?definitions.key, why, "cannot record the definitions of the collections, so lists and watches get 429 unless the key has their definition and no other");
+                        tracing::warn!(key = ?definitions.key, why, "cannot record the definitions of the collections, so reads over HTTP get 429 unless the key has their definition and no other");
                     }
                     (record, None)
                 }

@@ -43,7 +43,7 @@ pub struct Definitions {
     takes_part_from_start: bool,
     knowledge: watch::Sender<Knowledge>,
     pub(super) lease: Lease,
-    /// Whether a list or a watch has been asked for, and not refused for a wrong prefix.
+    /// Whether a read has been asked for, and not refused for a wrong prefix.
     is_used: AtomicBool,
     /// Whether any of the limits is unheard. Every write of a watcher reads it, so it takes no lock.
     has_unheard: AtomicBool,
@@ -101,12 +101,12 @@ impl Definitions {
         self.knowledge.borrow().limits().is_some()
     }
 
-    /// Whether a list or a watch would have to wait for more than one read of the record.
+    /// Whether a read would have to wait for more than one read of the record.
     pub fn hold_up_reads(&self) -> bool {
         !self.are_known() && self.takes_part_from_start
     }
 
-    /// Why the cache can serve no list or watch, if it may not read the record.
+    /// Why the cache can serve no read, if it may not read the record.
     pub fn denial(&self) -> Option<String> {
         let key = String::from_utf8_lossy(&self.key);
         (self.is_denied.load(Relaxed)).then(|| {
@@ -160,7 +160,7 @@ impl HttpApi {
 }
 
 impl Call {
-    /// Waits until the cache may serve lists and watches at all.
+    /// Waits until the cache may hand out revisions at all.
     pub async fn wait_for_definitions(&self) -> Result<(), Status> {
         let definitions = &self.api.definitions;
         if !definitions.are_known() {

@@ -146,6 +146,21 @@ async fn no_watch_resumes_across_a_change_of_prefix() {
 }
 
 #[tokio::test]
+async fn no_watch_from_the_revision_of_a_get_crosses_a_change_of_prefix() {
+    for (name, status) in [("b", 200), ("a", 404)] {
+        let cluster = start_with_two_prefixes(&["--prefix=/moved/"]).await;
+        let (old, new) = (cluster.caches[0].http(), cluster.caches[1].http());
+        old.json(PODS).await;
+        let got = new.get(&format!("/api/v1/namespaces/default/pods/{name}")).await;
+        assert_eq!(got.status, status);
+        let revision = got.headers["tidemark-revision"].to_str().unwrap();
+        let mut watch = old.watch(&watch_path(revision.parse().unwrap(), "")).await;
+        cluster.stores[0].etcd().put_pod("c", "n1").await;
+        assert_eq!(watch.next_change().await["object"]["code"], 410);
+    }
+}
+
+#[tokio::test]
 async fn a_cache_disputes_nothing_while_it_refuses_reads_for_its_prefix() {
     let mut cluster = Cluster::start(1, 1).await;
     let url = cluster.stores[0].url.clone();
@@ -542,10 +557,11 @@ async fn a_cache_whose_definition_has_been_dropped_hands_out_no_later_revision()
     new.ready().await;
     let key = "/registry/example.com/tasks/a/late";
     cluster.stores[0].etcd().put(key, r#"{"host":"n1"}"#).await;
-    let (listed, event) = tokio::join!(http.get(&on_n1), watch.next());
+    let late = "/apis/example.com/v1/namespaces/a/tasks/late";
+    let (listed, got, event) = tokio::join!(http.get(&on_n1), http.get(late), watch.next());
     assert_eq!(
-        (listed.status, &event["object"]["code"]),
-        (429, &json!(429))
+        (listed.status, got.status, &event["object"]["code"]),
+        (429, 429, &json!(429))
     );
     assert_eq!(watch.try_next().await.unwrap(), None);
 
