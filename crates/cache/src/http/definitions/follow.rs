@@ -119,7 +119,8 @@ impl Definitions {
         };
         let revision = Revision(answer.header.unwrap_or_default().revision);
         let stored = answer.kvs.pop();
-        let found = match stored.as_ref().map(|it| serde_json::from_slice(&it.value)) {
+        let decoded = (stored.as_ref()).map(|it| Record::decode(&it.value, it.mod_revision));
+        let found = match decoded {
             Some(Err(why)) => {
                 return Ok(Outcome::Refused(Some(Record::default()), why.to_string()));
             }

@@ -58,6 +58,14 @@ impl Sightings {
 }
 
 impl Record {
+    /// Reads a value that was written at `mod_revision`.
+    pub fn decode(value: &[u8], mod_revision: i64) -> serde_json::Result<Self> {
+        let mut record: Self = serde_json::from_slice(value)?;
+        // No drop is later than the write that notes it, unless the key was copied from another store.
+        (record.0.values_mut()).for_each(|it| it.since = it.since.min(mod_revision));
+        Ok(record)
+    }
+
     /// Whether a cache that reads it learns of `own`, or takes that for granted.
     pub fn has(&self, own: &Meaning) -> bool {
         let entry = self.0.get(&own.name);

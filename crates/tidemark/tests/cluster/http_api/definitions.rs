@@ -151,7 +151,9 @@ async fn no_watch_from_the_revision_of_a_get_crosses_a_change_of_prefix() {
         let cluster = start_with_two_prefixes(&["--prefix=/moved/"]).await;
         let (old, new) = (cluster.caches[0].http(), cluster.caches[1].http());
         old.json(PODS).await;
-        let got = new.get(&format!("/api/v1/namespaces/default/pods/{name}")).await;
+        let got = new
+            .get(&format!("/api/v1/namespaces/default/pods/{name}"))
+            .await;
         assert_eq!(got.status, status);
         let revision = got.headers["tidemark-revision"].to_str().unwrap();
         let mut watch = old.watch(&watch_path(revision.parse().unwrap(), "")).await;
@@ -319,6 +321,28 @@ async fn a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_
     for query in ["", "&watch=true&timeoutSeconds=1"] {
         let answer = http.get(&format!("{TASKS}?{ON_N1}{query}")).await;
         assert!(expect_status(&answer, 429).contains("cannot record"));
+    }
+}
+
+#[tokio::test]
+async fn a_record_copied_from_a_store_at_a_later_revision_expires_only_what_came_before_the_copy() {
+    let cluster = start_with_tasks().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let before = revision_of(&cache.http().json(TASKS).await);
+    cache.kill();
+    let key = "tidemark_definitions1_registry";
+    let mut record: Value = serde_json::from_slice(store.get(key).await.unwrap().as_ref()).unwrap();
+    record["example.com/v1/tasks"]["since"] = json!(before + 1_000_000);
+    store.put(key, record.to_string()).await;
+    cache.start();
+    cache.ready().await;
+    let listed = revision_of(&cache.http().json(TASKS).await);
+    // The second of these writes the record again.
+    for more in ["", "selectable = ['wish']"] {
+        declare(&cluster, "own", more);
+        cache.restart().await;
+        assert!(!has_expired(&cluster, cache, ON_N1, listed).await, "{more}");
+        assert!(has_expired(&cluster, cache, ON_N1, before).await, "{more}");
     }
 }
 
