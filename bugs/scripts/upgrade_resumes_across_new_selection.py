@@ -1,7 +1,8 @@
 """Right: the promises hold across an upgrade, so a client that lists and then follows its watch holds what a list gives, or is told 410.
 
-The --collections file does not change. It gives a field a fallback that has a default. An informer lists at a cache of 0.4.0 ($RELEASED),
-the cache is upgraded, and the informer resumes. CONTROL=1 begins with this release.
+The --collections file does not change. It gives a field a fallback that has a default. One of two caches has been upgraded. An informer lists at
+the other, of 0.4.0 ($RELEASED), and resumes once that is upgraded too. CONTROL=1: both begin with this release.
+ALONE=1 leaves the first cache out, and the resume is then refused.
 A cache of 0.4.0 leaves nothing in the store. So without $RELEASED, the informer begins with what that release lists: the one object.
 """
 
@@ -27,6 +28,8 @@ defaults = { "spec.class" = "batch" }
 def check(rig):
     rig.store()
     (rig.dir / "tasks.toml").write_text(FILE)
+    if os.environ.get("ALONE") != "1":
+        rig.cache(FULL2, "--collections", "tasks.toml")
     kv = Kv(STORE)
     held = {"a"}, kv.put("/registry/e.com/tasks/d/a", '{"metadata":{"name":"a"},"spec":{}}')
     if FIRST:

@@ -10,4 +10,17 @@ Once all caches are upgraded from 0.4.0, restart the clients that select by a fi
 
 **Cause.** This release corrects how [fallbacks](fallback_ignores_its_field.md), [lists and objects](field_of_wrong_type_reads_as_default.md), [aliases](declared_alias_selects_nothing.md) and [annotations](annotation_field_hides_newer_pods.md) are read. A client keeps what 0.4.0 wrongly gave it until it lists again. Caches of 0.4.0 take no part in the [record of definitions](resume_across_new_definition.md), so the same holds if the file changes while one of them runs.
 
-**Tried and failed.** I built nothing. Refusing resumes from before a field's first record would pass the script, but would help only the clients of the first cache that is upgraded. The other caches go on handing out later revisions, and leave no trace. A resume from one of those is the same request, on the same store, as one from an upgraded cache. To refuse it, a cache would have to refuse every resume by a declared field, for good.
+**Fixed in part.** If a field's fallback has a default or a fallback, the declaration alone shows that 0.4.0 misread it. The first upgraded cache now records such a field as changed, so a resume by it from before then gets 410. That covers a single cache, and caches that are all stopped for the upgrade. Other fields' watchers resume as before. The test is `a_resume_from_before_the_first_record_expires_only_if_0_4_0_read_its_field_otherwise`, which failed without this, and the script's case `ALONE=1`.
+
+**Tried and failed.** That fix, built and run, does not help in a rolling upgrade, which the script now shows. No cache can tell these two runs apart:
+
+| | Lawful | Faulty |
+| --- | --- | --- |
+| 1 | Cache A of this release records the field | The same |
+| 2 | An object is written at revision R | The same |
+| 3 | A client lists at R, at cache B of this release | It lists at R, at cache B of 0.4.0 |
+| 4 | B stops, and the client resumes from R at A | The same |
+
+B writes nothing in either run, so A gets the same request on the same store. If B of this release left a mark, a third run would have both kinds of B, and the same request from a client of each. The member that B follows sees its release, but etcd keeps no such thing. So A would have to refuse the lawful resume too, for good.
+
+The other corrections cannot be told even before the first record. Whether a field held a list or an object, or a pod did not convert, depends on versions that may be compacted. Refusing all of them would make every client of a declared field list again at the upgrade. A field that is declared by its alias now has Kubernetes' own meaning, which no cache records.

@@ -17,6 +17,8 @@ pub struct Meaning {
     pub text: String,
     /// The text that it has unless a declaration or another root says otherwise, if Kubernetes has this name.
     pub built_in: Option<String>,
+    /// Whether 0.4.0, which recorded no meanings, is known to have read the same declaration otherwise.
+    pub was_misread: bool,
     collection: CollectionId,
     field: Option<FieldId>,
 }
@@ -66,6 +68,7 @@ impl Collection {
             name,
             text,
             built_in: None,
+            was_misread: false,
             collection: self.id,
             field,
         };
@@ -77,11 +80,15 @@ impl Collection {
             };
             let sources = self.with_fallbacks(position).map(|it| &self.fields[it]);
             let text = json!(Vec::from_iter(sources.map(|it| [&it.path, &it.default])));
-            Some(meaning(
-                format!("{resource} {name}"),
-                text.to_string(),
-                Some(field),
-            ))
+            let was_misread = match self.fields[position].fallbacks[..] {
+                [] => false,
+                [only] => !self.fields[only].default.is_empty(),
+                _ => true,
+            };
+            Some(Meaning {
+                was_misread,
+                ..meaning(format!("{resource} {name}"), text.to_string(), Some(field))
+            })
         });
         fields
             .chain([meaning(resource.clone(), self.meaning(), None)])
