@@ -1,13 +1,17 @@
-# Two tenants whose names differ only in `/` and `_` share a record
+# Two tenants whose names differ only in `/` and `_` shared a record
 
-Status: open.
-
-Choose values of `--tenant` that still differ when each `/` is read as `_`.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** Caches with `--tenant /team/a/` and `--tenant /team_a/` declared the same kind. They disputed it for good, and each resume got 410.
 
-**Cause.** The record's key is the tenant with each `/` replaced by `_`, so both use `tidemark_definitions1_team_a`.
+**Cause.** The record's key was the tenant with each `/` replaced by `_`, so both used `tidemark_definitions1_team_a`.
 
-**Tried and failed.** Nothing was tried: it was found just before the release.
+**Fix.** In a tenant that has a `_`, that and `%` are percent-encoded, and its key ends in `_`, which no other does. All other tenants keep their keys.
+
+**Test.** `no_two_tenants_share_a_key` in `crates/cache/src/http/definitions/mod.rs`, which failed without the fix.
+
+**Cost.** A tenant with a `_` begins a new record. No release had `--tenant`, so only an unreleased build can have written the old one.
+
+**Tried and failed.** Nothing.

@@ -83,7 +83,7 @@ impl Definitions {
         let own = catalog.meanings(tenant);
         let [tenant, root] = [tenant, root].map(|it| it.trim_end_matches('/'));
         Self {
-            key: format!("{KEY_PREFIX}{}", tenant.replace('/', "_")).into(),
+            key: key_of(tenant),
             takes_part_from_start: root == tenant && !own.iter().all(Meaning::is_built_in),
             knowledge: watch::Sender::new(Knowledge::None),
             lease: Lease::new(tidemark_net::time_suspended),
@@ -141,6 +141,15 @@ impl Definitions {
             *self.wide_lists.lock() = HashMap::new();
         }
     }
+}
+
+/// `tenant` has no slash at its end, so only the keys of tenants with an underscore end in one.
+fn key_of(tenant: &str) -> Bytes {
+    let name = match tenant.contains('_') {
+        true => tenant.replace('%', "%25").replace('_', "%5F") + "_",
+        false => tenant.to_owned(),
+    };
+    format!("{KEY_PREFIX}{}", name.replace('/', "_")).into()
 }
 
 fn has_dispute(limits: &[(usize, Validity)]) -> bool {
@@ -316,4 +325,19 @@ impl Call {
         }
         Ok(combined)
     }
+}
+
+#[test]
+fn no_two_tenants_share_a_key() {
+    let catalog = Catalog::new("/registry/", "").unwrap();
+    let key = |tenant| Definitions::new(tenant, tenant, &catalog).key;
+    assert_eq!(key("/registry/"), "tidemark_definitions1_registry");
+    assert_eq!(key("/team/a%"), "tidemark_definitions1_team_a%");
+    assert_eq!(key("/team_a"), key("/team_a/"));
+    let tenants = [
+        "/a/b/c", "/a_b/c", "/a/b_c", "/a_b_c", "_a/b/c", "/a%5Fb/c", "/a%5Fb_c", "/a/b/c_",
+    ];
+    let keys = HashSet::from(tenants.map(key));
+    assert_eq!(keys.len(), tenants.len());
+    assert!(keys.iter().all(|key| HttpApi::is_own_key(key)));
 }
