@@ -1,7 +1,7 @@
 """An informer that resumes at a cache in front of kube-apiserver ends up with what a new list gives, or is told "too old".
 
-kube-apiserver and the cache restart with another --etcd-prefix and --prefix, under which a cluster has run before. The informer's
-certificate is good for both. CONTROL=1: the prefix stays the same.
+kube-apiserver and the cache restart with another --etcd-prefix and --prefix, under which a cluster has run before, with a cache.
+The informer's certificate is good for both. CONTROL=1: the prefix stays the same. FIRST=1: that cluster had no cache, and the resume is refused.
 """
 
 from rig import *
@@ -24,6 +24,10 @@ def check(rig):
     rig.start_etcd()
     start("/moved")
     rig.write(MAPS, {"metadata": {"name": "new"}})
+    if os.environ.get("FIRST") != "1":
+        rig.start_cache()
+        listed()
+        rig.kill(rig.cache)
     rig.kill(rig.api)
     start("/registry")
     rig.write(MAPS, {"metadata": {"name": "old"}})

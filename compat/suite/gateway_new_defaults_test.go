@@ -99,6 +99,33 @@ func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing
 	assert.Equal(t, "410", z.outcomeOf(sets, z.open(strings.Replace(resume, first, z.cache, 1))))
 }
 
+// The informer may come from the caches of another prefix, but only if those were there first.
+func TestGatewayResumesNothingFromBeforeItsPrefixHadCachesIfAnotherHad(t *testing.T) {
+	t.Parallel()
+	for _, hadOther := range []bool{false, true} {
+		z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 1))
+		store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+		if hadOther {
+			sure(store.Put(t.Context(), "tidemark_defaults_former", "any release"))
+		}
+		const maps = inDefault + "configmaps"
+		z.write("POST", maps, `{"metadata":{"name":"s"}}`)
+		before := maps + "?watch=1&resourceVersion=" + z.revision()
+		cache := z.StartCaches(1)[0]
+		z.cache = cache.HTTP
+		listed := z.listedAt(maps)
+		expected := map[bool]string{false: "MODIFIED", true: "410"}[hadOther]
+		assert.Equal(t, expected, z.outcomeOf(maps, z.open(z.cache+before)))
+
+		sure(store.Put(t.Context(), "tidemark_defaults_later", "any release"))
+		cache.Crash()
+		cache.Launch().Await()
+		z.listedAt(maps)
+		assert.Equal(t, expected, z.outcomeOf(maps, z.open(z.cache+before)))
+		assert.Equal(t, "MODIFIED", z.outcomeOf(maps, z.open(listed)))
+	}
+}
+
 // A move leaves its source read-only, so the record of other defaults cannot be replaced.
 func TestGatewayListsFromAReadOnlyStoreAndResumesNothingFromOtherDefaults(t *testing.T) {
 	t.Parallel()

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::Revision;
+use tidemark_history::{KeyRange, Revision};
 use tidemark_mirror::{Mirror, Need};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -130,14 +130,16 @@ impl DefaultsRecord {
             let is_new = written_at > *read_before.get_or_insert(written_at);
             match found.defaults == defaults {
                 true if have_changed && is_new => return Ok(written_at),
-                // The first record notes no change.
-                true if !have_changed => return Ok(if found.version > 1 { written_at } else { 0 }),
+                true if !have_changed && found.version > 1 => return Ok(written_at),
+                true if !have_changed => return change_in_first_record(mirror, written_at).await,
                 _ => {}
             }
             let replacing = self.replace(mirror, &found, defaults, found.is_contested);
             if let Some(revision) = replacing.await? {
-                let is_change = have_changed || written_at > 0;
-                return Ok(if is_change { revision } else { 0 });
+                return match have_changed || written_at > 0 {
+                    true => Ok(revision),
+                    false => change_in_first_record(mirror, revision).await,
+                };
             }
         }
     }
@@ -233,4 +235,23 @@ impl DefaultsRecord {
         let header = outcome.header.filter(|_| outcome.succeeded);
         Ok(header.map(|it| it.revision))
     }
+}
+
+/// A prefix's first record notes no change, which gives zero, unless another prefix had one before.
+/// Clients may then have come from there, with that prefix's objects.
+async fn change_in_first_record(mirror: &Mirror, written_at: i64) -> tonic::Result<i64> {
+    let all = KeyRange::prefix(DEFAULTS_KEY_PREFIX.as_bytes());
+    let read = RangeRequest {
+        key: all.start,
+        range_end: all.end.unwrap_or_default(),
+        keys_only: true,
+        ..RangeRequest::default()
+    };
+    let records = match KvClient::new(mirror.shared_channel()).range(read).await {
+        // The cache's user may have the right to its own key alone.
+        Err(why) if is_refused_write(&why) => return Ok(0),
+        answer => answer?.into_inner().kvs,
+    };
+    let is_change = records.iter().any(|it| it.create_revision < written_at);
+    Ok(if is_change { written_at } else { 0 })
 }
