@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** A tenant with a `_` begins a new record. No release had `--tenant`, so only an unreleased build can have written the old one.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Nothing. In front of kube-apiserver the same mistake is [still open](prefixes_share_a_key.md).

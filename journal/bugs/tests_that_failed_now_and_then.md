@@ -31,5 +31,5 @@ at its own death. It now starts them through `setpriv`, which needs no fork.
 test now allows for those reads. A second reader found that [weaker](loosened_checks.md#what-a-second-reader-found-weaker).
 
 `a_node_is_told_the_same_about_the_past…` compares two clusters, and failed in 11 of 150 runs. A member begins its index by owner up to 100 ms after it serves. In one cluster the test had compacted
-by then, so that member answered "too old" where the other still knew that the node's pods were unchanged. Other nodes' objects played no part. The test now has each member cut a slice before it
+by then, so that member answered "too old" where the other still knew that the node's pods were unchanged. Other nodes' objects played no part, and that 410 is [still open](new_member_forgets_idle_owner.md). The test now has each member cut a slice before it
 writes, keeps its assertions, and passed 300 of 300 runs. A second reader found that [weaker](loosened_checks.md#what-a-second-reader-found-weaker).
