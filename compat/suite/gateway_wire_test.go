@@ -85,7 +85,24 @@ func (c wireCase) send(t *testing.T, client *http.Client, server string) (*http.
 	return client.Transport.RoundTrip(request)
 }
 
+// ask repeats a watch whose one second ran out inside a starved kube-apiserver before it could begin. That has no answer
+// to compare. The cache has no such error of its own, and isFromMemory is always that of the first try.
 func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer wireAnswer, isFromMemory bool) {
+	began := time.Now()
+	answer, isFromMemory = c.askOnce(t, client, server)
+	for range 3 {
+		hasExpired := strings.Contains(strings.Join(answer.Body, ""), "context deadline exceeded")
+		if isFromMemory || !hasExpired || !strings.Contains(c.target, "timeoutSeconds=1") || time.Since(began) < time.Second {
+			break
+		}
+		t.Logf("%s ran out of time in kube-apiserver", c)
+		began = time.Now()
+		answer, _ = c.askOnce(t, client, server)
+	}
+	return answer, isFromMemory
+}
+
+func (c wireCase) askOnce(t *testing.T, client *http.Client, server string) (answer wireAnswer, isFromMemory bool) {
 	response, err := c.send(t, client, server)
 	if err != nil {
 		return wireAnswer{Body: []string{err.Error()}}, false
@@ -215,7 +232,9 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 		kubectl("", "label configmap -n wire one two a=b n=2")
 		// A read of one name is rightly passed on once its review is 0.5 s late, and reviews queue behind this test's own
 		// requests. So one cache needs none. The other reviews each read where kube-apiserver hides its flags.
-		cache, reviewing := plane.StartCaches(1, "--gzip=always", "--authorization-mode=Node,RBAC")[0], plane.StartCaches(1, "--gzip=always")[0]
+		// An exact list from before the window is rightly passed on too, and a slow run outlasts the usual 60 s.
+		flags := []string{"--gzip=always", "--window-age=1h"}
+		cache, reviewing := plane.StartCaches(1, append(flags, "--authorization-mode=Node,RBAC")...)[0], plane.StartCaches(1, flags...)[0]
 		for _, cache := range []*harness.Server{cache, reviewing} {
 			awaitFromMemory(t, clientOver(t, plane, "h2"), cache, []string{"v1/configmaps", "v1/namespaces", "example.com/v1/wires"})
 		}
@@ -223,40 +242,31 @@ func TestGatewayIsInvisibleOnTheWire(t *testing.T) {
 		// An exact list from before the cache followed its kind is passed on, and the cache's first read writes a key.
 		revision := newZoo(t, plane).revision()
 
-		var comparisons sync.WaitGroup
-		turns := make(chan bool, 64)
-		for _, protocol := range httpProtocols {
-			client := clientOver(t, plane, protocol)
-			for _, c := range wireCases(revision) {
-				turns <- true
-				comparisons.Go(func() {
-					defer func() { <-turns }()
-					theirs, _ := c.ask(t, client, plane.URL())
-					for _, server := range []*harness.Server{cache, reviewing} {
-						ours, isFromMemory := c.ask(t, client, server.HTTP)
-						if difference := gocmp.Diff(theirs, ours); difference != "" {
-							t.Errorf("%s over %s, reviewing: %t (-kube-apiserver +cache)\n%.900s", c, protocol, server == reviewing, cmp.Or(changedLines(difference), difference))
+		compare := func(atOnce int, cases []wireCase, mustServe *harness.Server, servers ...*harness.Server) {
+			var comparisons sync.WaitGroup
+			turns := make(chan bool, atOnce)
+			for _, protocol := range httpProtocols {
+				client := clientOver(t, plane, protocol)
+				for _, c := range cases {
+					turns <- true
+					comparisons.Go(func() {
+						defer func() { <-turns }()
+						theirs, _ := c.ask(t, client, plane.URL())
+						for _, server := range servers {
+							ours, isFromMemory := c.ask(t, client, server.HTTP)
+							if difference := gocmp.Diff(theirs, ours); difference != "" {
+								t.Errorf("%s over %s, reviewing: %t (-kube-apiserver +cache)\n%.900s", c, protocol, server == reviewing, cmp.Or(changedLines(difference), difference))
+							}
+							assert.True(t, isFromMemory || !c.fromMemory || server != mustServe, "%s was passed on, reviewing: %t", c, server == reviewing)
 						}
-						assert.True(t, isFromMemory || !c.fromMemory || server == reviewing, "%s was passed on", c)
-						// A review changes nothing about a request that is passed on anyway.
-						if !isFromMemory {
-							break
-						}
-					}
-				})
+					})
+				}
 			}
+			comparisons.Wait()
 		}
-		comparisons.Wait()
-
-		// With nothing in the way of its reviews, the other cache answers those reads from memory too.
-		for _, protocol := range httpProtocols {
-			client := clientOver(t, plane, protocol)
-			for _, c := range slices.DeleteFunc(wireCases(revision), func(c wireCase) bool { return !c.fromMemory }) {
-				response := sure(c.send(t, client, reviewing.HTTP))
-				assert.NotEmpty(t, response.Header.Get(fromMemoryHeader), "%s was passed on after its review", c)
-				response.Body.Close()
-			}
-		}
+		compare(64, wireCases(revision), cache, cache, reviewing)
+		// With less in the way of its reviews, the other cache answers those reads from memory too.
+		compare(8, slices.DeleteFunc(wireCases(revision), func(c wireCase) bool { return !c.fromMemory }), reviewing, reviewing)
 
 		// More endless watches than kube-apiserver takes on one connection hold up nothing.
 		client := clientOver(t, plane, "h2")
