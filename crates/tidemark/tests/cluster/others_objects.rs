@@ -115,8 +115,11 @@ async fn a_node_is_told_the_same_about_the_past_whether_or_not_other_nodes_objec
     let (with, without) = tokio::join!(told_to_n1(true), told_to_n1(false));
     let differing = Vec::from_iter(with.iter().zip(&without).filter(|(a, b)| a != b));
     assert!(differing.is_empty(), "{differing:#?}");
-    let own_watch = &with[1].1;
-    assert_eq!((own_watch.0, &own_watch.2), (200, &Value::Null));
+    // The edge's answer needs an index that the member began before the compaction.
+    for told_by_one_cache in with.chunks(with.len() / 2) {
+        let (asked, (status, _, event)) = &told_by_one_cache[1];
+        assert_eq!((*status, event), (200, &Value::Null), "{asked}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
