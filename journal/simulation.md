@@ -155,5 +155,5 @@ Overrules, members that move and replaced processes are simulated [without cache
 ## An operator who lost time
 
 Once a lone member [waited 2.5 s longer](bugs/former_sole_voter_serves_alone.md) at its start, seed 564 failed. That member restarted as the faults ended, and the operator had 7 s left to grow the
-cluster to five. It chose a random machine for each step, most of which were no members yet, and was late by a fraction of a second. It still chooses among all machines, so that every member must take its requests in time. But after the faults it no longer
-rests once it has asked a machine that is no member. The limit, the goal and all that it does during the faults are as before.
+cluster to five. It chose a random machine for each step, most of which were no members yet, and was late by a fraction of a second. For a while it skipped its rest after asking such a machine, but that would hide a slower start.
+So it always rests again, and [seed 564 fails](bugs/loosened_checks.md#what-a-second-reader-found-weaker).

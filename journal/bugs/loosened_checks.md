@@ -15,7 +15,7 @@ Status: fixed in part.
 | The audit takes no slice's past as proof that the feed has moved (2af331d) | Kept. That past comes straight from the store, so [the old form failed a correct run](../independent-check.md#what-failed) |
 | The simulation stops a slow reader's clock while its window is full (f490038) | Replaced. The old form failed runs that no server could pass, and this one was [less strict in two ways](../independent-check.md#the-rule-behind-seed-29261). Now a late reader's connections may waste only 2 s once the servers have recovered, where they had 10 s. A full window earns no time if the connection ends before the reader's copy advances |
 | The simulation accepted a founder's exit beside a stray (91eb68a) | It fails on that exit again, and [the bug](stray_removes_founder.md) is fixed |
-| The simulated operator stayed with one member after the faults (26aa33b) | It asks any machine again, and only [skips its rest](../simulation.md#an-operator-who-lost-time) after one that is no member |
+| The simulated operator stayed with one member after the faults (26aa33b) | It asks any machine again, and [always rests](../simulation.md#an-operator-who-lost-time) |
 | `random_operators.rs` took an overrule's answer for its success, where it had waited until the member served (99ca44d) | The answer still counts, since the operator gets it. But unless it is killed, the member must then serve, or that history must never be served. No member may stop by itself either |
 
 **The bug in rebalancing.** A cache ended its rounds once it was back at its usual number, while another's went on. A third of those clients then came to it, and stayed.
@@ -44,19 +44,32 @@ Each test failed with its fix taken out.
 
 ## What a second reader found weaker
 
-A model that wrote none of them read the changed tests at `875e65b`. It found 956f891 and 2af331d as strict as before, and these weaker. None is mended yet.
+A model that wrote none of them read the changed tests at `875e65b`. It found 956f891 and 2af331d as strict as before, and ten weaker. All ten are mended, and none showed a new bug in the product.
 
-| Test | It now misses | To mend it |
-| --- | --- | --- |
-| `random_operators.rs`, since seed 244 | A member that wrongly reports a rival, and is emptied | First assert that another member leads a rival history |
-| The simulation's `freshness.rs` | Silence on a connection from before the recovery, and needless bookmarks | Count slack whenever the servers have recovered and the window has room; check `excess_marks` at the end |
-| The simulated operator, since seed 564 | A slower start, since it skips its rests | Always rest |
-| `TestGatewayIsInvisibleOnTheWire` | A reviewing cache that passes reads on when reviews overlap | Run that pass eight at a time, and compare the bodies |
-| `what_a_leader_logs_alone_does_not_keep…` | A woken leader that confirms the write | Add a round with no power cut to `a_leader_that_wakes_and_dies…` |
-| `second_overrule_strands_caches.py`, case `hung` | A cache that returns to the lower history in a tie | Keep the tie |
-| The mock of `crates/etcd/tests/front` | The loss of the check `is_reissued(head)` | Also run with `names_history` and that both true |
-| The test of pings in `crates/net` | A pong behind 500 to 1,000 answers | Divide by 20 |
-| `a_cache_with_an_empty_prefix_does_not_read…` | One or two needless Ranges | Count the Ranges of other keys at a proxy |
-| `a_node_is_told_the_same…` | A member that indexes by owner only when it is first asked | Test that separately |
+| Test | It missed | Now | A planted fault |
+| --- | --- | --- | --- |
+| `random_operators.rs`, since seed 244 | A member that wrongly reports a rival, and is emptied | Another member must lead a rival history, and the cluster must end in that one | Not shown. Giving way to a rival without a leader failed none of 520 seeds |
+| The simulation's `freshness.rs` | Silence on a connection from before the recovery, and needless bookmarks after the limit | Both count against a late reader's server | Two new unit tests fail under the former rule |
+| The simulated operator, since seed 564 | A slower start, since it skipped its rests | It always rests, as in 0.4.0 | None. Seed 564 fails again, see below |
+| `TestGatewayIsInvisibleOnTheWire` | A reviewing cache that passes reads on when reviews overlap | That pass runs eight at a time and compares the bodies. Passed-on cases go to both caches | Caught on 1.34, and missed by the former test |
+| `what_a_leader_logs_alone_does_not_keep…` | A woken leader that confirms the write, or joins only after a restart | `a_leader_that_wakes_and_dies…` runs each round without the power cut too, and the write must fail | None |
+| `second_overrule_strands_caches.py`, case `hung` | A cache that returns to the lower history in a tie | The new case `tie` | Caught, and missed by `hung` |
+| The mock of `crates/etcd/tests/front` | The loss of the check `is_reissued(head)` | It stands for etcd, and then for our store at a reissued head | Caught |
+| The test of pings in `crates/net` | A pong behind 500 to 1,000 answers | The bound is a twentieth of the answers | Caught: a pong held back for 750 requests |
+| `a_cache_with_an_empty_prefix_does_not_read…` | One or two needless Ranges | A proxy must see no Range but those of the record of definitions | Caught: one Range |
+| `a_node_is_told_the_same…` | A member that indexes by owner only when it is first asked | The first slice names no owner, and the edge must resume a node's watch from before the compaction | Caught, but only with that second change |
 
-Seed 494 of `random_operators.rs`, which is outside the range that the tests run, fails. By its log, the check takes an overrule whose outcome is unknown for one that failed.
+**Seed 564 of the simulation fails.** It is the only one of 0..1300 that does, and the tests run 0..300. The operator must grow one member into five within 10 s of the faults' end. That member takes 2.9 s to start, of which 2.5 s are
+[a deliberate wait](former_sole_voter_serves_alone.md), and each newcomer votes about 0.35 s after it is added. The rest goes to the operator's own rests and random choices of a machine. All five vote after 9.83 s, and the operator has not seen that at 10 s.
+No answer is wrong, and no promise sets a time for growing a cluster. The failure is that wait's cost, and the test makes no allowance for it.
+
+**Seed 494 of `random_operators.rs` was the check's mistake,** as far as can be told. It passes on today's code, but 603 and 892 failed that check in its place. In both a member was killed during an overrule, which answered "outcome unknown" and then stood.
+The check took that for a failure. Now a history that nobody announced must hold the value of an overrule that gave this answer and whose member was killed, and each such overrule explains one history. A refused overrule must still have no effect. Seeds 0..940 pass.
+
+**Why `TestGatewayIsInvisibleOnTheWire` failed on two starved cores.** These are from three copies of it on two cores, on a machine at a load of 100 to 200.
+
+| Cause | Now |
+| --- | --- |
+| A watch's `timeoutSeconds=1` ran out inside kube-apiserver before the watch began, so that it sent the error `context deadline exceeded`. This is the failure of 1 run in 6 | That request is made again, three times at most, if it has that error, took a second and was not answered from memory. Whether it came from memory is judged by the first try |
+| The run outlasted the caches' window of 60 s, and exact lists at the test's revision were rightly passed on | The caches keep a window of an hour |
+| kube-apiserver answered nothing for seconds. Once a read of one name was passed on, and once a watch got 429 because its review was late | Unchanged, since an allowance would hide a slow cache. With both changes above, 1 of 6 such runs failed in this way. One copy on two cores passed 6 of 6, as did one on 30 cores |

@@ -16,7 +16,7 @@ Status: fixed in part.
 
 `TestGatewayIsInvisibleOnTheWire` demanded that many reads come from memory at the first try. But a read of one name is rightly passed on once memory is 0.5 s late. With three runs sharing
 two cores, 7 of 12 failed, all in that way. All that a later run logged were on 1.34, where each read needs a review, and reviews queue behind the test's other requests. So the demand is now made of a cache with
-`--authorization-mode`, under the same load and at the first try. A second cache reviews each read. Its answers are compared too, and it must answer the same reads from memory when they come one at a time.
+`--authorization-mode`, under the same load and at the first try. A second cache reviews each read. Its answers are compared too, and it must answer the same reads from memory when they come eight at a time.
 
 A model that wrote none of these changes read the first four. It found two a little looser: nothing showed that the workload dials like Go, and a write that
 the cache never made could pass for a slow one. Both checks were added then. A second model still found that nothing shows the extra dials on real processes, and that a slow write which comes only now and then would pass.
@@ -28,8 +28,8 @@ Some failed again on an idle machine, where the tests' process held 1.8 GB and s
 at its own death. It now starts them through `setpriv`, which needs no fork.
 
 `a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again…` demanded no Range at all, and once counted two. A cache also reads the record of definitions once a second, so the
-test now allows for those reads. A second reader found that [weaker](loosened_checks.md#what-a-second-reader-found-weaker).
+test now allows for those reads. A second reader found that weaker, and it has been [mended](loosened_checks.md#what-a-second-reader-found-weaker).
 
 `a_node_is_told_the_same_about_the_past…` compares two clusters, and failed in 11 of 150 runs. A member begins its index by owner up to 100 ms after it serves. In one cluster the test had compacted
 by then, so that member answered "too old" where the other still knew that the node's pods were unchanged. Other nodes' objects played no part, and that 410 is [still open](new_member_forgets_idle_owner.md). The test now has each member cut a slice before it
-writes, keeps its assertions, and passed 300 of 300 runs. A second reader found that [weaker](loosened_checks.md#what-a-second-reader-found-weaker).
+writes, keeps its assertions, and passed 300 of 300 runs. A second reader found that weaker, and it has been [mended](loosened_checks.md#what-a-second-reader-found-weaker).
