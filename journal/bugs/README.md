@@ -59,6 +59,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
 - [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)

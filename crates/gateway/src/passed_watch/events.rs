@@ -102,6 +102,9 @@ pub struct Events {
     pub has_sent: bool,
     /// A state consists of ADDED events, so any other kind of event shows that it is over.
     pub is_in_state: bool,
+    /// Whether the last event was a deletion. A lease's expiry puts many of those in one revision, and
+    /// kube-apiserver writes nothing else together.
+    pub may_be_in_revision: bool,
     /// The state's objects so far, for as long as a list could confirm them.
     pub state: Option<Vec<VersionId>>,
     /// Whether a WebSocket's closing frame has come. That is not passed on.
@@ -117,6 +120,7 @@ impl Events {
             item: cbor::Search::default(),
             has_sent: false,
             is_in_state: watch.begins_with_state,
+            may_be_in_revision: false,
             state: watch.may_need_state_check.then(Vec::new),
             has_closed: false,
         }
@@ -137,6 +141,7 @@ impl Events {
             self.is_in_state &= !["MODIFIED", "DELETED", "BOOKMARK", "ERROR"]
                 .into_iter()
                 .any(is);
+            self.may_be_in_revision = is("DELETED");
             self.state = self.state.take().and_then(|mut state| {
                 let has_room = self.is_in_state && state.len() < MAX_CHECKED_OBJECTS;
                 state.push(has_room.then(|| version_in(&event[start..]))??);

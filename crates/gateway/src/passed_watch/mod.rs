@@ -2,6 +2,7 @@
 //!
 //! After a clean end a client resumes from the revision of its last event. Inside an initial state
 //! that would skip the objects that were still to come, so such a stream is broken off instead.
+//! The rest of a revision would be skipped too, so a watch that should move waits for that.
 //! Everywhere else a clean end is worth having, since a reset makes an informer list again.
 
 mod cbor;
@@ -32,6 +33,8 @@ use crate::turns::Turn;
 
 /// kube-apiserver sends a state without a pause, so after one it is no longer busy with that.
 const PAUSE_AFTER_STATE: Duration = Duration::from_millis(500);
+/// The same for the events of one revision, whose end nothing else marks on a quiet watch.
+const PAUSE_AFTER_REVISION: Duration = Duration::from_millis(500);
 /// client-go lists again after a watch that ends within a second and brought nothing.
 const MIN_LIFETIME: Duration = Duration::from_millis(1200);
 /// A closing frame with the code 1000, which says that all is well.
@@ -162,7 +165,7 @@ fn follow<E>(
         let (mut chunks, mut next_check) = (pin!(chunks), None);
         let was_ended_by_server = loop {
             check.take_if(|_| events.state.is_none());
-            if next_check.is_some() && !events.is_in_state {
+            if next_check.is_some() && !events.is_in_state && !events.may_be_in_revision {
                 return;
             }
             let (check_at, pause) = next_check.unwrap_or((began, MIN_LIFETIME));
@@ -184,6 +187,7 @@ fn follow<E>(
                     continue;
                 }
                 chunk = chunks.next() => chunk,
+                () = sleep(PAUSE_AFTER_REVISION), if next_check.is_some() && events.may_be_in_revision => return,
                 // The bookmark after a plain watch's state can be a minute away.
                 () = sleep(PAUSE_AFTER_STATE), if turn.is_some() => {
                     turn = None;

@@ -167,3 +167,23 @@ fn a_tables_state_can_be_checked_only_if_its_rows_name_their_objects() {
         assert_eq!(events.state, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_should_move_first_finishes_the_deletions_of_a_revision() {
+    for content_type in [JSON, PROTOBUF, CBOR] {
+        let deleted = event(content_type, "DELETED");
+        let expected = deleted.repeat(100);
+        let chunks = async_stream::stream! {
+            for _ in 0..100 {
+                yield io::Result::Ok(deleted.clone());
+                sleep(MIN_LIFETIME / 20).await;
+            }
+            pending::<()>().await;
+        };
+        let response = response(content_type, Vec::new()).map(|_| Body::from_stream(chunks));
+        let watch = watch("/api/v1/events?watch=1&resourceVersion=7").unwrap();
+        let reading = read(watch.relay(response, None, None, ready(())));
+        let got = tokio::time::timeout(100 * MIN_LIFETIME, reading).await;
+        assert!(got == Ok((expected, true)), "{content_type}");
+    }
+}
