@@ -9,10 +9,10 @@ Status: fixed.
 **Cause.** Before it used a new connection for clients' calls, the cache checked only that its connection for probes still lived. A balancer can lead the two to different members, and etcd takes any call.
 
 **Fix.** Each answer of etcd's names its member. Unless that member holds one of the cache's trusted watches, the cache asks for the members on the same connection before it passes the answer on. The same member must answer, under the cluster's id, and list at least half of the known voters.
-Otherwise the client gets `Unavailable`. If the shared connection leads to a stray too, the cache dials anew. Refusals and passed-on watches are always checked in this way, and the gateway's record of defaults like any answer.
+Otherwise the client gets `Unavailable`. If the shared connection leads to a stray too, the cache dials anew. Refusals, passed-on watches and Observe calls are always checked in this way, and the gateway's record of defaults like any answer.
 
-**Test.** `strays::what_a_balancer_leads_to_a_stray_etcd_is_not_confirmed` failed without the fix. The script is `bugs/scripts/balancer_leads_writes_to_stray_etcd.py`.
+**Test.** `strays::what_a_balancer_leads_to_a_stray_etcd_is_not_confirmed` failed without the fix. The scripts are `bugs/scripts/balancer_leads_writes_to_stray_etcd.py` and `observe_waits_at_stray_etcd.py`. In the second, 2 of 6 observers heard nothing from an empty stray, and got no error.
 
-**Cost.** One more round trip to etcd for each refusal and each passed-on watch. Behind a balancer, the same for each call that another member answers than the one for probes. Calls fail for as long as the balancer leads them to the stray.
+**Cost.** One more round trip to etcd for each refusal, passed-on watch and Observe call. Behind a balancer, the same for each call that another member answers than the one for probes. Calls fail for as long as the balancer leads them to the stray.
 
 **Tried and failed.** Nothing.
