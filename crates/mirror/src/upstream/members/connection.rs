@@ -55,7 +55,7 @@ pub struct Connection {
     pub greeted: ProbeResponse,
     /// The mirror's era and the server's run, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(Era, Run)>>,
-    /// What the member called the run of its cluster in that answer, or zero.
+    /// What the member called the uptime of its cluster in that answer, or zero.
     pub cluster_uptime_id: AtomicU64,
     /// The same as `trusted_at`, when its contents were found to differ from the mirror's.
     pub differed_at: Mutex<Option<(Era, Run)>>,
