@@ -355,6 +355,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)
 - [The manual's restore could not read the manual's backup](restore_cannot_read_backup.md)
 - [After an authority was replaced, one lease call on each follower failed](rotation_fails_lease_call.md)
+- [A lease's time left was overstated while commits were slow](time_to_live_is_overstated.md)
 - [A killed restore could not be run again](killed_restore_cannot_be_repeated.md)
 - [700 values of 3 MiB could not be exported](export_of_large_values.md)
 - [Removing a healthy member failed the writes that were under way on it](removal_fails_writes.md)

@@ -35,6 +35,8 @@ const COMMANDS_IN_FLIGHT: usize = 4;
 pub(crate) struct Countdowns {
     /// In order of id.
     running: Vec<(Lease, Duration)>,
+    /// The time of the last tick.
+    advanced_at: Option<Instant>,
 }
 
 impl Countdowns {
@@ -47,7 +49,10 @@ impl Countdowns {
             .running
             .get(position)
             .filter(|(known, _)| *known == lease);
-        let spent = running.map_or(0, |(_, spent)| spent.as_secs() as i64);
+        // A probe delays the next tick, which may then count this much at once.
+        let uncounted =
+            (self.advanced_at).map_or(Duration::ZERO, |at| at.elapsed().min(SLOWEST_COUNTED_PACE));
+        let spent = running.map_or(0, |(_, spent)| (*spent + uncounted).as_secs() as i64);
         (lease.ttl_seconds - spent - 1).max(0)
     }
 
@@ -118,6 +123,7 @@ pub(crate) async fn run(member: &Member, countdowns: &Mutex<Countdowns>) -> Infa
                 *countdowns = Countdowns::default();
             }
             countdowns.advance(leases.all().iter().copied(), elapsed);
+            countdowns.advanced_at = Some(now);
             countdowns.expired().collect()
         };
         (counted_until, counted_term) = (now, term);
@@ -205,6 +211,18 @@ mod tests {
         assert!(expired_after(&mut countdowns, &leases, 9).is_empty());
         assert_eq!(countdowns.whole_seconds_left(leases[0]), 0);
         assert_eq!(expired_after(&mut countdowns, &leases, 1), [1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_that_the_next_tick_will_count_is_not_shown_as_left() {
+        let (mut countdowns, leases) = (Countdowns::default(), [lease(1, 1)]);
+        for elapsed in [Duration::ZERO, Duration::from_millis(900)] {
+            countdowns.advance(leases.iter().copied(), elapsed);
+        }
+        countdowns.advanced_at = Some(Instant::now());
+        assert_eq!(countdowns.whole_seconds_left(leases[0]), 9);
+        sleep(Duration::from_millis(350)).await;
+        assert_eq!(countdowns.whole_seconds_left(leases[0]), 8);
     }
 
     #[test]
