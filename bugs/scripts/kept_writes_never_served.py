@@ -1,5 +1,5 @@
 """Right: members that took writes since an overrule stop, and docs/storage.md and their own message say: "To keep them, stop the
-members of the new history and empty theirs." The store then serves again.
+members of the new history, empty theirs, and start them again." The store then serves again.
 
 s1 is cut off and overruled, and gets a new member s4. s2 and s3 take a write, and stop when the network heals. The operator stops
 s1 and s4, empties both, and starts them again. CONTROL=1: no s4 is added.

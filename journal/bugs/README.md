@@ -191,6 +191,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Outage or memory
 
 - [Two overruled members that have restarted wait for each other](two_restarted_overrules_wait_for_each_other.md) (**open**)
+- [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
+- [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)
 - [With a TCP balancer as its upstream, a cache failed every write](balanced_caches_refuse_writes.md)
 - [With a TCP balancer as its upstream, a cache failed locks and large reads](balancer_fails_locks_and_ranges.md)
 - [With small values, a cache took a tenth more memory than the sizing rule gives](small_values_pass_sizing.md)

@@ -131,7 +131,7 @@ impl<R: Send + 'static> Engine<R> {
             Some(ending) if self.has_written_since(ending, report) => Some(format!(
                 "{name} keeps the history of an overrule, but this member has taken writes since \
                  that overrule; to give them up, empty this member's data directory; to keep them, \
-                 stop the members of the new history and empty theirs"
+                 stop the members of the new history, empty theirs, and start them again"
             )),
             // The overrule's time is by its founder's clock.
             Some(ending) if report.id != ending.founder => {

@@ -160,6 +160,7 @@ async fn members_that_wrote_after_an_overrule_stop_and_keep_their_writes() {
         for member in [1, 2] {
             let reason = cluster.assert_waits(member).await;
             assert!(reason.contains("has taken writes since"), "{reason}");
+            assert!(reason.ends_with("and start them again"), "{reason}");
         }
         // The operator decides for them.
         cluster.kill(0).await;
