@@ -220,14 +220,18 @@ func TestGatewayPassesOnOnlyTheNewHistorysResumesAndPagesAfterARestoreOfEtcd(t *
 	cache.AwaitOutput("starting over")
 	z.awaitOK(z.cache + maps)
 	z.awaitFromMemory(maps)
-	for _, old := range []string{ourPage, theirPage, resume} {
+	for _, old := range []string{ourPage, theirPage} {
 		assert.Equal(t, http.StatusGone, statusOf(z.client, old), old)
 	}
+	_, refusal := fetch(t, z.client, "GET", resume, "")
+	assert.Regexp(t, `^\{"type":"ERROR",.*"code":410`, refusal)
 
 	create(1)
 	ourPage, _ = begin(maps)
 	theirPage, resume = begin(events)
 	for _, recent := range []string{ourPage, theirPage, resume} {
-		assert.Equal(t, http.StatusOK, statusOf(z.client, recent), recent)
+		code, answer := fetch(t, z.client, "GET", recent, "")
+		assert.Equal(t, http.StatusOK, code, recent)
+		assert.NotContains(t, answer, `"code":410`, recent)
 	}
 }

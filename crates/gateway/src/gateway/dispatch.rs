@@ -4,7 +4,7 @@ use std::future::pending;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
-use http::header::{VIA, WARNING};
+use http::header::{ACCEPT, UPGRADE, VIA, WARNING};
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use tokio::time::sleep;
@@ -136,7 +136,9 @@ impl Gateway {
             && self.may_cross_restore(visit).await?
         {
             return Err(match PassedWatch::of(request) {
-                Some(_) => Refusal::ResumeExpired,
+                Some(_) => Refusal::ResumeExpired {
+                    as_event: reads_json_lines(request),
+                },
                 None => Refusal::ContinueExpired,
             });
         }
@@ -451,6 +453,13 @@ impl Gateway {
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)
     }
+}
+
+/// Whether a watch's client expects events as lines of JSON, and no WebSocket or binary encoding.
+fn reads_json_lines(request: &Parts) -> bool {
+    let accept = request.headers.get(ACCEPT).and_then(|it| it.to_str().ok());
+    let is_binary = accept.is_some_and(|it| it.contains("protobuf") || it.contains("cbor"));
+    !is_binary && !request.headers.contains_key(UPGRADE)
 }
 
 /// Any other status means that the cache does not understand an option, a format or a stored

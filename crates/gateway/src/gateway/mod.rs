@@ -205,8 +205,14 @@ impl Gateway {
         }
         let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {
+            let is_expired = matches!(refusal, Refusal::ResumeExpired { .. });
             let mut response = Response::from(refusal);
-            let why = response.status().canonical_reason().unwrap_or_default();
+            let status = if is_expired {
+                http::StatusCode::GONE
+            } else {
+                response.status()
+            };
+            let why = status.canonical_reason().unwrap_or_default();
             self.metrics
                 .count_request(&request, &response, "refused", why);
             drop(self.audit.begin(&visit, &mut response));

@@ -300,20 +300,38 @@ async fn a_streamed_list_is_refused_while_neither_side_has_etcd() {
     }
 }
 
+/// Like `source`, but it gives the type and the code of a watch's first event if that is the gateway's own.
+async fn outcome(response: http::Response<axum::body::Body>) -> String {
+    let source = source(&response);
+    if source != "200" {
+        return source;
+    }
+    let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
+    let event: serde_json::Value = serde_json::from_slice(&body.unwrap()).unwrap();
+    format!(
+        "{} {}",
+        event["type"].as_str().unwrap(),
+        event["object"]["code"]
+    )
+}
+
 #[tokio::test]
 async fn no_resume_or_page_is_left_to_kube_apiserver_at_a_revision_that_was_used_twice() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    assert_eq!(
+        outcome(get(&gateway, &ann, PODS, &[]).await).await,
+        "memory"
+    );
     world.script.lock().reviews_fail = true;
     for (options, refusal) in [
-        ("watch=1&resourceVersion=7", "410"),
+        ("watch=1&resourceVersion=7", "ERROR 410"),
         ("continue=ours-at-pods/a/p1", "410"),
     ] {
         for (was_restored, expected) in [(false, &*world.servers[0].url), (true, refusal)] {
             world.memory.0.lock().was_restored = was_restored;
             let answer = get(&gateway, &ann, &format!("{PODS}?{options}"), &[]).await;
-            assert_eq!(source(&answer), expected, "{options}");
+            assert_eq!(outcome(answer).await, expected, "{options}");
         }
     }
 }
@@ -329,14 +347,20 @@ async fn after_a_restore_a_watch_is_passed_on_only_if_its_connection_has_listed_
     world.memory.0.lock().was_restored = true;
     get(&gateway, &ann, "/api/v1/events?labelSelector=b", &[]).await;
     get(&gateway, &ann, &format!("{EVENTS}&continue=theirs"), &[]).await;
-    assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "410");
+    assert_eq!(
+        outcome(get(&gateway, &ann, &resume, &[]).await).await,
+        "ERROR 410"
+    );
     get(&gateway, &ann, EVENTS, &[]).await;
     assert_eq!(
-        source(&get(&gateway, &ann, &resume, &[]).await),
+        outcome(get(&gateway, &ann, &resume, &[]).await).await,
         world.servers[0].url
     );
     let other = world.certified("ann");
-    assert_eq!(source(&get(&gateway, &other, &resume, &[]).await), "410");
+    assert_eq!(
+        outcome(get(&gateway, &other, &resume, &[]).await).await,
+        "ERROR 410"
+    );
 }
 
 /// kube-apiserver may have been ahead of the cache when the old history ended.
@@ -347,9 +371,14 @@ async fn right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw
     world.memory.0.lock().was_restored = true;
     for (kind, way) in [("/api/v1/events", &*world.servers[0].url), (PODS, "memory")] {
         let resume = format!("{kind}?watch=1&resourceVersion={UNSEEN_REVISION}");
-        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "410");
+        // The mock of memory refuses with a status.
+        let refusal = if way == "memory" { "410" } else { "ERROR 410" };
+        assert_eq!(
+            outcome(get(&gateway, &ann, &resume, &[]).await).await,
+            refusal
+        );
         get(&gateway, &ann, kind, &[]).await;
-        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), way);
+        assert_eq!(outcome(get(&gateway, &ann, &resume, &[]).await).await, way);
     }
 }
 
@@ -360,7 +389,10 @@ async fn after_a_restore_that_raised_the_revision_a_new_one_resumes_on_any_conne
     world.memory.0.lock().was_restored = true;
     world.memory.0.lock().has_jumped = true;
     let resume = format!("{PODS}?watch=1&resourceVersion={UNSEEN_REVISION}");
-    assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), "memory");
+    assert_eq!(
+        outcome(get(&gateway, &ann, &resume, &[]).await).await,
+        "memory"
+    );
 }
 
 #[tokio::test]
@@ -373,10 +405,10 @@ async fn after_a_restore_a_cache_that_is_cut_off_asks_kube_apiserver_how_far_the
     world.memory.0.lock().is_cut_off = true;
     let resume = format!("/api/v1/events?watch=1&resourceVersion={UNSEEN_REVISION}");
     for (current, way) in [
-        (UNSEEN_REVISION - 1, "410"),
+        (UNSEEN_REVISION - 1, "ERROR 410"),
         (UNSEEN_REVISION, &world.servers[0].url),
     ] {
         world.script.lock().revision_offset = current - REVISION;
-        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), way);
+        assert_eq!(outcome(get(&gateway, &ann, &resume, &[]).await).await, way);
     }
 }
