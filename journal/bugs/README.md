@@ -309,6 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
 - [While definitions differed, a wide read at an edge could never watch](edge_refuses_wide_watch_while_definitions_differ.md)
 - [After the way back from an import, a running cache refused every resume](way_back_from_import_expires_resumes.md)
 - [An idle store compacted a revision that had just been current](idle_store_compacts_current_revision.md)

@@ -87,17 +87,26 @@ pub async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Ref
     if revision <= memory.state().map_or(0, |state| state.position().revision) {
         return Ok(true);
     }
-    match timeout(REVISION_PATIENCE, memory.store_revision()).await {
-        Ok(Ok(current)) => Ok(revision <= current),
-        _ => Err(Refusal::RetryLater(
+    match store_revision(memory).await {
+        Some(current) => Ok(revision <= current),
+        None => Err(Refusal::RetryLater(
             "the store's revision is not known".into(),
         )),
     }
 }
 
-/// The store's current revision, which a consistent list bears.
-pub async fn revision_at_apiserver(servers: &ApiServers) -> Option<i64> {
-    let asking = servers.ask(Query::get("/api/v1/namespaces?limit=1", JSON));
+/// The store's current revision, if the cache finds it out in time.
+pub async fn store_revision(memory: &dyn Memory) -> Option<i64> {
+    timeout(REVISION_PATIENCE, memory.store_revision())
+        .await
+        .ok()?
+        .ok()
+}
+
+/// The current revision of the store that holds the collection at `path`, which a consistent list bears.
+pub async fn revision_at_apiserver(servers: &ApiServers, path: &str) -> Option<i64> {
+    let path = format!("{path}?limit=1");
+    let asking = servers.ask(Query::get(&path, JSON));
     let list: Value = timeout(REVISION_PATIENCE, asking)
         .await
         .ok()?

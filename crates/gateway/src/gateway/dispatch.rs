@@ -17,7 +17,7 @@ use crate::body::Followed;
 use crate::caller::Credential;
 use crate::fallback::{
     URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent,
-    revision_at_apiserver, wait_for_return,
+    revision_at_apiserver, store_revision, wait_for_return,
 };
 use crate::form;
 use crate::forward::Errand;
@@ -235,24 +235,47 @@ impl Gateway {
             Some(_) => option(request, "resourceVersion").and_then(|it| it.parse().ok()),
             None => revision_in_their_token(request),
         };
+        // A WebSocket or an impersonated read is about a kind too.
+        let read = revision.and_then(|_| {
+            let mut plain = request.clone();
+            plain.headers.clear();
+            Attributes::of(&plain)
+        });
         let Some(revision) = revision.filter(|_| {
-            !(visit.read).is_some_and(|read| self.routes.is_in_other_store(read))
+            !(read.as_ref()).is_some_and(|read| self.routes.is_in_other_store(read))
                 && !(self.lists_since_restore).has_list_for(restores, visit.peer, request)
         }) else {
             return Ok(false);
         };
-        Ok(
-            self.memory.may_share_revisions() && self.unseen_end.may_include(restores, revision)
-                || self.memory.may_be_from_before_restore(revision)
-                || !self.store_has_reached(revision).await?,
-        )
+        let is_doubted = self.memory.may_share_revisions()
+            && self.unseen_end.may_include(restores, revision)
+            || self.memory.may_be_from_before_restore(revision)
+            || !self.store_has_reached(revision).await?;
+        Ok(is_doubted && !Box::pin(self.reads_events_of_other_store(read.as_ref())).await)
+    }
+
+    /// Events often have an etcd of their own. They are never served from memory, so nothing else
+    /// has found out where they lie.
+    async fn reads_events_of_other_store(&self, read: Option<&Attributes>) -> bool {
+        let path = match read.map(|read| (&*read.group, &*read.plural)) {
+            Some(("", "events")) => "/api/v1/events",
+            Some(("events.k8s.io", "events")) => "/apis/events.k8s.io/v1/events",
+            _ => return false,
+        };
+        let comparing = async {
+            let before = store_revision(&*self.memory).await?;
+            let theirs = revision_at_apiserver(&self.servers, path).await?;
+            Some(!(before..=store_revision(&*self.memory).await?).contains(&theirs))
+        };
+        comparing.await == Some(true)
     }
 
     /// The store may be away only for this cache, and kube-apiserver then knows how far it is.
     async fn store_has_reached(&self, revision: i64) -> Result<bool, Refusal> {
         match has_reached(&*self.memory, revision).await {
             Err(unknown) if !self.is_store_down.load(Relaxed) => {
-                let current = Box::pin(revision_at_apiserver(&self.servers)).await;
+                let current =
+                    Box::pin(revision_at_apiserver(&self.servers, "/api/v1/namespaces")).await;
                 Ok(revision <= current.ok_or(unknown)?)
             }
             outcome => outcome,

@@ -43,6 +43,8 @@ pub struct Script {
     pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
+    /// The same for the cache's own list of events.
+    pub events_offset: i64,
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
@@ -218,6 +220,9 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
         "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
         "apiservices" => (200, json!({"items": script.api_services})),
         "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
+        "events" if query == "limit=1" => {
+            (200, page(&[], REVISION + script.events_offset, request))
+        }
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),
         "extension-apiserver-authentication" => {
             let data = json!({

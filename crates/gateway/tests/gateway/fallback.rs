@@ -412,3 +412,20 @@ async fn after_a_restore_a_cache_that_is_cut_off_asks_kube_apiserver_how_far_the
         assert_eq!(outcome(get(&gateway, &ann, &resume, &[]).await).await, way);
     }
 }
+
+#[tokio::test]
+async fn a_restore_expires_no_resume_of_events_that_lie_in_another_etcd() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.memory.0.lock().was_restored = true;
+    let resume = "/api/v1/events?watch=1&resourceVersion=7";
+    for (offset, way) in [(0, "ERROR 410"), (-1, &world.servers[0].url)] {
+        world.script.lock().events_offset = offset;
+        for headers in [&[][..], &[("impersonate-user", "bob")]] {
+            assert_eq!(
+                outcome(get(&gateway, &ann, resume, headers).await).await,
+                way
+            );
+        }
+    }
+}
