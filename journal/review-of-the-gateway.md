@@ -48,7 +48,7 @@ missing version, and the new list would add to the load. Waiting costs nothing: 
 
 ## Left as it is
 
-- A watch of Events that is passed on can end among the expiries of one revision. kube-apiserver ends its own there too.
+- A watch of Events that is passed on could end among the expiries of one revision. [It now finishes them first](bugs/passed_on_watch_ends_inside_revision.md).
 - Reviews take their turns in order of arrival, so one caller's flood delays the others' reads, where flow control would keep them apart.
 - A value that is put into etcd under another key than its name does move its kind. kube-apiserver's own gets and lists disagree about it.
 - An informer that resumes across a restart of kube-apiserver with other defaults kept the old form of an object until that was written. [It now lists again](new-defaults.md).

@@ -81,7 +81,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A Txn that resembled Go's mutex missed a key](txn_like_go_mutex_misses_key.md)
 - [A cache follows a stray through another cache](stray_wins_through_a_cache.md)
 - [A stray etcd with the cluster id wins beside a cache](stray_etcd_wins_beside_cache.md)
-- [A starting cache took a version from before a gap for the previous one](stale_previous_after_member_catches_up.md)
+- [A starting cache took a version from before a member's snapshot for the previous one](stale_previous_after_member_catches_up.md)
 - [A starting cache took a version from before a gap for the previous one](stale_previous_after_skipped_revision.md)
 - [A paged list ended early once the cache had lost its own rights](later_page_skips_objects.md)
 - [A deleted CRD's watches ended cleanly without its deletions](deleted_kind_loses_deletions.md)

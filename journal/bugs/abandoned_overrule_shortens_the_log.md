@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** The member rejoined its one running peer. That peer was then lost, and the next overrule dropped a confirmed write which the member had held.
 

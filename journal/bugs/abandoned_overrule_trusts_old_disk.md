@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** One of the two others came back from an old disk. The store served without a confirmed write, under the same cluster id.
 

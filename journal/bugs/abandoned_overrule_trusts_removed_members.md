@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** The store had been shrunk to one voter. The removed machines booted, and that voter set its data aside for theirs.
 

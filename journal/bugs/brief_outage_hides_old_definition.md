@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A cache with only built-in kinds first read the [record of definitions](resume_across_new_definition.md) at its first list or watch. So that stale reads would go on in an outage, it served without the record after 1 s.
 
-**Fix.** No cache serves a list or a watch without the record. Each reads it from its start, or from when it holds its first object, so it knows it when an outage begins. Until its first list or watch, one with only built-in kinds still writes nothing.
+**Fix.** No cache serves a list or a watch without the record. Each reads it from its start, or from when it holds its first object, so it knows it when an outage begins. Until its first list, watch or [get](get_then_watch_crosses_prefix.md), one with only built-in kinds still writes nothing.
 
 **Test.** `a_cache_that_has_not_read_the_record_neither_lists_nor_resumes` in `crates/tidemark/tests/cluster/http_api/definitions.rs`. It replaces a test that expected such a cache to list.
 

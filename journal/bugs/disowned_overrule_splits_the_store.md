@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** A minority was overruled, and the majority removed its founder. After the network healed, both sides confirmed writes.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** two model testers of this round.
+**Found by** two model testers of this release.
 
 **How it showed.** The command failed, the missing members came back and confirmed writes, and the next start of the first member made them drop those.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round.
+**Found by** a model tester of this release.
 
 **How it showed.** It answered linearizable reads with the fork's value, under the real cluster's id.
 

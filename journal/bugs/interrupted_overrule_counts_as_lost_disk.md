@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** The operator stopped an overrule, and started the lost member with an empty disk instead. The store waited, as if two disks of three were lost.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** The operator emptied the members of the new history, as told. The others went on waiting because of one that had been added there.
 

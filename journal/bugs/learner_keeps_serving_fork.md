@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round.
+**Found by** a model tester of this release.
 
 **How it showed.** The forked voter stopped when the real members came back, but its learner kept answering serializable reads with the fork's values.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** A removed member's URL led to the survivor under another spelling, and every overrule was refused as a second one.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round.
+**Found by** a model tester of this release.
 
 **How it showed.** After a removal and a power cut, the removed member held the only copy of a confirmed write. The overrule was accepted on another member, and refused on that one.
 

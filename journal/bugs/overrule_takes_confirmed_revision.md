@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** two model testers of this round.
+**Found by** two model testers of this release.
 
 **How it showed.** After a power cut the survivor showed a revision one below its last confirmed write. That write's revision was accepted, and a watcher of the old history went on in the new one.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** With the overruled member's clock a minute ahead, a majority gave up a later write on the report of another member of the new history.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round, by reading.
+**Found by** a model tester of this release, by reading.
 
 **How it showed.** In a test, the survivor held the removal in its log but did not know it to be committed. After the overrule the removed member was listed again.
 

@@ -17,6 +17,6 @@ A client that stays away for longer, with a revision that the cache never saw an
 **Test.** `TestGatewayPassesOnOnlyTheNewHistorysResumesAndPagesAfterARestoreOfEtcd` in `compat/suite` and `right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw_too` in `crates/gateway` failed without the fix.
 The script is `bugs/scripts/passed_on_reads_cross_noticed_restore.py`.
 
-**Cost.** For two minutes after a restore [that may reuse revisions](lawful_restore_expires_new_lists.md), a client that lists and watches on different connections cannot resume a passed-on watch. That includes every WebSocket. The fix also brought [a bug at a cache that is cut off](cut_off_cache_refuses_resumes_after_restore.md).
+**Cost.** For two minutes after a restore [that may reuse revisions](lawful_restore_expires_new_lists.md), a client that lists and watches on different connections cannot resume a passed-on watch. That includes every WebSocket. The fix also brought [a bug at a cache that is cut off](cut_off_cache_refuses_resumes_after_restore.md), which is fixed.
 
 **Tried and failed.** Only by reading. The cache could note the highest revision that it relays, but it would have to unpack and parse every answer that it passes on. Asking for a list on the connection for good would shut out WebSockets until the cache restarts.

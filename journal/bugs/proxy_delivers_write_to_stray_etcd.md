@@ -14,6 +14,6 @@ Status: fixed.
 
 **Cost.** A write that a stopping etcd member answers in its last moment may get `Unavailable` too. With eight writers and twelve restarts on a busy machine, 23 to 34 writes failed, and 15 to 35 before the fix, in five runs each.
 
-The fix brought [a bug with waiting Lock calls](proxy_reload_fails_granted_lock.md). It covered neither [a proxy over several members](proxy_over_several_etcds_confirms_stray.md) nor [a stray's refusals](stray_etcds_refusal_is_passed_on.md).
+The fix brought [a bug with waiting Lock calls](proxy_reload_fails_granted_lock.md). It covered neither [a proxy over several members](proxy_over_several_etcds_confirms_stray.md) nor [a stray's refusals](stray_etcds_refusal_is_passed_on.md). Each has a fix of its own.
 
 **Tried and failed.** Giving up the connection for clients' calls with the one for probes saves only the calls that come later.

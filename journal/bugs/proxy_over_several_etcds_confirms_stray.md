@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** One HAProxy address in `mode http` led to three etcd members. One came back on an empty disk as a cluster of its own. The cache confirmed that member's puts, and 728 of 3,118 were lost in about 8 s. Each of those answers bore another cluster id. It showed in 4 of 5 runs. With `--force-new-cluster`, which keeps the id, one of two runs lost 8 of 3,036.
 
-**Cause.** By reading: [the fix for a proxy before one member](proxy_delivers_write_to_stray_etcd.md) asks only whether the cache's watch on etcd has ended. That watch lives on a healthy member, while the proxy deals each call out anew. Nothing compares the answer's cluster id with the cache's. The fault is older than that fix.
+**Cause.** By reading: [the fix for a proxy before one member](proxy_delivers_write_to_stray_etcd.md) asked only whether the cache's watch on etcd has ended. That watch lives on a healthy member, while the proxy deals each call out anew. Nothing compared the answer's cluster id with the cache's. The fault is older than that fix.
 
 **Fix.** The cache refuses such a proxy, and says why. etcd takes any call, so a probe, a page of the copy or a write could each reach the stray. On each new connection for probes the cache makes eight small reads, and all must be answered by the member that holds its watch.
 If a later probe is answered by another member, as when a proxy fails over, the connection counts as broken, and the next one is checked anew.

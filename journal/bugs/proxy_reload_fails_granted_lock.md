@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** A Lock waited at a cache that reached etcd through HAProxy in `mode http`. HAProxy was reloaded with `-sf`, and etcd ran throughout. When etcd granted the lock, the cache answered with an error. The key stayed, and held the lock on the caller's lease. It showed in 5 of 5 runs. Campaign takes the same path, and was not run.
 
-**Cause.** [The fix for writes that a proxy delivers to a stray](proxy_delivers_write_to_stray_etcd.md) (77978b59) brought it. It takes any break of the connection for probes between a call and its answer, such as a GOAWAY, for the end of etcd's process. That fix stays, because the bug that it fixed lost data.
+**Cause.** [The fix for writes that a proxy delivers to a stray](proxy_delivers_write_to_stray_etcd.md) (77978b59) brought it. It took any break of the connection for probes between a call and its answer, such as a GOAWAY, for the end of etcd's process. That fix stays, because the bug that it fixed lost data.
 
 **Fix.** When such an answer is in doubt, the cache sends the Lock or Campaign again, to the etcd that it trusts by then. A key is named after its lease, so etcd finds the first call's key and answers at once. If a stray gave the first answer, the call now waits in the right line.
 

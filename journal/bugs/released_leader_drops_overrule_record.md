@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** During an upgrade it led the new history through a removal. Upgraded members of the old history then set aside their later writes.
 

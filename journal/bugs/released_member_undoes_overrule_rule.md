@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** During an upgrade, a member of 0.4.0 joined an overrule. An upgraded member followed it, and set aside a write that it had confirmed since.
 

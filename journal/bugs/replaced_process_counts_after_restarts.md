@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** The URL led to the new process, back to the old one after a power cut, and to the new one again. A confirmed write was lost.
 

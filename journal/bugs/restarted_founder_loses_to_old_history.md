@@ -12,7 +12,7 @@ Status: fixed.
 | `restarted_founder_loses_to_idle_majority.py` | Had been cut off, and had only held an election | They served the ended history too |
 | `restarted_founder_stops_whole_store.py` | Had been killed | All three ran, and none served |
 
-**Cause.** Since 08b58389, a member with a longer log refused to join a founder that had restarted. Such a founder waits for the others before it trusts its disk, and only a trusted one makes them stand down. So they either elected a leader, or waited too.
+**Cause.** Since 08b58389, a member with a longer log refused to join a founder that had restarted. Such a founder waits for the others before it trusts its disk, and only a trusted one [made them stand down](restarted_founder_loses_to_expiring_lease.md). So they either elected a leader, or waited too.
 
 **Fix.** That commit's rules are undone. [The bug that they had fixed](overrule_outlives_corrected_clock.md) is open again. It is the lesser one, since it needs a wrong clock.
 

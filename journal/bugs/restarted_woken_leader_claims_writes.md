@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** As in [woken_leader_claims_writes](woken_leader_claims_writes.md), but the leader was restarted before it heard of the overrule.
 

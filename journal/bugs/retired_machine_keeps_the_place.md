@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of this release's fixes.
 
 **How it showed.** It ran with an empty disk while the real member was down. The others dialled it from then on, even once it was off.
 

@@ -1,4 +1,4 @@
-# A starting cache took a version from before a gap for the previous one
+# A starting cache took a version from before a member's snapshot for the previous one
 
 Status: fixed.
 

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_kind_is_listed_only_once_its_definition_is_recorded` and `a_cache_that_may_not_read_the_record_lists_nothing_and_is_ready_only_for_etcds_clients` in `crates/tidemark/tests/cluster/http_api/definitions.rs`.
 
-**Cost.** If etcd checks rights, the caches need the right to that key before the upgrade. A kind or a field that is first declared while the store is full or read-only gets 429 until the store takes a write. Gets and the etcd port go on.
+**Cost.** If etcd checks rights, the caches need the right to that key before the upgrade. A kind or a field that is first declared while the store is full or read-only gets 429 until the store takes a write. The etcd port goes on. Gets did too, until [a later fix](get_then_watch_crosses_prefix.md).
 
 **Tried and failed.** I set aside serving such lists and refusing only the resumes. A cache that can record its own meaning later knows nothing of those lists, and would resume their clients.
