@@ -9,9 +9,10 @@ Status: fixed.
 **Cause.** Observe named no run, so the stray took it. Unlike a watch, it has no first answer whose cluster id could be compared.
 
 **Fix.** Observe is delivered like any other call. It names the trusted run, and is sent again if a server refuses it.
+etcd refuses nothing, and left two of six observers silent too. So the cache [asks it for its members](balancer_leads_writes_to_stray_etcd.md) before it sends the call.
 
-**Test.** `balancers::an_observer_does_not_stay_with_a_stray` failed without the fix. The script is `bugs/scripts/observe_follows_stray.py`.
+**Test.** `balancers::an_observer_does_not_stay_with_a_stray` and `an_observer_does_not_wait_at_a_stray_etcd` failed without the fix. The script is `bugs/scripts/observe_follows_stray.py`.
 
-**Cost.** While no server takes it, Observe now waits up to 10 s before it fails, as other calls do.
+**Cost.** While no server takes it, Observe now waits up to 10 s before it fails, as other calls do. With etcd it takes one more round trip.
 
 **Tried and failed.** Nothing.

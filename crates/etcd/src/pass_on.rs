@@ -279,10 +279,17 @@ impl<B: Backend> Call<B> {
                 (upstream.channel(), upstream.trusted_run())
             };
             let body = RevocableBody::new(framed.clone());
-            let sending = self.send_once(channel.clone(), run, path, body.clone());
+            let sending = async {
+                // A stray etcd would leave an observer with no answer that could be checked.
+                if lane == Lane::Dedicated && self.may_wait_for_ever {
+                    let origin = upstream.check_origin(&channel, None).await;
+                    origin.map_err(|why| unsent::not_serving(why.message()))?;
+                }
+                (self.send_once(channel.clone(), run, path, body.clone())).await
+            };
             let left = self.delivery_timeout().saturating_sub(started.elapsed());
             let patience = dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
-            let outcome = body.unless_unsent_after(patience, sending).await;
+            let outcome = body.clone().unless_unsent_after(patience, sending).await;
             // A proxy may have held the request until a stray had taken that server's place.
             let is_in_doubt = is_replaced.is_some_and(|test| test());
             // etcd answers a second Lock or Campaign with the first one's key, if that holds the lock.

@@ -12,6 +12,7 @@ use tidemark_proto::v3electionpb::{CampaignRequest, LeaderRequest};
 use tidemark_proto::v3lockpb::LockRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tokio::net::{TcpListener, TcpStream};
+use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use crate::harness::*;
@@ -140,4 +141,27 @@ async fn a_write_is_taken_by_a_cache_that_answered_an_earlier_probe() {
     .await;
     cluster.ready().await;
     cluster.caches[2].patient_etcd().put("/written", "").await;
+}
+
+/// etcd takes any call, and says nothing to an observer while it knows no leader.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_does_not_wait_at_a_stray_etcd() {
+    let mut cluster = Cluster::start(3, 0).await;
+    split_off(&cluster).await;
+    let as_etcd = async |at: usize| {
+        let behind = cluster.stores[at].patient_etcd().channel;
+        let proxy = go_between(&cluster, move |request| match request.uri().path() {
+            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            _ => Break(behind.clone().oneshot(request).map(Result::unwrap).boxed()),
+        });
+        proxy.await
+    };
+    let (stray, good) = (as_etcd(0).await, as_etcd(1).await);
+    let balancer = Balancer::with_cache(&mut cluster, &good).await;
+    balancer.lead_to(&[&stray]);
+    let mut election = ElectionClient::new(cluster.caches[0].patient_etcd().channel);
+    let name = "/vote".into();
+    let mut leaders = election.observe(LeaderRequest { name }).await.unwrap();
+    let ending = patiently("an error", leaders.get_mut().message()).await;
+    assert_eq!(ending.unwrap_err().code(), Code::Unavailable);
 }
