@@ -333,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that followed a restore late refused revisions of the new history](late_cache_refuses_new_history.md)
 - [In front of an idle etcd, a watch from the current revision was cancelled](watch_at_compacted_head.md)
 - [Behind another cache, a continue token expired with that cache's window](pages_expire_behind_a_cache.md)
+- [A cache told a waiting read that its revision was compacted](queued_read_told_compacted.md)
 - [After a restore of etcd, a cache served no old page](no_old_pages_after_etcd_restore.md)
 - [After a restore, a cache passed no later page on to kube-apiserver](gateway_pages_expire_after_restore.md)
 - [One client's wide list expired another's small token](wide_list_expires_small_token.md)

@@ -20,7 +20,9 @@ use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tokio::time::sleep;
 use tonic::Status;
 
-use super::read::{SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_for_read};
+use super::read::{
+    SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_after_turn, upstream_for_read,
+};
 use crate::backend::{Backend, Upstream};
 use crate::budget::Claim;
 use crate::bulk;
@@ -66,6 +68,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         past => Revision(past),
     };
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
+    let past = (request.revision > 0).then(|| request.clone());
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
         origin.answer(front, &keys, request.revision, view.revision())?;
         let selection = select(front, view, &request)?;
@@ -73,7 +76,14 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         Ok((selection, summary))
     };
     let ((selection, summary), slot) = if is_large {
-        let (chosen, slot) = in_turn(&call, view, choose).await?;
+        let outcome = in_turn(&call, view, choose).await;
+        if let Some(request) = past
+            && let Some(upstream) = upstream_after_turn(&call.front, &outcome, request.revision)
+        {
+            drop(memory);
+            return pass_on(&call, &*upstream, request).await;
+        }
+        let (chosen, slot) = outcome?;
         // A sorted or filtered selection lists its keys, which may be many, so it keeps the slot.
         (chosen, is_ordered_by_hand.then_some(slot))
     } else {

@@ -52,7 +52,8 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return call.pipe(&*upstream, request).await;
     }
     let visits = Cost::of_range(&view, &request).visits();
-    respond(&call, view, visits, move |front, view| {
+    let past = (request.revision > 0).then(|| request.clone());
+    let reply = respond(&call, view, visits, move |front, view| {
         origin.answer(front, &keys, request.revision, view.revision())?;
         range_answer(
             front,
@@ -61,7 +62,13 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
             front.header(view.identity, view.revision()),
         )
     })
-    .await
+    .await;
+    if let Some(request) = past
+        && let Some(upstream) = upstream_after_turn(&call.front, &reply, request.revision)
+    {
+        return Box::pin(call.pipe(&*upstream, request)).await;
+    }
+    reply
 }
 
 pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
@@ -97,7 +104,8 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
     let visits = Cost::of_txn(&view, &request)?.visits();
-    respond(call, view, visits, move |front, view| {
+    let past = (oldest > 0).then(|| request.clone());
+    let reply = respond(call, view, visits, move |front, view| {
         for keys in footprint.keys.iter().filter(|_| newest <= 0) {
             origin.note(front, keys, view.revision());
         }
@@ -113,7 +121,14 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
             front.header(view.identity, view.revision()),
         )
     })
-    .await
+    .await;
+    if let Some(request) = past
+        && let Some(upstream) = upstream_after_turn(&call.front, &reply, oldest)
+    {
+        let footprint = Footprint::of(&request);
+        return Box::pin(write::pass_on(call, &*upstream, request, &footprint)).await;
+    }
+    reply
 }
 
 /// etcd would take a transaction with no operations for serializable, so it is given a read that is not.
@@ -191,6 +206,16 @@ pub fn upstream_for_read<B: Backend>(
     let revision = Revision(revision);
     let is_missing = (front.compacted(view).max(Revision(1))..view.floor).contains(&revision);
     is_missing.then(|| front.upstream_for_past(revision))?
+}
+
+/// The same for a read whose `revision` has left the window while it waited for its turn.
+pub fn upstream_after_turn<B: Backend, T>(
+    front: &Front<B>,
+    outcome: &Result<T, Status>,
+    revision: i64,
+) -> Option<Arc<dyn Upstream>> {
+    let is_too_old = outcome.as_ref().is_err_and(|it| Error::Compacted.is(it));
+    is_too_old.then(|| upstream_for_read(front, &front.view(), revision))?
 }
 
 /// A serializable read may be stale, but it includes the writes that this server has acknowledged.

@@ -1,5 +1,7 @@
 //! Large reads, range streams, and requests that are refused.
 
+use futures::FutureExt;
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -274,4 +276,45 @@ async fn unread_small_answers_are_counted_too() {
     assert!(Error::TooManyRequests.is(&refusal), "{refusal}");
     let mut other = KvClient::new(server.connect("other"));
     assert_eq!(other.range(everything()).await.unwrap().get_ref().count, 1);
+}
+
+#[tokio::test]
+async fn a_read_whose_revision_leaves_the_window_while_it_waits_goes_upstream() {
+    let mut server = Server::at(1);
+    (0..3000).for_each(|key| _ = server.put(&key.to_string(), 2 << 10));
+    for method in ["KV/Range", "KV/RangeStream", "KV/Txn"] {
+        let past = RangeRequest {
+            revision: server.history.draft().revision().0,
+            ..everything()
+        };
+        server.put("later", 0);
+        let mut unread = Vec::new();
+        for client in 0..64 {
+            let slow = server.connect(&format!("slow-{client}"));
+            unread.push(slow.oneshot(framed("KV/Range", &everything())).await);
+        }
+        let request = match method {
+            "KV/Txn" => {
+                let request = Some(request_op::Request::RequestRange(past));
+                let txn = TxnRequest {
+                    success: vec![RequestOp { request }],
+                    ..Default::default()
+                };
+                framed(method, &txn)
+            }
+            _ => framed(method, &past),
+        };
+        let mut read = Box::pin(server.connect("reader").oneshot(request));
+        assert!(futures::poll!(&mut read).is_pending());
+        server.history.trim(Revision(i64::MAX));
+        server.history.publish();
+        drop(unread);
+        let outcome = std::panic::AssertUnwindSafe(read).catch_unwind().await;
+        let panic = outcome.expect_err("it was answered here");
+        assert_eq!(
+            panic.downcast_ref(),
+            Some(&"a read fell through"),
+            "{method}"
+        );
+    }
 }
