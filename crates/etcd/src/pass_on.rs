@@ -152,16 +152,10 @@ impl<B: Backend> Call<B> {
         let path = PathAndQuery::from_static(self.method.path);
         let answers = client.streaming(request, path, ProstCodec::default()).await;
         let answers = answers.map_err(ended_by)?.into_inner();
-        self.check_stream(&channel).await?;
-        Ok(answers)
-    }
-
-    /// Fails if `channel`, on which a stream has been opened, may lead to a stray etcd.
-    async fn check_stream(&self, channel: &Channel) -> Result<(), Status> {
-        match &self.front.authority {
-            Authority::Upstream(upstream) => upstream.check_origin(channel, None).await,
-            Authority::Local(_) => Ok(()),
+        if let Authority::Upstream(upstream) = &self.front.authority {
+            upstream.check_origin(&channel, None).await?;
         }
+        Ok(answers)
     }
 
     /// Passes on a request that is answered with a stream that lasts. Keep the channel as long as the
@@ -372,10 +366,6 @@ impl<B: Backend> Call<B> {
                 answer = channel.clone().oneshot(request) => answer,
                 () = Box::pin(cut_off::awaited(&*self.front.backend, channel.clone())) => {
                     return Err(unreachable("it is cut off from the store"));
-                }
-                // A stray that knows no leader would never answer.
-                Err(failure) = Box::pin(self.check_stream(&channel)), if path.ends_with("/Observe") => {
-                    return Err(failure);
                 }
             },
         };
