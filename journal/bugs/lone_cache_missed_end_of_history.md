@@ -9,9 +9,11 @@ its resume was served, and it kept three lost pods. By reading, the etcd port an
 
 **Cause.** The cache doubts the revisions up to the last one that it followed. Nothing tells it how far the lost history went, so above that it knows as little as [a cache that starts later](later_cache_resumes_across_etcd_restore.md).
 
-**Fix.** No exact one exists. Restore etcd with the three flags that the manual gives. Doubting all revisions for two minutes, as the gateway does, would cover the clients that keep trying. That belongs in the mirror's `is_reissued`,
-and it changes when chained caches and etcd's clients may resume after every real or assumed restore.
+**Fix.** No exact one exists. Restore etcd with the three flags that the manual gives.
 
 **Test.** `bugs/scripts/lone_cache_missed_end_of_history.py`, which is expected to fail.
 
-**Tried and failed.** The gateway's rule was tried for the cache's own continue tokens too. Then a list that began after `tidemark restore` could not be continued on another connection, and `gateway_pages_expire_after_restore.py` failed.
+**Tried and failed.** The mirror's `is_reissued` was made to doubt all revisions for two minutes after a restore, as the gateway does. The script then passed, but `needless_relists::after_a_restore_of_etcd_only_the_new_history_has_old_pages` failed, since a later page of a new list got 410.
+By reading, a client that lists and watches on different connections could not watch for those two minutes either, also after a restore that the cache only assumes. A client that stays away for longer would still be served. So it was not kept.
+
+The gateway's rule was tried for the cache's own continue tokens too. Then a list that began after `tidemark restore` could not be continued on another connection, and `gateway_pages_expire_after_restore.py` failed.

@@ -10,4 +10,4 @@ Restore with `--bump-revision 1000000000`.
 
 **Cause.** [The doubt about unseen revisions](passed_on_reads_cross_noticed_restore.md) (7c1b76cf and b0bd6557) brought it, and stays because its bugs were wrong answers. By reading: `Mirror::may_share_revisions` lifts the doubt only if the new history begins a million revisions or more above the last that the cache saw. The bump counts from the snapshot's revision, so this one can fall short.
 
-**Tried and failed.** [The fix for a bump of a billion](lawful_restore_expires_new_lists.md) was expected to cover it. With that fix its own script passes, and this one failed in both runs. Nothing else was tried.
+**Tried and failed.** [The fix for a bump of a billion](lawful_restore_expires_new_lists.md) was expected to cover it. With that fix its own script passes, and this one failed in both runs. Nothing else was built. A lower bound would only move the fault, and would let a cache that has missed more writes serve a resume from the lost history.
