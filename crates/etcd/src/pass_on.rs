@@ -287,8 +287,9 @@ impl<B: Backend> Call<B> {
             // A proxy may have held the request until a stray had taken that server's place.
             let is_in_doubt = is_replaced.is_some_and(|test| test());
             // etcd answers a second Lock or Campaign with the first one's key, if that holds the lock.
-            let asks_again =
-                is_in_doubt && self.may_wait_for_ever && matches!(outcome, Some(Ok(_)));
+            let was_granted = (outcome.as_ref())
+                .is_some_and(|it| it.as_ref().err().is_none_or(stray::is_withheld_answer));
+            let asks_again = is_in_doubt && self.may_wait_for_ever && was_granted;
             let failure = match outcome {
                 Some(Ok(_)) if is_in_doubt => unreachable("it may have been restarted"),
                 Some(Err(refusal)) if is_in_doubt && !unsent::had_no_effect(&refusal) => {

@@ -9,6 +9,8 @@ use tonic::{Code, Status};
 use crate::acknowledged::header_of;
 use crate::backend::Upstream;
 
+const WITHHELD: &str = ", so its answer is withheld";
+
 /// Returns the `outcome` of a call on `channel`, unless a stray may have given it.
 pub async fn screen(
     upstream: &dyn Upstream,
@@ -28,6 +30,14 @@ pub async fn screen(
             (header, Ok(answer))
         }
     };
-    upstream.check_origin(channel, header).await?;
-    outcome
+    match (upstream.check_origin(channel, header).await, outcome) {
+        (Ok(()), outcome) => outcome,
+        (Err(why), Ok(_)) => Err(Status::unavailable(format!("{}{WITHHELD}", why.message()))),
+        (Err(why), Err(_)) => Err(why),
+    }
+}
+
+/// Whether [`screen`] has put `failure` in the place of a success.
+pub fn is_withheld_answer(failure: &Status) -> bool {
+    failure.message().ends_with(WITHHELD)
 }
