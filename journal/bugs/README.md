@@ -248,6 +248,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A move that failed could leave its source read-only](failed_move_leaves_source_read_only.md)
 - [When a member crashed, the keys of the Lock calls that waited there blocked the lock](lock_key_outlives_its_call.md)
 - [After a proxy's reload, a cache fails a Lock that etcd has granted](proxy_reload_fails_granted_lock.md)
+- [After a proxy's reload, a Lock without a lease waited behind its own key](reload_doubles_lock_without_lease.md)
 - [Writes at a cut-off cache failed after 10, 21, 31, 42 and 52 s](writes_queue_behind_dials.md)
 - [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md)
 - [On a thin link, catching up with etcd in segments took twice as long](segments_crowd_thin_link.md)

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `late_answers::a_lock_that_was_granted_meanwhile_reaches_its_caller` failed without the fix. The script is `bugs/scripts/proxy_reload_fails_granted_lock.py`.
 
-**Cost.** One more call. One that names no lease gets a new lease from etcd each time, so it waits until the first has ended, after 60 s.
+**Cost.** One more call. One that names no lease needed [a further fix](reload_doubles_lock_without_lease.md).
 
 **Tried and failed.** Nothing.

@@ -16,6 +16,7 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Reply, ResponseWriter};
+use crate::lock::lease_to_pass_on;
 use crate::pass_on::{ended, ended_by};
 use crate::waiting_line::{self, Changes};
 
@@ -24,10 +25,11 @@ const CHUNK_BYTES: usize = 4 << 10;
 const RANGE: &str = "/etcdserverpb.KV/Range";
 
 pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
-    let request: CampaignRequest = call.request().await?;
+    let mut request: CampaignRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
     let memory = waiting_line::admit(&call, request.encoded_len()).await?;
+    request.lease = lease_to_pass_on(&call, request.lease).await?;
     let front = call.front.clone();
     let campaigning = call.ask_until_interrupted(request, async move |store, request| {
         let place =

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidemark_proto::etcdserverpb::PutRequest;
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
 use tidemark_proto::v3lockpb::LockRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tokio::sync::Notify;
@@ -77,4 +77,31 @@ async fn a_lock_that_was_granted_meanwhile_reaches_its_caller() {
     let key = locked.unwrap().into_inner().key;
     let (line, _) = cluster.stores[0].etcd().list("/mutex/").await;
     assert_eq!(Vec::from_iter(line.into_iter().map(|it| it.key)), [key]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_without_a_lease_does_not_wait_behind_its_own_key() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let request = LockRequest {
+        name: "/mutex".into(),
+        lease: 0,
+    };
+    let store = cluster.stores[0].patient_etcd();
+    let lock = async |cache: Etcd| {
+        let mut client = LockClient::new(cache.channel);
+        let has_two_keys = async || {
+            let line = store.try_range(RangeRequest {
+                key: "/mutex/".into(),
+                range_end: "/mutex0".into(),
+                ..RangeRequest::default()
+            });
+            line.await.is_ok_and(|it| it.count > 1)
+        };
+        tokio::select! {
+            locked = client.lock(request) => locked,
+            () = until("the lock", has_two_keys) => panic!("the call has two keys"),
+        }
+    };
+    let locked = held_during(&mut cluster, "/Lock", lock, Node::restart).await;
+    assert!(locked.is_ok(), "{locked:?}");
 }
