@@ -45,7 +45,7 @@ pub fn concerns(read: &Read, event: &Event) -> bool {
     Change::of(read, event).is_some()
 }
 
-fn is_readable(record: &Record) -> bool {
+pub fn is_readable(record: &Record) -> bool {
     matches!(record.note, Some(Decoded::Object(_)))
 }
 

@@ -1,13 +1,14 @@
 //! Reads one watcher's events from the window, and knows whether it could resume from where it is.
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tidemark_history::{Flow, Revision};
 use tidemark_kube::Status;
-use tidemark_mirror::Watch;
 use tidemark_mirror::selection::SCAN_STEP;
+use tidemark_mirror::{Record, Watch};
 
-use super::change::Change;
+use super::change::{Change, is_readable};
 use super::lifecycle::{Position, Progress};
 use super::output::{Mark, Output};
 use crate::http::resume_point::{self, HoldBack};
@@ -39,6 +40,8 @@ pub struct Follower {
     start: Revision,
     tally: Tally,
     hold_back: HoldBack,
+    /// What the event wrote at which the watch has met an unreadable value.
+    unreadable: Option<Arc<Record>>,
 }
 
 /// The revision that the client would resume from, and how many events it holds for the client.
@@ -72,6 +75,7 @@ impl Follower {
             output,
             start: after,
             hold_back: HoldBack::default(),
+            unreadable: None,
             tally: Tally {
                 revision: after,
                 events: if start == Start::Split { 2 } else { 0 },
@@ -137,6 +141,21 @@ impl Follower {
         })
     }
 
+    /// Whether it has failed at an unreadable value that has since been mended or deleted. This uses
+    /// up the cursor. It goes by the events, because an edge may have no state to look in.
+    pub fn has_healed(&mut self) -> bool {
+        let Some(mut latest) = self.unreadable.take() else {
+            return false;
+        };
+        let scan = self.cursor.read_through(Revision(i64::MAX), |event| {
+            if event.record.key == latest.key {
+                latest = event.record.clone();
+            }
+            Flow::More
+        });
+        scan.is_ok() && (latest.is_tombstone() || is_readable(&latest))
+    }
+
     /// Nothing that it has rendered is of a later revision.
     pub fn revision(&self) -> Revision {
         self.cursor.position()
@@ -182,6 +201,7 @@ impl Follower {
             output,
             start,
             tally,
+            unreadable,
             ..
         } = self;
         let (mut failure, mut visited) = (None, 0);
@@ -200,6 +220,7 @@ impl Follower {
                     failure = tally.is_split().then(refusal);
                 }
                 Some(change) if let Err(status) = output.prepare(&change) => {
+                    *unreadable = (!change.is_readable()).then(|| event.record.clone());
                     failure = Some(Failure::Unwritable(status));
                 }
                 Some(_) if output.is_overfull() => return Flow::Defer,

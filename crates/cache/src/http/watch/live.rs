@@ -191,6 +191,11 @@ impl Watcher {
             Err(
                 Failure::Overtaken(status) | Failure::Unwritable(status) | Failure::Other(status),
             ) => {
+                // A list would succeed by now, and some clients make one only after a 410.
+                let status = match self.follower.has_healed() {
+                    true => Status::expired(status.message),
+                    false => status,
+                };
                 self.call().api.metrics.count_refusal(&status);
                 self.follower.output.error(&status);
                 self.next = Next::Done;

@@ -220,7 +220,7 @@ async fn deleting_a_copy_of_an_object_tells_nobody_that_the_original_went() {
             );
             store.delete(copy).await;
             let mut watch = http.watch(&watch_path(copied, on_n1)).await;
-            assert!(expect_error(&mut watch, 500).await.contains(copy));
+            assert!(expect_error(&mut watch, 410).await.contains(copy));
             assert_eq!(http.names(&format!("{PODS}?{on_n1}")).await, ["db"]);
         }
     }
@@ -319,9 +319,37 @@ async fn a_selective_resume_meets_a_value_in_another_encoding_that_has_healed_si
 
     let mut before = http.watch(&watch_path(start, selector)).await;
     expect_change(&mut before, "MODIFIED", "a", updated).await;
-    assert!(expect_error(&mut before, 500).await.contains(key));
+    assert!(expect_error(&mut before, 410).await.contains(key));
     let mut during = http.watch(&watch_path(written, selector)).await;
-    assert!(expect_error(&mut during, 500).await.contains(key));
+    assert!(expect_error(&mut during, 410).await.contains(key));
     let mut after = http.watch(&watch_path(healed, selector)).await;
     expect_change(&mut after, "ADDED", "c", later).await;
+}
+
+/// kube-rs lists again only after a 410, and repeats a resume that fails otherwise.
+#[tokio::test]
+async fn a_resume_that_meets_a_value_which_has_healed_is_told_to_list_again() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.add_edge(1, &[]).start();
+    cluster.ready().await;
+    let (store, key) = (cluster.stores[0].etcd(), &pod_key("a"));
+    let on_node = "fieldSelector=spec.nodeName=n1";
+    let expect_resumes_to_get = async |from, code| {
+        for cache in &cluster.caches {
+            // The cache has applied the last write once it has answered this.
+            cache.http().get(&format!("{PODS}?{on_node}")).await;
+            let mut resumed = cache.http().watch(&watch_path(from, on_node)).await;
+            assert!(expect_error(&mut resumed, code).await.contains(key));
+        }
+    };
+    let good = store.put_pod("a", "n1").await;
+    for _ in 0..2 {
+        store.put(key, "{garbage").await;
+        expect_resumes_to_get(good, 500).await;
+    }
+    store.put_pod("a", "n1").await;
+    expect_resumes_to_get(good, 410).await;
+    store.put(key, "{garbage").await;
+    store.delete(key).await;
+    expect_resumes_to_get(good, 410).await;
 }
