@@ -92,7 +92,7 @@ func (c wireCase) ask(t *testing.T, client *http.Client, server string) (answer 
 	answer, isFromMemory = c.askOnce(t, client, server)
 	for range 3 {
 		hasExpired := strings.Contains(strings.Join(answer.Body, ""), "context deadline exceeded")
-		if isFromMemory || !hasExpired || !strings.Contains(c.target, "timeoutSeconds=1") || time.Since(began) < time.Second {
+		if isFromMemory || answer.Status == 0 || !hasExpired || !strings.Contains(c.target, "timeoutSeconds=1") || time.Since(began) < time.Second {
 			break
 		}
 		t.Logf("%s ran out of time in kube-apiserver", c)

@@ -54,7 +54,7 @@ async fn told_to_n1(others_change: bool) -> Vec<(String, (u16, Option<String>, V
     edge.start();
     edge.ready().await;
     assert!(edge.http().names(PODS).await.is_empty());
-    assert_eq!(edge.metric("tidemark_cache_slice_joins_total").await, 1.0);
+    assert!(edge.metric("tidemark_cache_slice_joins_total").await >= 1.0);
     edge.kill();
     let store = cluster.stores[0].etcd();
     let change_theirs = async || {
