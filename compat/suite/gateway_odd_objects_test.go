@@ -151,15 +151,17 @@ func TestGatewayServesRolesFromMemoryBesideOneWhoseNameIsNotUTF8(t *testing.T) {
 }
 
 // kube-apiserver makes one of its annotations from a field, and only when it sends the whole object.
-func TestGatewayGivesKubeAPIServersMetadataOfADaemonSet(t *testing.T) {
+func TestGatewayGivesKubeAPIServersMetadataOfADaemonSetAndADeployment(t *testing.T) {
 	z, _ := startShown(t)
-	const sets = "/apis/apps/v1/namespaces/default/daemonsets"
-	z.write("POST", sets, `{"metadata":{"name":"d"},"spec":{"selector":{"matchLabels":{"a":"b"}},
-		"template":{"metadata":{"labels":{"a":"b"}},"spec":{"containers":[{"name":"c","image":"i"}]}}}}`)
-	z.expectFromMemory(sets)
-	metadata := func(server string) object {
-		_, body := fetch(t, z.client, "GET", server+sets+"/d", "", "Accept", "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1")
-		return decodeAll(body)[0]
+	for plural, annotations := range map[string]string{"daemonsets": `{}`, "deployments": `{"deprecated.deployment.rollback.to":"1"}`} {
+		path := "/apis/apps/v1/namespaces/default/" + plural
+		z.write("POST", path, `{"metadata":{"name":"d","annotations":`+annotations+`},"spec":{"selector":{"matchLabels":{"a":"b"}},
+			"template":{"metadata":{"labels":{"a":"b"}},"spec":{"containers":[{"name":"c","image":"i"}]}}}}`)
+		z.expectFromMemory(path)
+		metadata := func(server string) object {
+			_, body := fetch(t, z.client, "GET", server+path+"/d", "", "Accept", "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1")
+			return decodeAll(body)[0]
+		}
+		assert.Equal(t, metadata(z.URL()), metadata(z.cache))
 	}
-	assert.Equal(t, metadata(z.URL()), metadata(z.cache))
 }

@@ -32,10 +32,12 @@ pub fn obstacle(request: &Parts, read: &Attributes) -> Option<&'static str> {
     if headers.contains_key(ORIGIN) {
         return Some("origin");
     }
-    // kube-apiserver makes one of a daemon set's annotations from a field, and leaves it out of the metadata alone.
+    // kube-apiserver makes an annotation of these kinds from a field, and leaves it out of the metadata alone.
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
-    if (&*read.group, &*read.plural) == ("apps", "daemonsets")
-        && accept.is_some_and(|it| it.contains("as="))
+    if matches!(
+        (&*read.group, &*read.plural),
+        ("apps", "daemonsets" | "deployments")
+    ) && accept.is_some_and(|it| it.contains("as="))
     {
         return Some("format");
     }
