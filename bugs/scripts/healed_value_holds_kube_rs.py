@@ -19,7 +19,12 @@ def check(rig):
     rig.put("/registry/pods/a/one", good("one"))
     rig.cache(FULL)
     config, output = rig.dir / "kubeconfig", rig.dir / "client.log"
-    parts = {"apiVersion": "v1", "kind": "Config", "clusters": [{"name": "c", "cluster": {"server": url(FULL)}}], "users": [{"name": "u", "user": {}}]}
+    parts = {
+        "apiVersion": "v1",
+        "kind": "Config",
+        "clusters": [{"name": "c", "cluster": {"server": url(FULL)}}],
+        "users": [{"name": "u", "user": {}}],
+    }
     config.write_text(json.dumps({**parts, "current-context": "c", "contexts": [{"name": "c", "context": {"cluster": "c", "user": "u"}}]}))
     with open(output, "w") as log:
         rig.processes.append(subprocess.Popen(CLIENT, stdout=log, stderr=log, env={"KUBECONFIG": str(config)}))
@@ -30,7 +35,9 @@ def check(rig):
     rig.put("/registry/pods/a/two", good("two"))
     if until(lambda: "set a/two" in output.read_text(), 45):
         return []
-    return [f"45 s after the repair the client lacks a new pod. It was sent the same 500 {output.read_text().count('cannot be served')} times"]
+    return [
+        f"45 s after the repair the client lacks a new pod. It was sent the same 500 {output.read_text().count('cannot be served')} times"
+    ]
 
 
 main(check)

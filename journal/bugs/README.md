@@ -397,6 +397,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Four small differences from kube-apiserver's answers](small_differences.md)
 - [A deployment's metadata had an annotation that kube-apiserver leaves out](deployment_metadata_keeps_rollback.md)
 - [After a damaged value was mended, kube-rs stayed stale for minutes](healed_value_holds_kube_rs.md)
+- [A watch by a field with a default and a fallback resumed across the upgrade](upgrade_resumes_across_own_default.md)
 - [A host name in `[store.members]` was mangled](host_name_in_members_table.md)
 - [The fleet simulator counted a lost TCP reset as watches that ended with no cause](lost_reset_counts_as_lost_watch.md)
 - [`certs` did not recognise the signatures of a P-521 authority](certs_cannot_renew_under_p521.md)

@@ -82,7 +82,9 @@ impl Collection {
             let text = json!(Vec::from_iter(sources.map(|it| [&it.path, &it.default])));
             let was_misread = match self.fields[position].fallbacks[..] {
                 [] => false,
-                [only] => !self.fields[only].default.is_empty(),
+                [only] => [position, only]
+                    .iter()
+                    .any(|&it| !self.fields[it].default.is_empty()),
                 _ => true,
             };
             Some(Meaning {

@@ -92,17 +92,17 @@ async fn a_resume_from_before_the_first_record_expires_only_if_0_4_0_read_its_fi
     let mut cluster = Cluster::start(1, 0).await;
     let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
     let before = store.put("/registry/example.com/tasks/a/one", "{}").await;
-    let fields = "selectable = ['wish', 'first', 'last', 'class']
-        fallbacks = { first = 'wish', wish = 'host', last = 'class' }
+    let fields = "selectable = ['wish', 'first', 'last', 'class', 'plain']
+        fallbacks = { first = 'wish', wish = 'host', last = 'class', plain = 'host' }
         defaults = { class = 'batch', wish = 'none' }";
     let file = declare(&cluster, "own", fields);
     cluster.add_cache(&url, &[&file]).start();
     cluster.ready().await;
     let cache = &cluster.caches[0];
     let listed = revision_of(&cache.http().json(TASKS).await);
-    for field in ["host", "wish", "class", "first", "last"] {
+    for field in ["host", "plain", "class", "wish", "first", "last"] {
         let query = format!("fieldSelector={field}!=other");
-        let expires = ["first", "last"].contains(&field);
+        let expires = ["wish", "first", "last"].contains(&field);
         let has_expired = async |from| has_expired(&cluster, cache, &query, from).await;
         assert_eq!(has_expired(before).await, expires, "{field}");
         assert!(!has_expired(listed).await, "{field}");
