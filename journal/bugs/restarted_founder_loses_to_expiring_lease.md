@@ -9,7 +9,7 @@ The founder stopped, and advised emptying the only copy of it.
 
 **Cause.** A member with later writes stopped only for a peer that trusted its disk. A restarted founder never does while those members stay in the old history, and it gave way to their leader instead. So a restart reversed which side stopped.
 
-**Fix.** Such a member stops for any report of the new history, and the founder no longer gives way (`crates/consensus/src/engine/rivals.rs`). Both sides keep their data, and the operator chooses.
+**Fix.** Such a member also stops for [a fellow member](removed_member_stops_the_store.md) that keeps the new history and does not serve, and the founder no longer gives way (`crates/consensus/src/engine/rivals.rs`). Both sides keep their data, and the operator chooses.
 
 - The first change only makes a member stop, on a report that would have stopped it had the sender been trusted. The conditions for fetching a peer's data are untouched.
 - The second lets nobody serve who did not. The founder still needs a poll that includes every member of its list, and those of the old history count as absent.

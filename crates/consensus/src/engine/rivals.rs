@@ -148,9 +148,19 @@ impl<R: Send + 'static> Engine<R> {
                 theirs,
                 "an overrule has ended this member's history",
             ),
-            // Also if the peer does not serve. It may have confirmed writes before a restart.
-            Some(reason) => self.stand_down(report.id, reason),
+            Some(reason) if report.trusted || self.must_stop_for_waiting(report, theirs) => {
+                self.stand_down(report.id, reason)
+            }
+            Some(_) => {}
         }
+    }
+
+    /// Whether a peer of a later history stops this member although it serves nothing. It may have
+    /// confirmed writes before a restart. Without the overrule's record, which 0.4.0 drops, nothing
+    /// shows whether its founder has been removed.
+    fn must_stop_for_waiting(&self, report: &Report, theirs: &Membership) -> bool {
+        self.membership.member(report.id).is_some()
+            && theirs.ending_of(self.membership.history).is_some()
     }
 
     /// Whether a release before 0.5.0 made the overrule, and did not merely drop its record.

@@ -395,6 +395,21 @@ async fn those_that_joined_a_removed_members_overrule_stop() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_removed_member_that_had_joined_an_overrule_stops_nobody() {
+    let mut cluster = overrule_in_a_minority(Duration::ZERO).await;
+    let id = cluster.status(1).id;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    cluster.network.heal();
+    cluster.node(2).remove_member(id).await.unwrap();
+    cluster.boot(1);
+    cluster.assert_waits(1).await;
+    for member in 2..5 {
+        assert_eq!(cluster.status(member).phase, Phase::Serving);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_clock_that_is_ahead_hides_no_write_since_an_overrule() {
     let cluster = overrule_in_a_minority(seconds(60)).await;
     cluster.network.heal();
