@@ -194,6 +194,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When a proxy went back to its first etcd member, a granted Lock call failed](failback_fails_granted_lock.md)
 - [Two overruled members that have restarted wait for each other](two_restarted_overrules_wait_for_each_other.md) (**open**)
 - [A removed member that booted stopped a healthy store](removed_member_stops_the_store.md)
+- [Advice on another overrule hid whom a member waited for](advice_on_rival_hides_missing_voter.md)
 - [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)
 - [With a TCP balancer as its upstream, a cache failed every write](balanced_caches_refuse_writes.md)

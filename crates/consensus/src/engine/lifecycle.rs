@@ -144,7 +144,10 @@ impl<R: Send + 'static> Engine<R> {
             }
             // Members normally answer within a tick or two, which is not worth a warning.
             (Err(reason), None) if waited && !has_just_claimed => {
-                self.trust = Trust::Waiting(self.advice_on_rival().unwrap_or(reason))
+                self.trust = Trust::Waiting(match self.advice_on_rival() {
+                    Some(advice) => format!("{reason}; {advice}"),
+                    None => reason,
+                })
             }
             _ => {}
         }

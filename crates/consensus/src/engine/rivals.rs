@@ -59,9 +59,10 @@ impl<R: Send + 'static> Engine<R> {
             };
             report.membership.as_ref().is_some_and(is_rival)
                 && report.last.unwrap_or_default().index > 0
+                && self.membership.member(report.id).is_some()
         })?;
         Some(format!(
-            "{} holds the data of another overrule, and only one history can go on; choose it, stop \
+            "{} holds the data of another overrule, and only one history can go on; choose one, stop \
              the members of the other, empty their data directories, which gives up their writes, and \
              start them again; if the chosen member still waits, overrule on it again",
             rival.name

@@ -132,7 +132,9 @@ async fn overruled_members_that_restart_before_they_meet_name_each_other() {
     for (member, rival) in [(0, 1), (1, 0)] {
         let reason = cluster.assert_waits(member).await;
         let named = format!("{} holds the data of another overrule", name(rival));
-        assert!(reason.starts_with(&named), "{reason}");
+        assert!(reason.contains(&named), "{reason}");
+        let awaited = format!("waiting for {}, m2:", name(rival));
+        assert!(reason.starts_with(&awaited), "{reason}");
     }
     // The operator does as they say.
     cluster.kill(1).await;
@@ -142,6 +144,29 @@ async fn overruled_members_that_restart_before_they_meet_name_each_other() {
     assert!(reason.starts_with("waiting for m2:"), "{reason}");
     cluster.node(0).overrule(command(9, 8)).await.unwrap();
     cluster.write(0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_member_of_another_overrule_does_not_hide_whom_a_member_waits_for() {
+    let mut cluster = lose_one_in_a_power_cut().await;
+    let id = cluster.status(0).id;
+    cluster.kill(1).await;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.kill(0).await;
+    cluster.boot(1);
+    sleep(seconds(2)).await;
+    cluster.node(1).overrule(command(8, 8)).await.unwrap();
+    cluster.boot(2);
+    cluster.until_serving(2).await;
+    cluster.node(1).remove_member(id).await.unwrap();
+    sleep(seconds(1)).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.boot(0);
+    cluster.boot(1);
+    let reason = cluster.assert_waits(1).await;
+    assert!(reason.starts_with("waiting for m2"), "{reason}");
+    assert!(!reason.contains("another overrule"), "{reason}");
 }
 
 #[tokio::test(start_paused = true)]
