@@ -202,7 +202,8 @@ The operator accepts one loss: writes from before the command, on members that d
 3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
    and when. A member whose later membership lacks that founder ignores it. Once it has a leader, the founder exits, and those that joined it stop.
 4. **A member that has logged a write since the overrule never joins.** It stops when it hears of the new history, and keeps its data.
-   A peer that does not trust its disk stops it only if that peer is in its membership and reports the overrule's record.
+   A peer that does not trust its disk stops it only if that peer is in its membership and reports the overrule's record,
+   and the founder has not been [seen to come back empty since](bugs/old_disk_stops_the_store.md).
    Log positions cannot show "since", because the operator has accepted the loss of longer logs. So each record of the log carries the
    time of day of the last write. What a process logged as leader and has not committed does not count: it confirmed none of that, and a later
    leader commits it only with a majority that has logged an entry of that leader. Once it has lost the lead it notes that in its log, until it takes another entry.

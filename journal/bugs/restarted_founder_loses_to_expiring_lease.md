@@ -18,6 +18,6 @@ The founder stopped, and advised emptying the only copy of it.
 **Test.** `overrules::members_that_wrote_after_an_overrule_also_stop_for_a_founder_that_has_restarted` in `crates/consensus/tests/cluster` failed without the fix. It also follows both choices. The script is `bugs/scripts/restarted_founder_loses_to_expiring_lease.py`.
 
 **Cost.** Nobody serves until the operator has emptied one side, since the founder cannot prove its disk without the others.
-A founder that died during its overrule and comes back much later stops a serving majority too, as does a copy of its disk from that time. Emptying it ends that.
+A founder that died during its overrule and comes back much later stops a serving majority too. A copy of its disk from that time [can do the same](old_disk_stops_restarted_member.md). Emptying it ends that.
 
 **Tried and failed.** Nothing else was tried.

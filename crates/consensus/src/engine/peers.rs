@@ -33,6 +33,9 @@ pub struct Peer {
     /// The latest report on our stream from it, which names its current incarnation.
     pub report: Option<Report>,
     heard_at: u64,
+    /// When it last reported an empty log in this history, by the earlier of its clock and this
+    /// member's. Zero if it never has.
+    pub seen_empty_at: u64,
     /// The tick at which a part of a large frame last arrived from it.
     part_heard_at: Option<u64>,
     /// The last large append that it was sent as a probe, by term and index, and the last tick at
@@ -148,6 +151,7 @@ impl<R: Send + 'static> Engine<R> {
                 claimant: None,
                 report: None,
                 heard_at: self.now,
+                seen_empty_at: 0,
                 part_heard_at: None,
                 large_probe: None,
                 version_by_hearsay: 0,
@@ -442,6 +446,11 @@ impl<R: Send + 'static> Engine<R> {
         }
         if (is_compatible && !is_left_behind) || report.last.unwrap_or_default().index == 0 {
             peer.objection = None;
+        }
+        if membership.history == self.membership.history
+            && report.last.unwrap_or_default().index == 0
+        {
+            peer.seen_empty_at = report.clock.min(self.shared.clock());
         }
         peer.report = Some(report.clone());
         self.cluster_uptime.note(&report);

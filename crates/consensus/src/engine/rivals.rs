@@ -160,8 +160,17 @@ impl<R: Send + 'static> Engine<R> {
     /// confirmed writes before a restart. Without the overrule's record, which 0.4.0 drops, nothing
     /// shows whether its founder has been removed.
     fn must_stop_for_waiting(&self, report: &Report, theirs: &Membership) -> bool {
+        let ending = theirs.ending_of(self.membership.history);
         self.membership.member(report.id).is_some()
-            && theirs.ending_of(self.membership.history).is_some()
+            && ending.is_some_and(|it| !self.has_founder_rejoined(it, report))
+    }
+
+    /// Whether the founder has come back empty since its overrule, and so has given that up.
+    fn has_founder_rejoined(&self, ending: &Ending, report: &Report) -> bool {
+        // If the peer's clock is behind, the overrule was that much later by this member's.
+        let lag = self.shared.clock().saturating_sub(report.clock);
+        let founder = self.peers.get(&ending.founder);
+        founder.is_some_and(|it| it.seen_empty_at > ending.at.saturating_add(lag))
     }
 
     /// Whether a release before 0.5.0 made the overrule, and did not merely drop its record.

@@ -227,6 +227,56 @@ async fn members_that_wrote_after_an_overrule_also_stop_for_a_founder_that_has_r
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_old_disk_of_a_founder_that_has_rejoined_stops_nobody() {
+    let mut cluster = cut_one_off().await;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.kill(0).await;
+    let old_copy = cluster.members[0].disk.copy();
+    cluster.wipe(0);
+    cluster.network.heal();
+    cluster.boot(0);
+    cluster.until_serving(0).await;
+    cluster.write(1, 1).await;
+    cluster.kill(0).await;
+    cluster.members[0].disk = old_copy;
+    cluster.boot(0);
+    cluster.assert_waits(0).await;
+    for member in [1, 2] {
+        assert_eq!(cluster.status(member).phase, Phase::Serving);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_went_back_does_not_make_a_founder_seem_to_have_rejoined() {
+    for lead_of_others in [0, 600] {
+        let mut cluster = Cluster::stopped(3, 1);
+        let leads = [600, lead_of_others, lead_of_others];
+        for (member, lead) in cluster.members.iter_mut().zip(leads) {
+            member.clock_lead = seconds(lead);
+        }
+        cluster.start_all();
+        cluster.settle().await;
+        cluster.kill(0).await;
+        cluster.wipe(0);
+        cluster.boot(0);
+        cluster.until_serving(0).await;
+        sleep(seconds(1)).await;
+        cluster.isolate(0);
+        cluster.kill(0).await;
+        cluster.members[0].clock_lead = Duration::ZERO;
+        cluster.boot(0);
+        sleep(seconds(5)).await;
+        cluster.node(0).overrule(command(9, 8)).await.unwrap();
+        cluster.write(1, 1).await;
+        cluster.kill(0).await;
+        cluster.boot(0);
+        cluster.network.heal();
+        let reason = cluster.assert_waits(1).await;
+        assert!(reason.contains("has taken writes since"), "{reason}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_removed_member_ends_no_history() {
     let mut cluster = cut_one_off().await;
     let id = cluster.status(0).id;

@@ -1,0 +1,42 @@
+"""Right: "start a member with its usual command line, whatever happened to its directory", and three serve with one down (docs/storage.md: Starting).
+
+Member 1 is cut off, overruled and stopped. The operator keeps the majority: 1 is emptied and rejoins. Later its machine is rolled back to a
+copy of its disk from before the emptying, starts, and is switched off. CONTROL=1: the copy is from before the overrule.
+"""
+
+import os
+import shutil
+import time
+
+from etcdrig import main, need, until
+from split_network import Network, put, real, spawn, state, tm
+
+
+def check(rig):
+    everyone = {n: n for n in (1, 2, 3)}
+    net = Network(everyone)
+    running = {n: spawn(rig, n, everyone) for n in everyone}
+    [rig.ready(real(n)) for n in everyone]
+    need(put(1, "first"), "no first write")
+    net.split(1)
+    time.sleep(3)
+    os.environ.get("CONTROL") == "1" or need(until(lambda: tm(1, "overrule", "--accept-data-loss"), 10, 1), "the overrule is refused")
+    rig.kill(running[1])
+    (rig.dir / "m1").rename(rig.dir / "copy")
+    net.split()
+    running[1] = spawn(rig, 1, everyone)
+    rig.ready(real(1))
+    need(until(lambda: put(1, "kept"), 10), "the store does not serve")
+    rig.kill(running[1])
+    shutil.rmtree(rig.dir / "m1")
+    (rig.dir / "copy").rename(rig.dir / "m1")
+    running[1] = spawn(rig, 1, everyone)
+    time.sleep(5)
+    print(*(f"{n} {state(n)}" for n in everyone), sep="\n")
+    rig.kill(running[1])
+    if until(lambda: put(2, "later"), 12):
+        return []
+    return [f"one old disk ran for 5 s, and the two others stay down: {state(2)}"]
+
+
+main(check)
