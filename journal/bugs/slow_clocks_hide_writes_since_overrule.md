@@ -18,7 +18,7 @@ In the first the operator has accepted the loss, and the manual promises that th
 
 **Fix.** None. The writes are in `aside-*`, which no member deletes.
 
-**Test.** `bugs/scripts/slow_clocks_hide_writes_since_overrule.py`.
+**Test.** `bugs/scripts/slow_clocks_hide_writes_since_overrule.py`. In its case `right_founder`, only the majority's clocks were behind.
 
 **Tried and failed.** Noting writes by the peers' clocks too closed every case in which the majority had heard a right one, but not this script's. It was undone with the rest of [that attempt](overrule_outlives_corrected_clock.md). The only rule without clocks is that no member with a longer log ever joins by itself after a restart.
 That was not built: it would keep out the usual returning member, a dead leader with a few more entries, which 0.4.0 takes back.
