@@ -40,6 +40,10 @@ impl Balancer {
         *self.0.lock() = urls.iter().map(|it| it.replace("http://", "")).collect();
     }
 
+    fn addresses_left(&self) -> usize {
+        self.0.lock().len()
+    }
+
     async fn serve(self, listener: TcpListener) {
         loop {
             let (mut client, _) = listener.accept().await.unwrap();
@@ -82,6 +86,8 @@ async fn calls_leave_the_other_cache_when_that_is_cut_off() {
     balancer.lead_to(&[&other, &probed]);
     let client = cluster.caches[2].patient_etcd();
     client.put("/before", "").await;
+    let passed_on = cluster.caches[1].metric(r#"tidemark_etcd_passed_on_total{method="Put"}"#);
+    assert_eq!(passed_on.await, 1.0);
     cluster.separate(&cluster.caches[1], &cluster.stores, Link::Cut);
     until("it to notice", async || !cluster.caches[1].is_ready().await).await;
     client.put("/after", "").await;
@@ -120,8 +126,10 @@ async fn an_observer_does_not_stay_with_a_stray() {
     balancer.lead_to(&[&stray, &good]);
     let mut election = ElectionClient::new(cluster.caches[0].patient_etcd().channel);
     let name = "/vote".into();
+    assert_eq!(balancer.addresses_left(), 2);
     let mut leaders = election.observe(LeaderRequest { name }).await.unwrap();
     let leader = patiently("a leader", leaders.get_mut().message()).await;
+    assert_eq!(balancer.addresses_left(), 1, "it has not tried the stray");
     assert_eq!(leader.unwrap().unwrap().kv.unwrap().value, "true");
 }
 

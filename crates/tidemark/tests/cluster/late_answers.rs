@@ -37,7 +37,7 @@ async fn held_during<T>(
     .await;
     cluster.ready().await;
     let meanwhile = async {
-        is_held.notified().await;
+        patiently("the call at the proxy", is_held.notified()).await;
         fault(&cluster.stores[0]).await;
         is_over.cancel();
     };
