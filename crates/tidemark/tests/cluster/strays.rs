@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
+use http_body_util::{BodyStream, StreamBody};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
@@ -13,6 +14,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
+use tonic::body::Body;
 use tonic::{Code, Status};
 use tonic_prost::ProstCodec;
 use tower::ServiceExt;
@@ -348,7 +350,15 @@ async fn a_proxy_that_deals_calls_out_to_several_etcd_members_is_refused() {
             return refuse(Status::unimplemented(""));
         }
         let member = members[calls.fetch_add(1, SeqCst) % members.len()].clone();
-        Break(member.oneshot(request).map(Result::unwrap).boxed())
+        // A watch's first message comes well after its headers, and after the answers to later calls.
+        let is_watch = request.uri().path().ends_with("/Watch");
+        let delay = Duration::from_millis(if is_watch { 500 } else { 0 });
+        let delayed = move |body| {
+            let frames = tokio::time::sleep(delay).map(|()| BodyStream::new(body));
+            Body::new(StreamBody::new(frames.flatten_stream()))
+        };
+        let answer = member.oneshot(request);
+        Break(answer.map(move |it| it.unwrap().map(delayed)).boxed())
     });
     let proxy = proxy.await;
     cluster.add_cache(&proxy, &[]).start();

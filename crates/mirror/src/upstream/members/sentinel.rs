@@ -38,15 +38,17 @@ impl Sentinel {
         let (mut requests, outgoing) = mpsc::channel(1);
         let request_union = Some(RequestUnion::CreateRequest(create));
         (requests.try_send(WatchRequest { request_union })).expect("the queue is empty");
-        let responses = WatchClient::new(channel)
+        let mut responses = WatchClient::new(channel)
             .watch(outgoing)
             .await?
             .into_inner();
+        let created = responses.message().await?;
+        let header = created.and_then(|it| it.header).unwrap_or_default();
         Ok(Self {
             requests,
             responses,
             last_request: Instant::now(),
-            member_id: 0,
+            member_id: header.member_id,
         })
     }
 
@@ -70,9 +72,6 @@ impl Sentinel {
         loop {
             match self.responses.message().now_or_never() {
                 None => return false,
-                Some(Ok(Some(response))) if self.member_id == 0 => {
-                    self.member_id = response.header.unwrap_or_default().member_id;
-                }
                 Some(Ok(Some(_))) => {}
                 Some(_) => return true,
             }
