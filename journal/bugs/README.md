@@ -201,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)
 - [With a TCP balancer as its upstream, a cache failed every write](balanced_caches_refuse_writes.md)
 - [With a TCP balancer as its upstream, a cache failed locks and large reads](balancer_fails_locks_and_ranges.md)
+- [Behind a proxy that deals calls out, a cache failed the watches that it passes on](dealing_proxy_fails_passed_on_watches.md)
 - [With small values, a cache took a tenth more memory than the sizing rule gives](small_values_pass_sizing.md)
 - [After a move, a cache that started with a new kind listed nothing](read_only_store_stops_caches_lists.md)
 - [On a read-only store, a cache that could not record the defaults listed nothing](read_only_store_stops_gateway.md)

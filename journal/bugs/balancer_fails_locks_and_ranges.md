@@ -17,4 +17,4 @@ Dialling anew remains for a server that fails the check, such as a stray.
 **Cost.** A refused call takes four more round trips, or five if etcd is the store. If the server answers no probe, as while it starts or is cut off, the call waits 1 s before it dials again.
 While a balancer leads every new connection to such a server or to a stray, locks and large reads still fail after 10 s, since they can reach no server that may take them.
 
-**Tried and failed.** Naming only one run in a call. Behind an HTTP/2 proxy that deals calls out to two caches, a lone client's calls then took up to 10 s, and some failed. Now they take up to 1.5 s on a busy machine, against 0.1 s with 0.4.0: a new connection is still tried until its check reaches the run that was trusted last.
+**Tried and failed.** Naming only one run in a call. Behind an HTTP/2 proxy that deals calls out to two caches, a lone client's calls then took up to 10 s, and some failed. New connections needed [one more fix](dealing_proxy_fails_passed_on_watches.md) there.

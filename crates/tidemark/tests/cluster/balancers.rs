@@ -173,3 +173,21 @@ async fn an_observer_does_not_wait_at_a_stray_etcd() {
     let ending = patiently("an error", leaders.get_mut().message()).await;
     assert_eq!(ending.unwrap_err().code(), Code::Unavailable);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watches_are_passed_on_through_a_proxy_that_deals_calls_out() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let members = Vec::from_iter(cluster.stores.iter().map(|it| it.patient_etcd().channel));
+    let calls = Arc::new(AtomicUsize::new(0));
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let member = members[calls.fetch_add(1, SeqCst) % members.len()].clone();
+        Break(member.oneshot(request).map(Result::unwrap).boxed())
+    })
+    .await;
+    cluster.ready().await;
+    let revision = cluster.stores[0].etcd().put("/elsewhere/a", "").await;
+    for _ in 0..10 {
+        let client = cluster.caches[0].patient_etcd();
+        client.watch("/elsewhere/", revision).await.events(1).await;
+    }
+}

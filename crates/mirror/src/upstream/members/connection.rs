@@ -147,14 +147,19 @@ impl Connection {
 
     /// Succeeds if the run that was trusted is still there. It need not have a leader.
     pub async fn check_alive(&self) -> anyhow::Result<()> {
-        let answer = greet(&self.channel, &self.keys).await;
-        let trusted = self.trusted_at.lock().map(|(_, run)| run.id);
-        let is_alive = match self.unless_broken(answer) {
-            Ok(answer) => Some(answer.run_id) == trusted,
-            Err(refusal) => !is_broken(&refusal),
-        };
-        ensure!(is_alive, "it may have been restarted");
-        Ok(())
+        /// A proxy may deal each greeting out to another server. Among three, all miss once in 400,000 times.
+        const GREETINGS: usize = 32;
+        for _ in 0..GREETINGS {
+            let answer = greet(&self.channel, &self.keys).await;
+            let trusted = self.trusted_at.lock().map(|(_, run)| run.id);
+            match self.unless_broken(answer) {
+                Ok(answer) if Some(answer.run_id) == trusted => return Ok(()),
+                Ok(_) if trusted.is_some() => {}
+                Err(refusal) if !is_broken(&refusal) => return Ok(()),
+                _ => break,
+            }
+        }
+        anyhow::bail!("it may have been restarted")
     }
 
     /// Brings the roster up to date. A server that refuses to give it keeps the last.
