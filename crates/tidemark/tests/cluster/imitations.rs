@@ -65,7 +65,12 @@ async fn behind(
             let watch = tower::service_fn(move |_: tonic::Request<Streaming<WatchRequest>>| {
                 let sent = Ok(sent.clone());
                 let sending = due.clone().cancelled_owned().map(|()| sent);
-                let responses = stream::once(sending).chain(stream::pending());
+                let created = stream::iter([Ok(WatchResponse {
+                    header,
+                    created: true,
+                    ..Default::default()
+                })]);
+                let responses = (created.chain(stream::once(sending))).chain(stream::pending());
                 ready(Ok(tonic::Response::new(responses)))
             });
             let mut server = tonic::server::Grpc::new(ProstCodec::default());
