@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Lost data
 
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
+- [Behind a proxy that deals calls out, a cache confirmed a stray member's write](dealing_proxy_confirms_stray_member.md)
 - [A proxy held writes for a stray etcd, and the cache confirmed them](proxy_delivers_write_to_stray_etcd.md)
 - [Behind a proxy over several etcd members, a cache confirms a stray's writes](proxy_over_several_etcds_confirms_stray.md)
 - [Behind a balancer over several etcd members, a cache confirmed a stray's writes](balancer_leads_writes_to_stray_etcd.md)

@@ -191,3 +191,33 @@ async fn watches_are_passed_on_through_a_proxy_that_deals_calls_out() {
         client.watch("/elsewhere/", revision).await.events(1).await;
     }
 }
+
+/// A proxy deals the probes out to healthy members and the question for the members to a stray. Then
+/// it sends everything there.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strays_list_of_members_is_not_believed_with_another_members_answer() {
+    let mut cluster = Cluster::start(3, 0).await;
+    split_off(&cluster).await;
+    let servers = Vec::from_iter(cluster.stores.iter().map(|it| it.patient_etcd().channel));
+    let [phase, probes] = [0, 0].map(|it| Arc::new(AtomicUsize::new(it)));
+    let (now, counted) = (phase.clone(), probes.clone());
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let at = match (now.load(SeqCst), request.uri().path()) {
+            (0, _) => 1,
+            (1, path) if path.ends_with("/Probe") => 1 + counted.fetch_add(1, SeqCst) % 2,
+            (1, path) if !path.ends_with("/MemberList") => 1,
+            _ => 0,
+        };
+        let answer = servers[at].clone().oneshot(request);
+        Break(answer.map(Result::unwrap).boxed())
+    })
+    .await;
+    let cache = &cluster.caches[0];
+    cache.ready().await;
+    cluster.separate(cache, &cluster.stores, Link::Cut);
+    phase.store(1, SeqCst);
+    until("some probes", async || probes.load(SeqCst) > 4).await;
+    phase.store(2, SeqCst);
+    let list = cache.http().get("/api/v1/pods").await;
+    assert_eq!(list.status, 429, "{}", list.text());
+}

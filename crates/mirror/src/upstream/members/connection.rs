@@ -275,7 +275,10 @@ pub async fn read_roster(url: &str, channel: &Channel) -> anyhow::Result<Option<
         return Ok(None);
     };
     check_members(url, &members)?;
-    Ok(Some(Roster::new(members.members)))
+    Ok(Some(Roster {
+        cluster_id: members.header.unwrap_or_default().cluster_id,
+        ..Roster::new(members.members)
+    }))
 }
 
 /// `None` if the server refuses.

@@ -325,11 +325,7 @@ impl Member {
             let header = answer.header.context("a response has no header")?;
             check_identity(&control.url, &header)?;
             let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
-            let is_new = control.trusted_at.lock().is_none_or(|it| it.1 != run);
-            // Behind a cache too, only its members tell a stray etcd from the cluster.
-            if !(is_cache && answer.names_history) && (wants_roster || is_new) {
-                control.read_roster().await?;
-            }
+            let names_history = answer.names_history;
             *control.predecessors.lock() = answer.predecessors.into_iter().map(HistoryId).collect();
             let answer = Answer {
                 identity: HistoryId(header.cluster_id),
@@ -345,6 +341,13 @@ impl Member {
                 round_trip,
                 is_replaced: false,
             };
+            let is_new = control.trusted_at.lock().is_none_or(|it| it.1 != run);
+            let is_foreign =
+                (control.roster.lock().as_ref()).is_some_and(|it| it.contradicts(&answer));
+            // Behind a cache too, only its members tell a stray etcd from the cluster.
+            if is_foreign || (!(is_cache && names_history) && (wants_roster || is_new)) {
+                control.read_roster().await?;
+            }
             anyhow::Ok((answer, control))
         };
         let outcome = probing.await;

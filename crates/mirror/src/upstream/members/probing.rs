@@ -26,6 +26,8 @@ pub(super) struct Reply {
     pub position: usize,
     pub answer: Answer,
     pub connection: Arc<Connection>,
+    /// The members of the cluster that has answered.
+    pub roster: Option<Arc<Roster>>,
     /// Which history it comes from, unless that is the mirror's.
     pub vote: Option<Vote>,
 }
@@ -262,7 +264,7 @@ impl Members {
         let believed = Believed {
             connection: reply.connection.clone(),
             identity: reply.answer.identity,
-            roster: reply.connection.roster.lock().clone(),
+            roster: reply.roster.clone(),
             predecessors: reply.connection.predecessors.lock().clone(),
         };
         *self.believed.lock() = Some(believed);

@@ -2,6 +2,8 @@
 
 use tidemark_proto::etcdserverpb::Member;
 
+use super::member::Answer;
+
 /// A member's id and client URLs. It is another seat once the member has moved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seat {
@@ -17,6 +19,8 @@ impl Seat {
 
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
+    /// The identity of the server that gave it, or zero.
+    pub cluster_id: u64,
     pub voters: Vec<Seat>,
     pub learners: Vec<Seat>,
 }
@@ -39,6 +43,12 @@ impl Roster {
     pub fn continues(&self, earlier: &Self) -> bool {
         let is_kept = |seat: &&Seat| self.voters.iter().any(|own| own.id == seat.id);
         2 * earlier.voters.iter().filter(is_kept).count() >= earlier.voters.len()
+    }
+
+    /// Whether it belongs to another history than `answer`, as when a proxy has dealt one of the two
+    /// calls out to a stray.
+    pub fn contradicts(&self, answer: &Answer) -> bool {
+        answer.names_history && ![0, answer.identity.0].contains(&self.cluster_id)
     }
 
     pub fn seats(&self) -> impl Iterator<Item = &Seat> {

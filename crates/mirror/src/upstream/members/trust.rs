@@ -111,17 +111,26 @@ impl Members {
         // A survey runs beside the probes, and may have judged by a history that is gone.
         let era = self.vouched.borrow().era;
         ensure!(era == probe.era, "the history was replaced meanwhile");
+        let roster = connection.roster.lock().clone();
+        ensure!(
+            !roster.as_ref().is_some_and(|it| it.contradicts(&answer)),
+            "its list of members has come from another cluster"
+        );
         let is_same =
             probe.era != Era::NONE && answer.identity == probe.identity && !answer.is_replaced;
         match is_same {
             true => member.trust(&connection, probe.era, answer),
             false => *connection.trusted_at.lock() = None,
         }
-        let vote = (!is_same).then(|| vote_of(member, &connection, answer));
+        let vote = (!is_same).then(|| Vote {
+            roster: roster.clone(),
+            ..vote_of(member, &connection, answer)
+        });
         Ok(Reply {
             position: member.position,
             answer,
             connection,
+            roster,
             vote,
         })
     }

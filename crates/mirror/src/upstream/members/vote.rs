@@ -193,6 +193,7 @@ mod tests {
             urls: vec![URLS[at].into()],
         };
         Roster {
+            cluster_id: 0,
             voters: members.iter().map(seat).collect(),
             learners: Vec::new(),
         }
