@@ -158,6 +158,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [For two minutes after a restore by the manual, watches from new lists got 410](lawful_restore_expires_new_lists.md)
 - [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md) (**open**)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
+- [A serializable read outside the prefix missed a write that the cache had acknowledged](passed_on_read_misses_own_write.md)
 
 ## Security
 

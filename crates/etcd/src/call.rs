@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tonic::Status;
 
 use crate::access::Footprint;
+use crate::acknowledged::Write;
 use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 use crate::grpc::{self, Reply, RequestReader, ResponseWriter};
@@ -40,6 +41,8 @@ pub struct Call<B> {
     pub accepts_zstd: bool,
     /// Its answer may take any time, so silence upstream does not show that anything is wrong.
     pub may_wait_for_ever: bool,
+    /// An answer from upstream that may lack this write counts as a failure.
+    pub must_include: Option<Write>,
     /// Behind a lock only because a body is not `Sync`.
     reader: Option<parking_lot::Mutex<RequestReader>>,
 }
@@ -80,6 +83,7 @@ impl<B: Backend> Call<B> {
             route,
             accepts_zstd: grpc::accepts_zstd(&head.headers),
             may_wait_for_ever: false,
+            must_include: None,
             reader,
         })
     }

@@ -18,7 +18,7 @@ use tonic::{Code, Status, Streaming};
 use tonic_prost::{ProstCodec, ProstDecoder};
 use tower::ServiceExt;
 
-use crate::acknowledged::HEADER_BYTES;
+use crate::acknowledged::{self, HEADER_BYTES};
 use crate::backend::{Authority, Backend, Upstream};
 use crate::call::Call;
 use crate::grpc::{self, Reply, ResponseWriter};
@@ -378,11 +378,15 @@ impl<B: Backend> Call<B> {
             )),
             _ => Ok(answer),
         };
-        match &self.front.authority {
+        let answer = match &self.front.authority {
             Authority::Upstream(upstream) if upstream.is_etcd() => {
-                Box::pin(stray::screen(&**upstream, &channel, outcome)).await
+                Box::pin(stray::screen(&**upstream, &channel, outcome)).await?
             }
-            _ => outcome,
+            _ => outcome?,
+        };
+        match self.must_include {
+            Some(write) => Box::pin(acknowledged::require(write, answer)).await,
+            None => Ok(answer),
         }
     }
 

@@ -1,12 +1,10 @@
 //! Keeps from clients what an etcd member says once it has left its cluster.
 
-use futures::{StreamExt, stream};
-use http_body_util::{BodyExt, BodyStream, StreamBody};
 use tonic::body::Body;
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
-use crate::acknowledged::header_of;
+use crate::acknowledged::peek;
 use crate::backend::Upstream;
 
 const WITHHELD: &str = ", so its answer is withheld";
@@ -22,11 +20,7 @@ pub async fn screen(
         Err(refusal) if refusal.code() == Code::Unavailable => return Err(refusal),
         Err(refusal) => (None, Err(refusal)),
         Ok(answer) => {
-            let (head, mut body) = answer.into_parts();
-            let first = body.frame().await;
-            let header = (first.as_ref()).and_then(|it| header_of(it.as_ref().ok()?.data_ref()?));
-            let whole = StreamBody::new(stream::iter(first).chain(BodyStream::new(body)));
-            let answer = http::Response::from_parts(head, Body::new(whole));
+            let (header, answer) = peek(answer).await;
             (header, Ok(answer))
         }
     };

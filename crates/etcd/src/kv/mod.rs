@@ -35,6 +35,6 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
         )
         .await
     } else {
-        Box::pin(read::txn(&call, request, footprint)).await
+        Box::pin(read::txn(&mut call, request, footprint)).await
     }
 }

@@ -46,10 +46,12 @@ const PAUSE: Duration = Duration::from_secs(10);
 const HISTORY_POLL: Duration = Duration::from_secs(1);
 
 pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
-    let (request, keys) = range_request(&mut call).await?;
+    let (mut request, keys) = range_request(&mut call).await?;
     let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
         origin.pass_on(&call.front, &keys, request.revision).await?;
+        // Only the last message would show that upstream lacks an acknowledged write.
+        request.serializable &= call.front.acknowledged.latest().is_none();
         return pass_on(&call, &*upstream, request).await;
     }
     let memory = call

@@ -15,6 +15,7 @@ use tonic::Status;
 
 use super::{send, write};
 use crate::access::Footprint;
+use crate::acknowledged;
 use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::Call;
@@ -29,22 +30,19 @@ const SMALL_BYTES: usize = 2 << 20;
 type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 
 pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
-    let (request, keys) = range_request(&mut call).await?;
+    let (mut request, keys) = range_request(&mut call).await?;
     let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
         origin.pass_on(&call.front, &keys, request.revision).await?;
-        if let Some(key) = keys.single_key() {
-            let shortcut = upstream.shortcut_for(key);
-            let framed = call
-                .ask_upstream_framed(shortcut.as_deref().unwrap_or(&*upstream), request.clone())
-                .await?;
-            // If there is no memory for the answer, it is dropped and fetched again as a large
-            // read, which holds nothing while it waits.
-            if let Some(reply) = call.try_reply(framed.len(), || framed) {
+        if request.serializable {
+            call.must_include = call.front.acknowledged.latest();
+            let reply = pass_on_range(&call, &*upstream, request.clone(), &keys).await;
+            if !must_ask_again(&mut call, &reply) {
                 return reply;
             }
+            request.serializable = false;
         }
-        return call.pipe(&*upstream, request).await;
+        return pass_on_range(&call, &*upstream, request, &keys).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
@@ -71,7 +69,37 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     reply
 }
 
-pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Footprint) -> Reply {
+async fn pass_on_range<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    request: RangeRequest,
+    keys: &KeyRange,
+) -> Reply {
+    if let Some(key) = keys.single_key() {
+        let shortcut = upstream.shortcut_for(key);
+        let framed = call
+            .ask_upstream_framed(shortcut.as_deref().unwrap_or(upstream), request.clone())
+            .await?;
+        // If there is no memory for the answer, it is dropped and fetched again as a large
+        // read, which holds nothing while it waits.
+        if let Some(reply) = call.try_reply(framed.len(), || framed) {
+            return reply;
+        }
+    }
+    call.pipe(upstream, request).await
+}
+
+/// Whether a serializable read has reached a server that may lack a write which this one has
+/// acknowledged. It is then passed on again as a linearizable one.
+fn must_ask_again<B: Backend>(call: &mut Call<B>, reply: &Reply) -> bool {
+    call.must_include.take().is_some() && reply.as_ref().is_err_and(acknowledged::is_due_to_lag)
+}
+
+pub async fn txn<B: Backend>(
+    call: &mut Call<B>,
+    mut request: TxnRequest,
+    footprint: Footprint,
+) -> Reply {
     call.authorize_all(&footprint)?;
     let origin = Origin::of(call);
     let revisions = || footprint.past_reads.iter().map(|(revision, _)| *revision);
@@ -93,6 +121,18 @@ pub async fn txn<B: Backend>(call: &Call<B>, request: TxnRequest, footprint: Foo
         }
         if request.success.is_empty() && request.failure.is_empty() {
             return Box::pin(pass_on_compares(call, &*upstream, request)).await;
+        }
+        if is_serializable(&request) {
+            call.must_include = call.front.acknowledged.latest();
+            let reply = write::pass_on(call, &*upstream, request.clone(), &footprint).await;
+            if !must_ask_again(call, &reply) {
+                return reply;
+            }
+            for operation in request.success.iter_mut().chain(&mut request.failure) {
+                if let Some(Request::RequestRange(range)) = &mut operation.request {
+                    range.serializable = false;
+                }
+            }
         }
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }

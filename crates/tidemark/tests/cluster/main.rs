@@ -18,6 +18,7 @@ mod etcd_rights;
 mod http_api;
 mod imitations;
 mod input;
+mod lagging_upstream;
 mod late_answers;
 mod limits;
 mod moving_members;
