@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_mirror::{Index, Need};
+use tidemark_net::{Caller, WaitingConnection};
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -228,6 +229,10 @@ impl Upstream for EtcdSide {
 
     async fn vouch_for(&self, channel: Channel) -> Option<u64> {
         self.cache.mirror.vouch_for(channel).await
+    }
+
+    fn waiting_connection(&self, caller: &Caller) -> Option<Arc<WaitingConnection>> {
+        Some(self.cache.mirror.waiting_connection(caller))
     }
 
     fn dedicated_channel(&self) -> Channel {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_kv::TxnOutcome;
+use tidemark_net::{Caller, WaitingConnection};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_slices::source::Cataloged;
 use tokio::sync::watch;
@@ -157,6 +158,11 @@ pub trait Upstream: Send + Sync + 'static {
     /// A new connection to that server, for a stream whose reader may stall and would then use up
     /// the shared connection's flow-control window.
     fn dedicated_channel(&self) -> Channel;
+
+    /// A connection to that server for a call that may wait for ever, if it is not to take the shared one.
+    fn waiting_connection(&self, _caller: &Caller) -> Option<Arc<WaitingConnection>> {
+        None
+    }
 
     /// While [`Upstream::channel`] leads nowhere, a connection to a server beside which no other
     /// can be the store, with its run.

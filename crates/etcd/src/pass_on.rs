@@ -254,13 +254,19 @@ impl<B: Backend> Call<B> {
         let (framed, mut started, mut memory) = (Bytes::from(framed), Instant::now(), None);
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
         let (mut misled, mut vouched) = (Vec::new(), None);
+        let mut waiting = None;
         loop {
             let redials = upstream.redials();
             let is_replaced = upstream.test_for_replacement();
             let was_vouched_for = vouched.is_some();
             let is_stuck = !misled.is_empty() && started.elapsed() > MISLED_TIMEOUT;
+            if lane == Lane::Shared && self.may_wait_for_ever && !was_vouched_for {
+                waiting = upstream.waiting_connection(&self.peer.caller);
+            }
             let (channel, run) = if let Some(server) = vouched.take() {
                 server
+            } else if let Some(connection) = &waiting {
+                (connection.channel.clone(), upstream.trusted_run())
             } else if lane == Lane::Dedicated {
                 (upstream.dedicated_channel(), upstream.trusted_run())
             } else if is_stuck
@@ -274,8 +280,8 @@ impl<B: Backend> Call<B> {
             };
             let body = RevocableBody::new(framed.clone());
             let sending = async {
-                // A stray etcd would leave an observer with no answer that could be checked.
-                if lane == Lane::Dedicated && self.may_wait_for_ever {
+                // A stray etcd would leave a call that waits with no answer that could be checked.
+                if self.may_wait_for_ever {
                     let origin = upstream.check_origin(&channel, None).await;
                     origin.map_err(|why| unsent::not_serving(why.message()))?;
                 }
@@ -311,8 +317,14 @@ impl<B: Backend> Call<B> {
                     Err(_) => dial_timeout *= 2,
                 }
             }
+            if let Some(connection) = &waiting
+                && vouched.is_none()
+                && failure.code() == Code::Unavailable
+            {
+                connection.retire();
+            }
             if is_misled && vouched.is_none() {
-                if lane == Lane::Shared {
+                if lane == Lane::Shared && waiting.is_none() {
                     upstream.redial(redials);
                 }
                 if misled.len() < MAX_MISLED {

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision};
 use tidemark_kube::Catalog;
-use tidemark_net::{Dialer, threads};
+use tidemark_net::{Caller, Dialer, WaitingConnection, threads};
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -268,6 +268,11 @@ impl Mirror {
             let why = why.root_cause();
             Status::unavailable(format!("tidemark: lost the upstream server: {why}"))
         })
+    }
+
+    /// A connection to the member of [`Mirror::shared_channel`], for a call that may wait for ever.
+    pub fn waiting_connection(&self, caller: &Caller) -> Arc<WaitingConnection> {
+        self.upstream.members.preferred().waiting_connection(caller)
     }
 
     /// A new connection to the member of [`Mirror::shared_channel`].

@@ -42,6 +42,7 @@ pub mod threads;
 mod tls;
 mod upgrade;
 mod verifier;
+mod waiting_pool;
 mod wire;
 
 pub use accept::Listener;
@@ -64,5 +65,6 @@ pub use steering::Steering;
 pub use suspension::time_suspended;
 pub use upgrade::Upgrade;
 pub use verifier::{Authorities, Chain, Subject};
+pub use waiting_pool::{WaitingConnection, WaitingPool};
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

@@ -31,7 +31,7 @@ use crate::front::Front;
 
 /// What a waiting call is charged among the watches, beyond its request.
 const WAITING_BYTES: usize = 4 << 10;
-/// At a cache it also holds a stream upstream. This lets 4,096 wait, which one connection can carry.
+/// At a cache it also holds a stream upstream. This lets 4,096 wait.
 const PASSED_ON_BYTES: usize = 256 << 10;
 /// A longer line is searched on the threads for heavy work.
 const SHORT_LINE: usize = 2048;

@@ -37,6 +37,7 @@ mod starting_costs;
 mod starting_faults;
 mod store;
 mod strays;
+mod stream_limits;
 mod supervisor;
 mod up;
 mod upstream_bounds;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
-use tidemark_net::{Arrivals, Dialer};
+use tidemark_net::{Arrivals, Caller, Dialer, WaitingConnection, WaitingPool};
 use tidemark_proto::tidemark::v1::ProbeResponse;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
@@ -72,6 +72,8 @@ pub struct Member {
     pub(super) candidate: Mutex<Weak<Candidate>>,
     /// With the serial number of the trusted connection for probes that it was made beside, if any.
     passing_on: Mutex<(Option<u64>, Channel)>,
+    /// Replaced whenever `passing_on` is, for the same reasons.
+    waiting: Mutex<WaitingPool>,
     redials: AtomicU64,
     trusted_run: AtomicU64,
     /// The runs at this address that have proved to have the history of an era, and when they last did.
@@ -106,6 +108,7 @@ impl Member {
             dialer: dialer.clone(),
             connections: connections.clone(),
             passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
+            waiting: Mutex::default(),
             redials: 0.into(),
             trusted_run: 0.into(),
             proven_runs: Mutex::default(),
@@ -137,6 +140,7 @@ impl Member {
     pub(super) fn disconnect(&self) {
         *self.control.lock() = None;
         *self.passing_on.lock() = (None, self.dial());
+        *self.waiting.lock() = WaitingPool::default();
     }
 
     /// Whether its latest answer came from another history than the mirror's.
@@ -187,8 +191,16 @@ impl Member {
         let beside = self.trusted_control().map(|it| it.serial);
         if shared.0 != beside {
             *shared = (beside, self.dial());
+            *self.waiting.lock() = WaitingPool::default();
         }
         shared.1.clone()
+    }
+
+    /// See [`crate::Mirror::waiting_connection`].
+    pub fn waiting_connection(&self, caller: &Caller) -> Arc<WaitingConnection> {
+        // This replaces the pool if the trust that it was made under has ended.
+        self.passing_on();
+        self.waiting.lock().take(caller, || self.dial())
     }
 
     /// See [`crate::Mirror::redials`].
@@ -201,6 +213,7 @@ impl Member {
         let mut shared = self.passing_on.lock();
         if self.redials() == seen {
             shared.1 = self.dial();
+            *self.waiting.lock() = WaitingPool::default();
             self.redials.fetch_add(1, SeqCst);
         }
     }

@@ -13,6 +13,9 @@ use tower::ServiceExt;
 
 use super::{Cluster, Etcd};
 
+/// How many streams it allows on one connection.
+pub const MAX_STREAMS: u32 = 200;
+
 pub type Answer = BoxFuture<'static, http::Response<Body>>;
 
 /// Starts a cache behind a server that passes calls on to the store, unless `answer` takes them.
@@ -55,7 +58,8 @@ pub async fn go_between(
                     }
                 }
             });
-            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            let mut server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            server.max_concurrent_streams(MAX_STREAMS);
             tokio::spawn(server.serve_connection(TokioIo::new(socket), service));
         }
     });
