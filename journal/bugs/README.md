@@ -316,6 +316,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
 - [After a restore, a cache that is cut off from the store refuses resumes that it should pass on](cut_off_cache_refuses_resumes_after_restore.md)
 - [Behind a proxy, waiting Lock calls stopped a cache's writes and renewals](lock_waiters_stop_caches_writes.md)
+- [Behind a proxy, one passed-on watch too many silenced its whole stream](watch_beyond_proxy_limit_silences_stream.md)
 
 ## Needless "too old"
 

@@ -9,10 +9,10 @@ use tidemark_kv::Error;
 use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::Status;
 
-use super::relay::Relay;
+use super::relay::{Relay, RelayChannel};
 use super::sharing::Shape;
 use super::source::{Local, Source};
 use super::stream::{NO_WATCH, Watch, WatchStream};
@@ -37,7 +37,12 @@ const MAX_AHEAD: i64 = 1_000_000;
 const MAX_RELAYED_BEHIND: i64 = 1000;
 /// The stream's other watches wait while the events of one revision are fetched.
 const FLOOR_PATIENCE: Duration = Duration::from_secs(3);
+/// After so long, a connection that has other watches is taken to have no stream left.
+const FULL_CONNECTION_PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than a frozen server's connection takes to fail, which ends the stream so that clients resume.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(15);
 const TOO_MANY: &str = "tidemark: too many watches";
+const NOT_CREATED: &str = "tidemark: the upstream server did not create the watch in time";
 
 impl<B: Backend> WatchStream<B> {
     /// Whether this server must catch up with the store before it creates this watch.
@@ -112,8 +117,7 @@ impl<B: Backend> WatchStream<B> {
         } + request.key.len()
             + request.range_end.len();
         if let (Some(upstream), None, None) = (&upstream, &objection, &self.relay_channel) {
-            let descriptor = Descriptor::for_client(&self.call.peer.caller);
-            self.relay_channel = descriptor.map(|it| (upstream.dedicated_channel(), it));
+            self.relay_channel = self.dial(&**upstream);
         }
         let relay_channel = upstream.as_ref().and(self.relay_channel.as_ref());
         let memory = match objection {
@@ -128,28 +132,19 @@ impl<B: Backend> WatchStream<B> {
         };
         let memory = match memory {
             Ok(memory) => memory,
-            Err(cancel_reason) => {
-                return self
-                    .writer
-                    .put(&WatchResponse {
-                        canceled: true,
-                        cancel_reason,
-                        ..created
-                    })
-                    .await;
-            }
+            Err(reason) => return self.refuse(created, reason).await,
         };
         let after = match request.start_revision {
             0 => head,
             start => FIRST_REVISION.max(Revision(start - 1)),
         };
         let origin = self.call.front.view().origin();
-        let (source, created) = match relay_channel {
+        let (source, created) = match upstream {
             None if self.call.front.backend.sends_elsewhere(after).await => {
                 return Err(self.send_elsewhere());
             }
             None => (self.follow(&request, keys, identity, after), created),
-            Some((channel, _)) => {
+            Some(upstream) => {
                 // Upstream's own "now" may lie in the past, if that member lags or is cut off.
                 let onward = WatchCreateRequest {
                     start_revision: if request.start_revision == 0 {
@@ -159,7 +154,9 @@ impl<B: Backend> WatchStream<B> {
                     },
                     ..request.clone()
                 };
-                let (relay, answer) = Relay::open(&self.call, channel.clone(), onward).await?;
+                let Some((relay, answer)) = self.open_relay(&*upstream, onward).await? else {
+                    return self.refuse(created, NOT_CREATED.into()).await;
+                };
                 if answer.canceled {
                     return self.writer.put(&answer).await;
                 }
@@ -227,6 +224,53 @@ impl<B: Backend> WatchStream<B> {
             self.cancel_as_too_old(id, head + 1).await?;
         }
         Ok(())
+    }
+
+    async fn refuse(
+        &mut self,
+        created: WatchResponse,
+        cancel_reason: String,
+    ) -> Result<(), Status> {
+        let refusal = WatchResponse {
+            canceled: true,
+            cancel_reason,
+            ..created
+        };
+        self.writer.put(&refusal).await
+    }
+
+    fn dial(&self, upstream: &dyn Upstream) -> Option<RelayChannel> {
+        let descriptor = Descriptor::for_client(&self.call.peer.caller)?;
+        Some(Arc::new((upstream.dedicated_channel(), descriptor)))
+    }
+
+    /// `None` if upstream does not answer in time, as the stream's other watches wait meanwhile. A
+    /// proxy allows only so many streams on a connection, and nothing but silence shows that it is full.
+    async fn open_relay(
+        &mut self,
+        upstream: &dyn Upstream,
+        request: WatchCreateRequest,
+    ) -> Result<Option<(Relay, WatchResponse)>, Status> {
+        if self
+            .relays_refused_until
+            .is_some_and(|it| Instant::now() < it)
+        {
+            return Ok(None);
+        }
+        while let Some(channel) = &self.relay_channel {
+            let has_other_watches = Arc::strong_count(channel) > 1;
+            let patience = match has_other_watches {
+                true => FULL_CONNECTION_PATIENCE,
+                false => RELAY_TIMEOUT,
+            };
+            let opening = Relay::open(&self.call, channel.clone(), request.clone());
+            if let Ok(outcome) = timeout(patience, opening).await {
+                return outcome.map(Some);
+            }
+            self.relay_channel = has_other_watches.then(|| self.dial(upstream)).flatten();
+        }
+        self.relays_refused_until = Some(Instant::now() + RELAY_TIMEOUT);
+        Ok(None)
     }
 
     /// Why the watch cannot be created, if it cannot. Where etcd has the same reason, this uses its

@@ -75,6 +75,7 @@ pub async fn watch<B: Backend>(
         groups,
         old_starts,
         relay_channel: None,
+        relays_refused_until: None,
     };
     let serving = async move {
         let Err(status) = stream.serve(requests).await;

@@ -3,12 +3,14 @@
 //! Each has an upstream stream to itself, so that upstream progress speaks for it alone.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Error;
+use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
     WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
@@ -31,7 +33,12 @@ const PROGRESS_RETRY: Duration = Duration::from_millis(25);
 /// this many attempts, the stream is ended.
 const PROGRESS_ATTEMPTS: usize = 200;
 
+/// A connection that some of one stream's relays share.
+pub type RelayChannel = Arc<(Channel, Descriptor)>;
+
 pub struct Relay {
+    /// Without a handle, the connection would stop the pings that notice a frozen server.
+    _channel: RelayChannel,
     requests: mpsc::Sender<WatchRequest>,
     responses: Streaming<WatchResponse>,
     identity: HistoryId,
@@ -49,7 +56,7 @@ impl Relay {
     /// Returns the upstream's first response too, which says whether it created the watch.
     pub async fn open<B: Backend>(
         call: &Call<B>,
-        channel: Channel,
+        channel: RelayChannel,
         request: WatchCreateRequest,
     ) -> Result<(Self, WatchResponse), Status> {
         let (start_revision, wants_previous) = (request.start_revision, request.prev_kv);
@@ -66,7 +73,8 @@ impl Relay {
         let (requests, mut queued) = mpsc::channel(1);
         let onward = futures::stream::iter([create])
             .chain(futures::stream::poll_fn(move |cx| queued.poll_recv(cx)));
-        let mut responses: Streaming<WatchResponse> = call.stream_upstream(channel, onward).await?;
+        let mut responses: Streaming<WatchResponse> =
+            call.stream_upstream(channel.0.clone(), onward).await?;
         let created = responses
             .message()
             .await
@@ -74,6 +82,7 @@ impl Relay {
             .ok_or_else(ended)?;
         let header = created.header.unwrap_or_default();
         let relay = Self {
+            _channel: channel,
             requests,
             responses,
             identity: HistoryId(header.cluster_id),

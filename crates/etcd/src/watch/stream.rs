@@ -7,19 +7,18 @@ use std::task::Waker;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_kv::Error;
-use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tokio::sync::SetOnce;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until};
 use tonic::Status;
-use tonic::transport::Channel;
 
 use super::ending::Ending;
 use super::events::{self, BUSY_BYTES, CHUNK_BYTES};
 use super::old_start::OldStarts;
 use super::progress::Progress;
 use super::ready::ReadyQueue;
+use super::relay::RelayChannel;
 use super::sharing::{Batch, Group, Groups, Next};
 use super::source::{SEARCH_STEP, Source};
 use crate::backend::Backend;
@@ -42,8 +41,10 @@ pub struct WatchStream<B: Backend> {
     pub progress: Progress,
     pub groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
     pub old_starts: Arc<OldStarts<B>>,
-    /// Carries this stream's watches on keys that a cache does not hold.
-    pub relay_channel: Option<(Channel, Descriptor)>,
+    /// Carries this stream's next watches on keys that a cache does not hold.
+    pub relay_channel: Option<RelayChannel>,
+    /// After upstream has left one such watch unanswered, more would keep the others waiting.
+    pub relays_refused_until: Option<Instant>,
 }
 
 pub struct Watch<I: Indexes> {

@@ -1,7 +1,11 @@
 //! A cache's upstream allows only so many streams on one connection, as proxies do.
 
-use std::ops::ControlFlow::Continue;
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use futures::FutureExt;
+use tidemark_proto::etcdserverpb::WatchCreateRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
 
@@ -35,4 +39,54 @@ async fn waiting_lock_calls_hold_up_no_renewal_and_no_unlock() {
     for outcome in patiently("each to have its turn", waiters.join_all()).await {
         outcome.unwrap();
     }
+}
+
+fn watch_of(key: &str) -> WatchCreateRequest {
+    WatchCreateRequest {
+        key: key.to_owned().into(),
+        ..WatchCreateRequest::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_may_pass_on_more_watches_than_one_connection_carries() {
+    let mut cluster = Cluster::start(1, 0).await;
+    start_cache_behind(&mut cluster, &[], Continue).await;
+    cluster.ready().await;
+    let client = cluster.caches[0].patient_etcd();
+    let mut stream = client.try_watch_stream().await.unwrap();
+    for _ in 0..=MAX_STREAMS {
+        stream.create(watch_of("/other"));
+        let answer = stream.next().await;
+        assert!(answer.created && !answer.canceled, "{answer:?}");
+    }
+    client.put("/other", "").await;
+    stream.events(MAX_STREAMS as usize + 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watches_that_upstream_never_creates_fail_alone() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let is_full = Arc::new(AtomicBool::new(false));
+    let holds = is_full.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match holds.load(SeqCst) && request.uri().path().ends_with("/Watch") {
+            true => Break(std::future::pending().boxed()),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let client = cluster.caches[0].patient_etcd();
+    let mut stream = client.try_watch_stream().await.unwrap();
+    stream.create(watch_of("/other"));
+    assert!(stream.next().await.created);
+    is_full.store(true, SeqCst);
+    (0..10).for_each(|_| stream.create(watch_of("/more")));
+    for _ in 0..10 {
+        let answer = stream.next().await;
+        assert!(answer.canceled && answer.cancel_reason.contains("in time"));
+    }
+    client.put("/other", "").await;
+    stream.events(1).await;
 }
