@@ -6,7 +6,7 @@ Status: open.
 
 **How it showed.** kube-apiserver and a copy in `--ca` both had an old and a new key of one subject. kube-apiserver dropped the new key, and the copy dropped the old one. The new key's administrator still read secrets at the cache.
 
-**Cause.** Everything that the cache can see is as after a finished rotation: the config map has both keys, each handshake names the subject once, and `--ca` has the new key. Three more runs have a harmless twin, by reading:
+**Cause.** Everything that the cache can see is as after a finished rotation: the config map has both keys, each handshake names the subject once, and `--ca` has the new key. Three more runs have a harmless twin. The second is the script's case `earlier`, and the others are known by reading:
 
 - kube-apiserver drops the old key and `--ca` the new one. To a running cache that is a rotation which was given up.
 - kube-apiserver moves to a key whose certificate is dated earlier, and `--ca` is left alone. That looks like a finished rotation the other way.

@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `processes::of_two_namesakes_the_newer_is_the_successor_in_whichever_order_they_are_published` in `crates/gateway` failed without the fix. The script is `bugs/scripts/finished_rotation_locks_out_all.py`.
 
-**Cost.** None known.
+**Cost.** A successor that is dated earlier than the authority which it replaces is no longer taken for one. If `--ca` is a copy that keeps the replaced authority, that stays trusted, where the place in the list had shown it up. It is the case `earlier` of [the open bug](ca_keeps_other_key_than_apiserver.md).
 
 **Tried and failed.** Nothing.

@@ -1,6 +1,6 @@
 //! What the gateway has learned of identities and authorizers belongs to one kube-apiserver process.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tidemark_gateway::{Authorizer, Gateway};
 use tidemark_net::Peer;
@@ -102,7 +102,7 @@ async fn an_authority_that_the_handshake_no_longer_names_vouches_for_nobody() {
         } else {
             "retired".into()
         };
-        let (retired, old) = World::other_authority(&name);
+        let (retired, old) = World::other_authority(&name, SystemTime::now());
         let own = world.script.lock().authorities.clone();
         let both = [&*own, &retired].concat();
         let [at_apiserver, copy] =
@@ -131,7 +131,7 @@ async fn an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody() {
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
     let own = world.script.lock().authorities.clone();
-    let (successor, _) = World::other_authority(&world.authority_name());
+    let (successor, _) = World::other_authority(&world.authority_name(), SystemTime::now());
     world.script.lock().authorities += &successor;
     until_it_goes_to(&gateway, &ann, PODS, "429").await;
     assert!(gateway.check_ready().unwrap_err().contains("--ca"));
@@ -153,9 +153,7 @@ async fn an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody() {
 async fn of_two_namesakes_the_newer_is_the_successor_in_whichever_order_they_are_published() {
     let world = World::new(1);
     let own = world.script.lock().authorities.clone();
-    // Certificates are dated in whole seconds.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let (successor, newcomer) = World::other_authority(&world.authority_name());
+    let (successor, newcomer) = World::other_authority(&world.authority_name(), SystemTime::now());
     world.script.lock().authorities = successor.clone() + &own;
     let file = world.directory.path().join("copy.crt");
     std::fs::write(&file, successor).unwrap();
@@ -168,10 +166,25 @@ async fn of_two_namesakes_the_newer_is_the_successor_in_whichever_order_they_are
 }
 
 #[tokio::test]
+async fn of_two_namesakes_of_one_date_the_later_in_the_list_is_the_successor() {
+    for (is_own_last, expected) in [(true, "memory"), (false, "429")] {
+        let world = World::new(1);
+        let own = world.script.lock().authorities.clone();
+        let (other, _) = World::other_authority(&world.authority_name(), world.authority_date());
+        world.script.lock().authorities = match is_own_last {
+            true => other + &own,
+            false => own + &other,
+        };
+        let answer = get(&world.start(), &world.certified("ann"), PODS, &[]).await;
+        assert_eq!(source(&answer), expected);
+    }
+}
+
+#[tokio::test]
 async fn a_cache_that_sees_a_namesake_leave_its_file_again_goes_on_serving() {
     let world = World::new(1);
     let own = world.script.lock().authorities.clone();
-    let both = own.clone() + &World::other_authority(&world.authority_name()).0;
+    let both = own.clone() + &World::other_authority(&world.authority_name(), SystemTime::now()).0;
     let file = world.directory.path().join("copy.crt");
     std::fs::write(&file, &own).unwrap();
     let (gateway, ann) = (world.start_trusting(&file), world.certified("ann"));
@@ -280,7 +293,7 @@ async fn a_front_proxy_is_still_believed_while_the_check_of_the_caches_own_gets_
 #[tokio::test]
 async fn a_namesake_that_only_a_stopped_server_had_added_locks_nobody_out() {
     let mut world = World::new(1);
-    let (added, _) = World::other_authority(&world.authority_name());
+    let (added, _) = World::other_authority(&world.authority_name(), SystemTime::now());
     let both = world.script.lock().authorities.clone() + &added;
     let (file, behind) = (
         world.directory.path().join("copy.crt"),

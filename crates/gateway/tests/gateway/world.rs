@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use http::{Request, Response};
@@ -121,8 +121,15 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         tidemark_net::Subject::of(&der).unwrap().common_name
     }
 
-    /// The PEM of a new authority of this name, and one of its clients.
-    pub fn other_authority(name: &str) -> (String, Peer) {
+    /// When the world's own authority became valid.
+    pub fn authority_date(&self) -> SystemTime {
+        let der = CertificateDer::from_pem_file(self.directory.path().join("ca.crt")).unwrap();
+        let (_, certificate) = x509_parser::parse_x509_certificate(&der).unwrap();
+        certificate.validity().not_before.to_datetime().into()
+    }
+
+    /// The PEM of a new authority of this name that is valid from `date`, and one of its clients.
+    pub fn other_authority(name: &str, date: SystemTime) -> (String, Peer) {
         let named = |name: &str| {
             let mut params = CertificateParams::default();
             params.distinguished_name.push(DnType::CommonName, name);
@@ -130,7 +137,7 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         };
         let (mut params, key) = (named(name), || KeyPair::generate().unwrap());
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.not_before = std::time::SystemTime::now().into();
+        params.not_before = date.into();
         let authority = CertifiedIssuer::self_signed(params, key()).unwrap();
         let client = named("old").signed_by(&key(), &authority).unwrap();
         let peer = Peer {
