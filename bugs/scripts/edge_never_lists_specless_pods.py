@@ -39,6 +39,8 @@ def check(rig):
         value = json.dumps({"metadata": {"labels": {"v": str(version)}}, **SPEC})
         kv.put_all([(f"/registry/pods/a/p{i}", value) for i in range(PODS)])
     rig.cache(EDGE, "--edge")
+    # Otherwise a proxy that breaks every slice would pass for the bug.
+    need(until(lambda: get(EDGE, "/api/v1/namespaces/a/configmaps")[0] == 200, 20), "the edge lists nothing at all")
     began, answers = time.monotonic(), []
     while time.monotonic() < began + 25:
         status, body = get(EDGE, "/api/v1/namespaces/a/pods")
