@@ -321,6 +321,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Needless "too old"
 
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
+- [After a restore, watches of other passed-on kinds that lie in another etcd got 410](restore_expires_other_kinds_of_other_etcd.md)
+- [After a restore, a cache without the main etcd answers 410 to watches of kinds in another etcd](cut_off_cache_expires_other_etcd.md) (**open**)
 - [While definitions differed, a wide read at an edge could never watch](edge_refuses_wide_watch_while_definitions_differ.md)
 - [After the way back from an import, a running cache refused every resume](way_back_from_import_expires_resumes.md)
 - [An idle store compacted a revision that had just been current](idle_store_compacts_current_revision.md)

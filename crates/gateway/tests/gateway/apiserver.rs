@@ -45,6 +45,8 @@ pub struct Script {
     pub revision_offset: i64,
     /// The same for the cache's own list of events.
     pub events_offset: i64,
+    /// Added to that of pods besides `revision_offset`.
+    pub pods_offset: i64,
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
@@ -270,7 +272,8 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             (400, json!({}))
         }
         "pods" => {
-            let mut page = page(&script.pods, REVISION + script.revision_offset, request);
+            let revision = REVISION + script.revision_offset + script.pods_offset;
+            let mut page = page(&script.pods, revision, request);
             page["metadata"]["remainingItemCount"] = script.more_pods.into();
             (200, page)
         }
