@@ -208,8 +208,8 @@ The operator accepts one loss: writes from before the command, on members that d
    time of day of the last write. What a process logged as leader and has not committed does not count: it confirmed none of that, and a later
    leader commits it only with a majority that has logged an entry of that leader. Once it has lost the lead it notes that in its log, until it takes another entry.
    A leader that wakes from a stall logs no write before it has committed an empty entry. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
-   founder's joins only on the founder's own report, since the overrule's time is by that clock. A report of 0.4.0, which drops the record, counts only if no
-   voter of the new history has one. If a restart puts [the founder's clock back](bugs/overrule_outlives_corrected_clock.md)
+   founder's joins only on the founder's own report, since the overrule's time is by that clock. 0.4.0 drops the record, and makes none. A member with data never joins
+   on a report that lacks it. If a restart puts [the founder's clock back](bugs/overrule_outlives_corrected_clock.md)
    or [the member's forward](bugs/slow_clocks_hide_writes_since_overrule.md), a later write can go to `aside-*`, as an earlier one would.
 5. **Data is set aside only once its replacement is whole on the same disk.** A peer with no data ends nothing, and an overrule
    also ends the histories of such peers.

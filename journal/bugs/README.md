@@ -16,6 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An ended history went on serving beside a founder that had restarted](restarted_founder_loses_to_expiring_lease.md)
 - [A second overrule made the first give up later writes](second_overrule_drops_later_writes.md)
 - [An upgraded member could give up writes that 0.4.0 had logged after an overrule](upgrade_hides_writes_since_overrule.md)
+- [After an overrule by 0.4.0, upgraded members gave up later writes](overrule_of_old_release_drops_later_writes.md)
 - [An overrule took a member that refused its certificate for gone](overrule_takes_refusal_for_silence.md)
 - [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)
 - [An overrule took a loading member for gone](overrule_while_survivor_loads.md)

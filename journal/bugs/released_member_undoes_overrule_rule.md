@@ -12,7 +12,7 @@ Status: fixed.
 
 **Test.** `bugs/scripts/released_member_undoes_overrule_rule.py`, which needs a build of 0.4.0, failed for the tester and passes with the fix. `later_writes_are_not_given_up_on_a_report_that_dropped_the_record` in `crates/consensus/src/engine/mixed_releases.rs` hands one engine what 0.4.0 would send, and fails without the fix.
 
-**Cost.** After an overrule by 0.4.0, an upgraded member rejoins only while all the new voters run.
+**Cost.** After an overrule by 0.4.0, an upgraded member [must be emptied](overrule_of_old_release_drops_later_writes.md).
 
 A member of 0.4.0 itself joins every overrule, as its own manual says, and its later writes are then in `aside-*`. That breaks no promise of either release, and no peer can change it. The only report that stops such a member
 also makes it join, and without that report it would go on serving the ended history.

@@ -146,12 +146,19 @@ async fn later_writes_are_not_given_up_on_a_report_that_dropped_the_record() {
 }
 
 #[tokio::test]
-async fn an_overrule_of_which_no_voter_has_a_record_is_joined() {
-    let mut engine = engine_of("c", old_membership()).await;
-    for name in ["a", "b"] {
-        engine.handle_report(report_of(name, as_released(new_membership())));
+async fn no_write_is_given_up_for_an_overrule_of_which_no_voter_has_a_record() {
+    for is_serving in [true, false] {
+        let mut engine = engine_of("c", old_membership()).await;
+        for name in ["a", "b"] {
+            engine.handle_report(Report {
+                trusted: is_serving,
+                has_leader: is_serving,
+                ..report_of(name, as_released(new_membership()))
+            });
+        }
+        assert!(!engine.replacement.is_fetching);
+        assert!(engine.objection().unwrap().contains("an earlier release"));
     }
-    assert!(engine.replacement.is_fetching);
 }
 
 #[tokio::test]

@@ -140,7 +140,17 @@ impl<R: Send + 'static> Engine<R> {
             }
             Some(_) => None,
             None if self.membership.member(report.id).is_none() => return,
-            None if self.is_unrecorded(theirs) => None,
+            None if self.is_unrecorded(theirs) && self.last_position().index == 0 => None,
+            // Also if the peer does not serve, since it may be waiting for this member.
+            None if self.is_unrecorded(theirs) => {
+                let reason = format!(
+                    "{name} keeps the history of an overrule by an earlier release, so nothing shows \
+                     whether this member has taken writes since; to join it and give up any such \
+                     writes, empty this member's data directory; to keep them, stop the members of \
+                     the new history, empty theirs, and start them again"
+                );
+                return self.stand_down(report.id, reason);
+            }
             None => Some(doubt(theirs.names(theirs.voters()))),
         };
         match objection {
