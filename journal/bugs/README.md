@@ -201,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Advice on another overrule hid whom a member waited for](advice_on_rival_hides_missing_voter.md)
 - [The old disk of a founder that had rejoined stopped the store](old_disk_stops_the_store.md)
 - [The old disk of a founder stops a member that has restarted](old_disk_stops_restarted_member.md) (**open**)
+- [In one seed of the simulation, a store grows too slowly](simulated_cluster_grows_too_slowly.md) (**open**)
 - [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)
 - [With a TCP balancer as its upstream, a cache failed every write](balanced_caches_refuse_writes.md)

@@ -50,7 +50,7 @@ A model that wrote none of them read the changed tests at `875e65b`. It found 95
 | --- | --- | --- | --- |
 | `random_operators.rs`, since seed 244 | A member that wrongly reports a rival, and is emptied | Another member must lead a rival history, and the cluster must end in that one | Not shown. Giving way to a rival without a leader failed none of 520 seeds |
 | The simulation's `freshness.rs` | Silence on a connection from before the recovery, and needless bookmarks after the limit | Both count against a late reader's server | Two new unit tests fail under the former rule |
-| The simulated operator, since seed 564 | A slower start, since it skipped its rests | It always rests, as in 0.4.0 | None. Seed 564 fails again, see below |
+| The simulated operator, since seed 564 | A slower start, since it skipped its rests | It always rests, as in 0.4.0 | None. [Seed 564 fails again](simulated_cluster_grows_too_slowly.md) |
 | `TestGatewayIsInvisibleOnTheWire` | A reviewing cache that passes reads on when reviews overlap | That pass runs eight at a time and compares the bodies. Passed-on cases go to both caches | Caught on 1.34, and missed by the former test |
 | `what_a_leader_logs_alone_does_not_keep…` | A woken leader that confirms the write, or joins only after a restart | `a_leader_that_wakes_and_dies…` runs each round without the power cut too, and the write must fail | None |
 | `second_overrule_strands_caches.py`, case `hung` | A cache that returns to the lower history in a tie | The new case `tie` | Caught, and missed by `hung` |
@@ -58,10 +58,6 @@ A model that wrote none of them read the changed tests at `875e65b`. It found 95
 | The test of pings in `crates/net` | A pong behind 500 to 1,000 answers | The bound is a twentieth of the answers | Caught: a pong held back for 750 requests |
 | `a_cache_with_an_empty_prefix_does_not_read…` | One or two needless Ranges | A proxy must see no Range but those of the record of definitions | Caught: one Range |
 | `a_node_is_told_the_same…` | A member that indexes by owner only when it is first asked | The first slice names no owner, and the edge must resume a node's watch from before the compaction | Caught, but only with that second change |
-
-**Seed 564 of the simulation fails.** It is the only one of 0..1300 that does, and the tests run 0..300. The operator must grow one member into five within 10 s of the faults' end. That member takes 2.9 s to start, of which 2.5 s are
-[a deliberate wait](former_sole_voter_serves_alone.md), and each newcomer votes about 0.35 s after it is added. The rest goes to the operator's own rests and random choices of a machine. All five vote after 9.83 s, and the operator has not seen that at 10 s.
-No answer is wrong, and no promise sets a time for growing a cluster. The failure is that wait's cost, and the test makes no allowance for it.
 
 **Seed 494 of `random_operators.rs` was the check's mistake,** as far as can be told. It passes on today's code, but 603 and 892 failed that check in its place. In both a member was killed during an overrule, which answered "outcome unknown" and then stood.
 The check took that for a failure. Now a history that nobody announced must hold the value of an overrule that gave this answer and whose member was killed, and each such overrule explains one history. A refused overrule must still have no effect. Seeds 0..940 pass.
