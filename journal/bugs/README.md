@@ -126,6 +126,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, any call vouched for an old watch](any_call_vouches_for_old_watch.md)
 - [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)
 - [After a restore of etcd, a Range at a reused revision was answered from the new history](range_at_reused_revision.md)
+- [After a restore of etcd, a new list lets an old one on its connection go on](other_read_vouches_for_old_revision.md) (**open**)
 - [After a restore of etcd, a watch outside the prefix resumed with a gap](passed_on_watch_crosses_restore.md)
 - [A pause of the store let a watch resume across a removed declaration](brief_outage_hides_old_definition.md)
 - [The search for misplaced objects skipped those below a directory of many keys](search_skips_objects_beside_flat_keys.md)
