@@ -153,6 +153,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A passed-on watch in CBOR ended cleanly inside its initial state](cbor_watch_ends_inside_state.md)
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
+- [An informer keeps old defaults if its cache dies just as another notes new ones](stopped_cache_leaves_old_defaults.md) (**open**)
 - [A bookmark took an informer past the end of a rolling upgrade](bookmark_past_end_of_upgrade.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
