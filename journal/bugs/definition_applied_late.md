@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** A new list that shows any version otherwise than the held state ends the history with 410, and no watch resumes from before that moment. This holds for built-in kinds too.
 
-kube-apiserver does not say which generation of a CRD it applies. So a client that got the old form after the change, and moves to another cache before its own has listed again, looks there like one that got the new form.
+kube-apiserver does not say which generation of a CRD it applies. So a client that got the old form after the change, and moves to another cache before its own has listed again, looks there like one that got the new form. That is [an open bug](resume_after_late_definition.md).
 
 **Test.** `another_process_keeps_the_window_unless_it_shows_a_version_otherwise` in `crates/cache` failed with the fix taken out. The script is `bugs/scripts/definition_applied_late.py`.
 It first waited for an informer at kube-apiserver to lose the default, and 4 of 16 runs gave no verdict. That informer can list before kube-apiserver has gone back, and then resumes at the same revision and keeps the old form.
