@@ -42,4 +42,4 @@ owner's slice. The holder then looks that version up, as its feed does. An owner
 
 ## What is left
 
-In front of etcd, a cache that starts after a compaction sees only `{}`. A pod that was created so, and one that was on a node before, look the same to it.
+In front of etcd, a cache that starts after a compaction sees only `{}`. A pod that was created so, and one that was on a node before, look the same to it. That is [an open bug](bugs/compaction_hides_emptied_pod.md).

@@ -119,6 +119,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that starts after a restore of etcd resumes across it](later_cache_resumes_across_etcd_restore.md) (**open**)
 - [A starting cache dropped a pod that was emptied at a member of 0.4.0](starting_cache_drops_emptied_pod.md)
 - [An edge dropped a pod that was emptied at a member of 0.4.0](edge_drops_emptied_pod.md)
+- [In front of etcd, an emptied pod looks deleted after a compaction](compaction_hides_emptied_pod.md) (**open**)
 - [An emptied pod looked deleted where pods have `equivalent-versions`](declared_pods_drop_emptied_pod.md)
 - [A full store hid a change of definition](full_store_hides_new_definition.md)
 - [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
