@@ -429,6 +429,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache went on refusing reads after the only misplaced key was deleted](refusal_outlasts_misplaced_key.md)
 - [Overwrites took the live data to twice the quota](overwrites_pass_quota.md)
 - [A passed-on watch of events was broken off after its state](watch_of_events_breaks_off.md)
+- [After a restore, a watch in protobuf or over a WebSocket gets 410 as its status](restore_refuses_watch_by_status.md) (**open**)
 - [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
 - [A cache with `--prefix /services/` did not start](prefix_named_services_stops_cache.md)
 - [kube-apiserver's prefix without a slash leaves the cache empty](etcd_prefix_without_slash.md)
