@@ -12,8 +12,8 @@ from rig import *
 DEFINITIONS, LATE = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions", BASE + 6
 
 
-def relay(flowing):
-    """From SPARE to etcd. kube-apiserver has a connection for each kind, and that for CRDs gets answers only while `flowing` is set."""
+def relay(port, target, flowing):
+    """kube-apiserver has a connection to etcd for each kind. That for CRDs gets answers only while `flowing` is set."""
 
     def copy(source, sink, before_sending):
         with contextlib.suppress(OSError):
@@ -22,12 +22,12 @@ def relay(flowing):
                 sink.sendall(data)
 
     def serve(client):
-        server, is_for_definitions = socket.create_connection(("127.0.0.1", STORE)), threading.Event()
+        server, is_for_definitions = socket.create_connection(("127.0.0.1", target)), threading.Event()
         note = lambda data: b"/customresourcedefinitions" in data and is_for_definitions.set()
         threading.Thread(target=copy, args=(client, server, note), daemon=True).start()
         copy(server, client, lambda _: is_for_definitions.is_set() and flowing.wait())
 
-    listener = socket.create_server(("127.0.0.1", SPARE))
+    listener = socket.create_server(("127.0.0.1", port))
     while True:
         threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
 
@@ -45,8 +45,8 @@ def check(rig):
 
     flowing = threading.Event()
     flowing.set()
-    threading.Thread(target=relay, args=(flowing,), daemon=True).start()
-    rig.cache_flags = ("--apiservers", f"https://127.0.0.1:{API},https://127.0.0.1:{LATE}")
+    threading.Thread(target=relay, args=(SPARE, STORE, flowing), daemon=True).start()
+    rig.cache_flags = ("--apiservers", f"https://127.0.0.1:{API},https://127.0.0.1:{MOCK}")
     rig.start()
     # A cache follows kinds at either kube-apiserver, by turns.
     paths = {kind: rig.define(kind, {"size": {"type": "string"}}) for kind in ("Widget", "Gadget", "Gizmo", "Doodad")}
@@ -63,7 +63,12 @@ def check(rig):
     change = {"spec": {"versions": [{"name": "v1", "served": True, "storage": True, "schema": schema}]}}
     for kind in paths:
         rig.write(f"{DEFINITIONS}/{kind.lower()}s.shop.example", change, "PATCH")
-    time.sleep(3)
+    # The cache reaches the late one only now. If it asked that one for the CRDs, it would wait for them.
+    time.sleep(2)
+    threading.Thread(target=relay, args=(MOCK, LATE, flowing), daemon=True).start()
+    is_reached = lambda: f'is ready url="https://127.0.0.1:{MOCK}"' in (rig.dir / "cache.log").read_text()
+    need(until(is_reached, 15), "the cache does not use the second kube-apiserver")
+    threading.Timer(5, flowing.set).start()
     held = {path: from_memory(path) for path in paths.values()}
     rig.kill(rig.cache)
     flowing.set()
