@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `strays::a_write_that_a_proxy_delivers_to_a_stray_is_not_confirmed` and `old_members::it_gets_no_write_once_the_cache_has_refused_its_older_disk` failed without the fix. The script is `bugs/scripts/write_behind_proxy_reaches_stray.py`.
 
-**Cost.** One more header on each call that is passed on. Servers before 0.5.0 ignore it, so the fix is whole once the members are upgraded.
+**Cost.** One more header on each call that is passed on. Servers before 0.5.0 ignore it, which leaves [an open bug](released_stray_takes_proxied_writes.md) until the members are upgraded.
 
 **Tried and failed.** Nothing.
