@@ -65,6 +65,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [A passed-on watch resumes past the rest of a revision](passed_on_resume_skips_rest_of_revision.md) (**open**)
+- [In front of etcd, a cancelled Lock call can give a lock two holders](cancelled_lock_at_etcd_frees_holder.md) (**open**)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
 - [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)

@@ -1,0 +1,47 @@
+"""Right: a cancelled Lock call leaves the key of a caller that holds the lock, also in front of etcd (docs/etcd-api.md, Locks and elections).
+
+A holds a lock, and B's call waits at a cache whose member is then paused. A unlocks. B calls again at another cache, gets the lock, and cancels
+its first call. The member wakes. C must not get the lock. CONTROL=1 puts Tidemark's store in etcd's place. DIRECT=1 leaves the caches out.
+"""
+
+import os
+import signal
+import time
+
+from etcdrig import *
+
+LOCK = "/v3lockpb.Lock/Lock"
+
+
+def check(rig):
+    members = rig.three_stores() if os.environ.get("CONTROL") == "1" else etcd(rig, 3)
+    status = [Kv(port).call("Maintenance/Status") for port in rig.stores]
+    at = next(at for at, it in enumerate(status) if it[4] != it[1, 2])
+    slow, good = rig.stores[at], rig.stores[at - 1]
+    if os.environ.get("DIRECT") != "1":
+        for port, side, member in ((FULL, SIDE, slow), (FULL2, SIDE2, good)):
+            rig.spawn(port, "cache", "--upstream", url(member), "--etcd-listen", f"127.0.0.1:{side}"), rig.ready(port)
+        slow, good = SIDE, SIDE2
+    kv = Kv(good)
+    a, b, c = (kv.call("Lease/LeaseGrant", f1=300)[2] for _ in range(3))
+    held = kv.call(LOCK, f1="lock", f2=a)[2]
+    first = Kv(slow)
+    first.call("Maintenance/Status")
+    first.open(LOCK), first.send(pb(f1="lock", f2=b), last=True)
+    need(until(lambda: kv.call("KV/Range", f1=f"lock/{b:x}")[4], 10), "B does not wait")
+    time.sleep(0.3)
+    members[at].send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    need(kv.call("/v3lockpb.Lock/Unlock", f1=held), "A did not unlock")
+    need(kv.call(LOCK, f1="lock", f2=b), "B did not get the lock")
+    first.socket.close()
+    time.sleep(0.3)
+    members[at].send_signal(signal.SIGCONT)
+    try:
+        need(Kv(good, 8).call(LOCK, f1="lock", f2=c), "C's call failed")
+    except TimeoutError:
+        return []
+    return ["C got the lock that B holds"]
+
+
+main(check)
