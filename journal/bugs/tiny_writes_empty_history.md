@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `tiny_writes_to_a_key_that_once_held_much_json_add_little_history` in `crates/tidemark/tests/cluster/store/limits.rs`.
 
-**Cost.** A large object that is no pod loses its last good version if it is damaged twice with short values. Caches then fail every request that could include it. A damaged pod that is written again and again still counts its note each time.
+**Cost.** A large object that is no pod loses its last good version if it is damaged twice with short values. Caches then fail every request that could include it, which is [an open bug](second_damage_loses_large_version.md). A damaged pod that is written again and again still counts its note each time.
 
 **Tried and failed.** Nothing.
