@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** One call for each lease on which the list and the copy differ.
 
-**Tried and failed.** A lease with no keys that both lists lack is not found, since etcd has no other way to name it. Its holder finds it expired.
+**Tried and failed.** A lease with no keys that both lists lack is not found, since etcd has no other way to name it. Its holder finds it expired, which is [an open bug](import_misses_keyless_lease.md).
