@@ -324,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md) (**open**)
 - [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md) (**open**)
 - [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md) (**open**)
+- [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md) (**open**)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
 - [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
 - [After a restore, a cache that is cut off from the store refuses resumes that it should pass on](cut_off_cache_refuses_resumes_after_restore.md)
