@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `old_members::its_overrule_is_followed`.
 
-**Cost.** It works only if that member has not been restarted between the loss of its majority and the overrule. Otherwise the cache has to be restarted with that member as its `--upstream`.
+**Cost.** It works only if that member has not been restarted between the loss of its majority and the overrule. Otherwise the cache has to be restarted with that member as its `--upstream`. That is no open bug, because it needs a member of 0.3.0, and a release runs only with the one before it. The overrule of a member of 0.4.0 was followed, with and without such a restart.
 
 **Tried and failed.** Nothing.
