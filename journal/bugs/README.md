@@ -321,10 +321,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)
 - [A damaged pod in protobuf without a type failed every node](untyped_protobuf_loses_good_version.md)
 - [Damaged protobuf that names no kind fails all readers of its collection](untyped_protobuf_of_other_kinds.md) (**open**)
-- [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md) (**open**)
-- [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md) (**open**)
-- [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md) (**open**)
-- [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md) (**open**)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
 - [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
 - [After a restore, a cache that is cut off from the store refuses resumes that it should pass on](cut_off_cache_refuses_resumes_after_restore.md)
@@ -381,6 +377,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md) (**open**)
+- [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md) (**open**)
+- [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md) (**open**)
+- [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md) (**open**)
 - [A second export of a read-only store could fail, and blame its writers](second_export_blames_writers.md)
 - [Replacing the authority failed the Lock calls that waited at a cache](rotation_fails_lock_waiters.md)
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
