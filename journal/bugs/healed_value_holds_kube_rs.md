@@ -11,7 +11,8 @@ Status: fixed.
 **Fix.** A watch that fails at an unreadable value looks through its remaining events. If the key has since been mended or deleted, the error is a 410 with the same message.
 
 **Test.** `a_resume_that_meets_a_value_which_has_healed_is_told_to_list_again` in `crates/tidemark/tests/cluster/http_api/bad_values.rs` failed without the fix.
-Two older tests there demanded 500 after the key had healed, and now demand 410. The script is `bugs/scripts/healed_value_holds_kube_rs.py`.
+Three older tests demanded 500 after the key had healed, and now demand 410. The simulation took the new answer for a needless "too old".
+It now judges a 410 that names a key as it does such a 500, so that key must have had a bad value which concerns the reader. The script is `bugs/scripts/healed_value_holds_kube_rs.py`.
 
 **Cost.** One pass over the failing watch's unread events, without a break. It was not measured.
 

@@ -236,12 +236,15 @@ impl Actor {
 
     fn refusal(&self, status: &Value) -> Setback {
         match status["code"].as_u64() {
+            // It is a 410 once the key has healed. The judge demands a bad value behind either.
+            Some(410 | 500) if let Some(key) = named_key(status) => {
+                Setback::Unreadable(key.to_owned())
+            }
             Some(410) => Setback::TooOld,
             Some(429) if status["details"]["retryAfterSeconds"].as_u64() > Some(0) => {
                 self.log.count(Count::Refusals);
                 Setback::Retry
             }
-            Some(500) if let Some(key) = named_key(status) => Setback::Unreadable(key.to_owned()),
             _ => Setback::Unexpected(status.to_string()),
         }
     }

@@ -355,8 +355,9 @@ async fn a_node_is_told_the_encoding_of_a_foreign_value_and_not_its_key() {
     store.delete(&pod_key("theirs")).await;
     assert_eq!(node.names(OWN_PODS).await.len(), 2);
     errors.push(node.watch(&resume(written - 1)).await.next().await["object"].take());
-    for error in errors {
-        assert_eq!(error["code"], 500, "{error}");
+    assert_eq!(errors.len(), 6);
+    for (error, code) in errors.iter().zip([500, 500, 500, 500, 500, 410]) {
+        assert_eq!(error["code"], code, "{error}");
         let text = error.to_string();
         assert!(
             text.contains("encrypted") && !text.contains("theirs"),
