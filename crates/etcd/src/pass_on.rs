@@ -391,7 +391,8 @@ impl<B: Backend> Call<B> {
             _ => Ok(answer),
         };
         let answer = match &self.front.authority {
-            Authority::Upstream(upstream) if upstream.is_etcd() => {
+            // etcd and releases before 0.5.0 name no run, so a stray would have taken the call too.
+            Authority::Upstream(upstream) if run == 0 || upstream.is_etcd() => {
                 Box::pin(stray::screen(&**upstream, &channel, outcome)).await?
             }
             _ => outcome?,

@@ -1,4 +1,4 @@
-//! Keeps from clients what an etcd member says once it has left its cluster.
+//! Keeps from clients what a member says once it has left its cluster.
 
 use tonic::body::Body;
 use tonic::transport::Channel;

@@ -257,13 +257,16 @@ impl Mirror {
         self.upstream.members.lead_to_etcd()
     }
 
-    /// Fails if the answer that has just come on `channel` may be a stray etcd's. A refusal has no `header`.
+    /// Fails if the answer that has just come on `channel` may be a stray's. A refusal has no `header`.
     pub async fn check_origin(
         &self,
         channel: &Channel,
         header: Option<ResponseHeader>,
     ) -> tonic::Result<()> {
-        let checking = self.upstream.members.check_origin(channel, header).await;
+        let checking = match self.leads_to_etcd() {
+            true => self.upstream.members.check_origin(channel, header).await,
+            false => self.upstream.check_identity(header).await,
+        };
         checking.map_err(|why| {
             let why = why.root_cause();
             Status::unavailable(format!("tidemark: lost the upstream server: {why}"))

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tonic_prost::ProstCodec;
+use tower::ServiceExt;
 
 use crate::continuity::{go_back, old_disk};
 use crate::harness::*;
@@ -13,8 +14,15 @@ use crate::strays::names_once_served;
 
 /// The URL of the first store, which knows no greetings and names no predecessors there.
 async fn old_member(cluster: &Cluster) -> String {
-    let channel = cluster.stores[0].etcd().channel;
+    old_member_with_puts_at(cluster, &cluster.stores[0]).await
+}
+
+async fn old_member_with_puts_at(cluster: &Cluster, taker: &Node) -> String {
+    let (channel, taker) = (cluster.stores[0].etcd().channel, taker.etcd().channel);
     go_between(cluster, move |request| {
+        if request.uri().path().ends_with("/Put") {
+            return Break(taker.clone().oneshot(request).map(Result::unwrap).boxed());
+        }
         if !request.uri().path().ends_with("/Probe") {
             return Continue(request);
         }
@@ -104,4 +112,16 @@ async fn it_gets_no_write_once_the_cache_has_refused_its_older_disk() {
     .await;
     assert!(cache.patient_etcd().try_put("/written", "").await.is_err());
     assert_eq!(store.etcd().get("/written").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_a_proxy_delivers_to_another_cluster_is_not_confirmed() {
+    let (mut cluster, other) = (Cluster::start(1, 0).await, Cluster::start(1, 0).await);
+    let old = old_member_with_puts_at(&cluster, &other.stores[0]).await;
+    cluster.add_cache(&old, &[]).start();
+    cluster.ready().await;
+    let client = cluster.caches[0].patient_etcd();
+    let refusal = client.try_put("/written", "").await.unwrap_err();
+    assert!(refusal.message().contains("withheld"), "{refusal}");
+    assert!(other.stores[0].etcd().get("/written").await.is_some());
 }

@@ -1,16 +1,42 @@
-//! Checks afterwards which etcd member has answered a client's call.
+//! Checks afterwards which member has answered a client's call.
 //!
 //! etcd takes any call, and a balancer can lead any connection to a stray. A member is known to be
 //! none while a trusted sentinel watches it. Any other has to list the cluster's members.
+//! Our own releases before 0.5.0 take any call too. Only their identity is checked.
 
 use anyhow::ensure;
 use tidemark_proto::etcdserverpb::ResponseHeader;
+use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::Members;
 use super::connection::list_members;
 use super::probing::Believed;
 use super::roster::Roster;
+use crate::timing::PROBE_TIMEOUT;
+use crate::upstream::Upstream;
+
+const MAY_HAVE_LEFT: &str = "the member that answered may have left the cluster";
+
+impl Upstream {
+    /// Fails if `header` names a history that the mirror does not follow.
+    pub async fn check_identity(&self, header: Option<ResponseHeader>) -> anyhow::Result<()> {
+        let named = header.unwrap_or_default().cluster_id;
+        if [0, self.proof.latest().identity.0].contains(&named) {
+            return Ok(());
+        }
+        // A balancer would keep the connection that clients share with a stray for good.
+        let member = self.members.preferred();
+        member.redial(member.redials());
+        // After an overrule or a restore, the answer may only have come before the next probe's.
+        self.proof.request_probe();
+        let mut probed = self.proof.probed();
+        let following = probed.wait_for(|it| it.identity.0 == named);
+        let is_followed = matches!(timeout(PROBE_TIMEOUT, following).await, Ok(Ok(_)));
+        ensure!(is_followed, MAY_HAVE_LEFT);
+        Ok(())
+    }
+}
 
 impl Members {
     /// Whether the server that was believed last is etcd itself, and no server of Tidemark's.
@@ -40,7 +66,7 @@ impl Members {
         if may_be_stray(&believed, &shared, None).await? {
             member.redial(redials);
         }
-        anyhow::bail!("the member that answered may have left the cluster")
+        anyhow::bail!(MAY_HAVE_LEFT)
     }
 
     fn is_watched(&self, header: ResponseHeader) -> bool {
