@@ -380,7 +380,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md) (**open**)
 - [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md) (**open**)
 - [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md) (**open**)
-- [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md) (**open**)
+- [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md)
 - [A second export of a read-only store could fail, and blame its writers](second_export_blames_writers.md)
 - [Replacing the authority failed the Lock calls that waited at a cache](rotation_fails_lock_waiters.md)
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)

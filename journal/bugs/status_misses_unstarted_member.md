@@ -1,15 +1,17 @@
 # `status` misses a member whose URL leads to another server
 
-Status: open.
-
-`tidemark member list` shows such a member as not started. Remove it, and add it with the right URL.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes. 0.4.0 has it too.
 
 **How it showed.** A member was added under another name of the first member's address, or with a cache's etcd port. `status` showed the first member twice, printed no problem, and exited with 0.
 
-**Cause.** `store_rows` in `crates/tidemark/src/status.rs` asks each listed member's URL, and makes a row of whoever answers. It never checks that every listed id has answered.
+**Cause.** `store_rows` in `crates/tidemark/src/status.rs` asked each listed member's URL, and made a row of whoever answered. It never checked that every listed id had answered.
 
-**Test.** `bugs/scripts/status_misses_unstarted_member.py`.
+**Fix.** A listed member that nobody has answered as gets a row that is not ready, unless its URL shows a problem already.
 
-**Tried and failed.** No change was built.
+**Test.** `cli::status_fails_for_a_member_whose_url_leads_to_another_server` failed without the fix. The script is `bugs/scripts/status_misses_unstarted_member.py`.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.

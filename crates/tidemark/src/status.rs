@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{Write, stdout};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use http::StatusCode;
@@ -222,10 +222,33 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
             answer.health.state = State::NotReady(reason);
         }
     }
+    for member in &members {
+        report_if_missed(member, endpoints, &mut answers);
+    }
     answers
         .into_iter()
         .map(|(answer, url)| store_row(url, answer, &members))
         .collect()
+}
+
+/// Gives `member` a row that is not ready, if nobody has answered as it and its URL shows no problem.
+fn report_if_missed(
+    member: &Member,
+    endpoints: &[String],
+    answers: &mut Vec<(anyhow::Result<Answer>, String)>,
+) {
+    let Some(url) = member.peer_ur_ls.first() else {
+        return;
+    };
+    let shows_problem = |(answer, asked): &(anyhow::Result<Answer>, String)| {
+        asked == url && !(answer.as_ref()).is_ok_and(|it| it.health.state == State::Ready)
+    };
+    if answers.iter().any(shows_problem) || answered(answers).any(|it| it.member_id() == member.id)
+    {
+        return;
+    }
+    answers.retain(|(_, asked)| asked != url || endpoints.contains(asked));
+    answers.push((Err(anyhow!("its URL leads to another server")), url.clone()));
 }
 
 fn answered(answers: &[(anyhow::Result<Answer>, String)]) -> impl Iterator<Item = &Answer> {

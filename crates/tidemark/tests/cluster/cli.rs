@@ -204,6 +204,25 @@ async fn status_finds_the_members_through_a_cache() {
 }
 
 #[tokio::test]
+async fn status_fails_for_a_member_whose_url_leads_to_another_server() {
+    let cluster = Cluster::start(1, 1).await;
+    let store = &cluster.stores[0].url;
+    // The member is listed under its proxy's URL, so its own is another name for it.
+    for url in [store, &cluster.caches[0].etcd_url] {
+        let add = ["member", "add", "absent", url, "--endpoints", store];
+        tidemark(add).await.success();
+        let output = tidemark(["status", "--endpoints", store]).await;
+        assert!(
+            output.stdout.contains("leads to another server"),
+            "{output:?}"
+        );
+        assert!(output.failure().contains("1 of 2 nodes are not ready"));
+        let remove = ["member", "remove", url, "--endpoints", store];
+        tidemark(remove).await.success();
+    }
+}
+
+#[tokio::test]
 async fn a_misspelt_log_level_is_refused() {
     let pki = tempfile::tempdir().unwrap();
     let run = |level| tidemark(["certs", "--dir", pki.path().to_str().unwrap(), level]);
