@@ -29,3 +29,19 @@ harms nobody. That is the likely cause. No run had only that fix taken out.
 The two main fleets also ran at `1ac2391`, three times each, with much the same result as in the manual. In the worst run, when the host was busy, the nodes resumed in 2.4 s, against 0.4.0's worst of 1.8.
 
 Not measured: a restart of all members at once, after which each cache [compares its state](bugs/writes_wait_for_comparison.md), since the simulator has no such fault.
+
+## The last fixes
+
+`tidemark bench restarts` ran again in the same way, at `c1d4d6f2`. No answer was wrong, and each range overlaps that of 0.4.0.
+
+| Figure | `c1d4d6f2` | 0.4.0 |
+| --- | --- | --- |
+| Resume: agents' p99, s | 0.25 (0.24–0.25) | 0.25 (0.25–0.26) |
+| Resume: controllers, s | 0.43 (0.34–0.45) | 0.36 (0.35–0.44) |
+| Relist: agents' p99, s | 0.64 (0.61–0.76) | 0.67 (0.65–0.74) |
+| Relist: controllers, s | 3.70 (3.57–3.95) | 3.64 (3.60–4.08) |
+| Write p99 during the resume, ms | 13.4 (11.7–15.6) | 12.4 (12.3–13.1) |
+| Write p99 during the relist, ms | 20.2 (15.4–20.2) | 19.0 (15.4–23.5) |
+| No fault: write to event, p99, ms | 6.8 (6.8–7.2) | 6.8 (6.3–6.9) |
+
+Most of those fixes concern calls that a cache passes on, which this workload does not time. Their entries count the added round trips.
