@@ -365,7 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, two prefixes that differ only in `/` and `_` share a record](prefixes_share_a_key.md) (**open**)
 - [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md) (**open**)
 - [An idle owner gets 410 after a compaction in a member's first 100 ms](new_member_forgets_idle_owner.md) (**open**)
-- [A cache that was paused expires watches with nothing to read](paused_cache_expires_quiet_watch.md) (**open**)
+- [A cache that was paused expires watches with nothing to read](paused_cache_expires_quiet_watch.md)
 - [For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410](proper_restore_expires_new_revisions.md) (**open**)
 - [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
 - [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md)

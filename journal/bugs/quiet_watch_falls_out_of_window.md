@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `crates/tidemark/tests/cluster/needless_relists.rs`: `watches_with_nothing_to_read_outlast_revisions_larger_than_the_window`.
 
-**Cost.** The window can exceed its limit for those seconds. Each trim of events younger than 5 s visits every cursor. A watcher that gets no turn within those bounds is still too old. So is [one whose cache was paused](paused_cache_expires_quiet_watch.md), which is an open bug.
+**Cost.** The window can exceed its limit for those seconds. Each trim of events younger than 5 s visits every cursor. A watcher that gets no turn within those bounds is still too old. [A pause of the cache](paused_cache_expires_quiet_watch.md) does not count toward the 5 s.
 
 **Tried and failed.** Nothing.

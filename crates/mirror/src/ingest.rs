@@ -20,6 +20,7 @@ use crate::slices::fetch_slices;
 use crate::timing::{IDLE_WATCHER_GRACE, MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
 use crate::upstream::{Backfill, Batch, Compacted, Copy, Found, Past, Upstream, intake};
+use crate::window_clock::WindowClock;
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
@@ -101,6 +102,7 @@ struct Ingest<'a> {
     /// `None` while the window cannot be extended.
     backfill: Option<Backfill>,
     trims: Interval,
+    clock: WindowClock,
     /// When the head stood at which revision, oldest first.
     ages: VecDeque<(Instant, Revision)>,
     /// The latest revision that has been taken out of `ages`, for being as old as the window.
@@ -137,6 +139,7 @@ impl<'a> Ingest<'a> {
             _fetching_slices: AbortOnDropHandle::new(tokio::spawn(fetching)),
             backfill: None,
             trims,
+            clock: WindowClock::default(),
             ages: VecDeque::new(),
             aged: Revision(0),
             keeps_past_until: Instant::now(),
@@ -369,7 +372,7 @@ impl<'a> Ingest<'a> {
     }
 
     fn trim(&mut self) {
-        let (now, settings) = (Instant::now(), &self.upstream.settings);
+        let (now, settings) = (self.clock.now(), &self.upstream.settings);
         let (view, head) = (self.history.draft(), self.history.draft().revision());
         while let Some((_, aged)) = self
             .ages
@@ -381,7 +384,8 @@ impl<'a> Ingest<'a> {
             .backfill
             .as_ref()
             .and(self.mirror.reach.extent().wanted);
-        let held = match now < self.keeps_past_until || wanted.is_some_and(|it| it < view.floor) {
+        let keeps_past = Instant::now() < self.keeps_past_until;
+        let held = match keeps_past || wanted.is_some_and(|it| it < view.floor) {
             true => Some(view.floor),
             false => self.mirror.holds.lowest(view.floor, settings.window_age),
         };

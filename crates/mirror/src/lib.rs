@@ -30,6 +30,7 @@ mod upkeep;
 mod upstream;
 mod views;
 mod watch;
+mod window_clock;
 
 pub use barrier::Unproven;
 pub use era::Era;
@@ -43,3 +44,4 @@ pub use report::Report;
 pub use settings::Settings;
 pub use timing::IDLE_WATCHER_GRACE;
 pub use watch::Watch;
+pub use window_clock::WindowClock;

@@ -248,6 +248,28 @@ async fn watches_with_nothing_to_read_outlast_revisions_larger_than_the_window()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn events_do_not_age_while_the_cache_is_paused() {
+    let builder = Cluster::builder().cache_args(&["--window-age=5s"]);
+    let cluster = builder.start().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let let_it_trim = async || {
+        cache.http().json(PODS).await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    };
+    let start = store.put_pod("a", "n1").await;
+    for name in ["b", "c", "d"] {
+        store.put_pod(name, "n1").await;
+    }
+    let_it_trim().await;
+    cache.pause();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cache.resume();
+    let_it_trim().await;
+    assert!(cache.metric("tidemark_cache_window_floor").await <= start as f64);
+    outlast(&store, cache, start).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_state_that_takes_longer_to_read_than_the_window_lasts_can_be_followed() {
     let builder = Cluster::builder()
         .caches(3)

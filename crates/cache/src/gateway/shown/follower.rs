@@ -13,7 +13,7 @@ use tidemark_gateway::{
     Archive, Ending, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,
 };
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
-use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings};
+use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings, WindowClock};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -70,6 +70,7 @@ struct Follower {
     ages: VecDeque<(Instant, Revision)>,
     /// The latest revision that has left `ages`.
     aged: Revision,
+    clock: WindowClock,
 }
 
 /// Writes `history` for as long as it can be continued. `settings` bound its window.
@@ -153,6 +154,7 @@ pub async fn follow(
         refused_since: None,
         ages: VecDeque::new(),
         aged: Revision(0),
+        clock: WindowClock::default(),
     };
     // It may be held there, and must have the store's keys to check a list by.
     let Ok(stored) = view.snapshot_at(start) else {
@@ -442,7 +444,7 @@ impl Follower {
     }
 
     fn trim(&mut self, limit: usize) {
-        let (now, view) = (Instant::now(), self.matcher.draft());
+        let (now, view) = (self.clock.now(), self.matcher.draft());
         let is_old = |(at, _): &mut (Instant, Revision)| now - *at >= self.settings.window_age;
         while let Some((_, aged)) = self.ages.pop_front_if(is_old) {
             self.aged = aged;
