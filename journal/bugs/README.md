@@ -157,6 +157,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A passed-on watch in CBOR ended cleanly inside its initial state](cbor_watch_ends_inside_state.md)
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
+- [A resume of a passed-on kind crossed a restore if no namespace had changed since the backup](quiet_namespaces_let_resume_cross_restore.md)
 - [An informer keeps old defaults if its cache dies just as another notes new ones](stopped_cache_leaves_old_defaults.md) (**open**)
 - [A bookmark took an informer past the end of a rolling upgrade](bookmark_past_end_of_upgrade.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
@@ -330,7 +331,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Needless "too old"
 
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
-- [After a restore, watches of other passed-on kinds that lie in another etcd got 410](restore_expires_other_kinds_of_other_etcd.md)
+- [After a restore, watches of other passed-on kinds that lie in another etcd get 410](restore_expires_other_kinds_of_other_etcd.md) (**open**)
 - [After a restore, a cache without the main etcd answers 410 to watches of kinds in another etcd](cut_off_cache_expires_other_etcd.md) (**open**)
 - [While definitions differed, a wide read at an edge could never watch](edge_refuses_wide_watch_while_definitions_differ.md)
 - [After the way back from an import, a running cache refused every resume](way_back_from_import_expires_resumes.md)

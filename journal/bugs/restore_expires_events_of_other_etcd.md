@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_restore_expires_no_resume_of_events_that_lie_in_another_etcd` in `crates/gateway` failed without the fix. The script is `bugs/scripts/restore_expires_events_of_other_etcd.py`.
 
-**Cost.** After a restore, each such request costs two probes and [two lists of one object](restore_expires_other_kinds_of_other_etcd.md).
+**Cost.** After a restore, each such request costs two probes and one list of one event.
 
 **Tried and failed.** Nothing.

@@ -1,6 +1,6 @@
-# After a restore, watches of other passed-on kinds that lie in another etcd got 410
+# After a restore, watches of other passed-on kinds that lie in another etcd get 410
 
-Status: fixed.
+Status: open.
 
 **Found by** a model tester who attacked [the fix for events](restore_expires_events_of_other_etcd.md). No release has it.
 
@@ -8,11 +8,7 @@ Status: fixed.
 
 **Cause.** The cache had never checked where such a kind lies, and that fix made up for it only with events.
 
-**Fix.** The same comparison is made for every kind that the cache does not check otherwise. Unlike events, these have a watch cache, which stays ahead of a restored etcd until kube-apiserver restarts. So a higher revision counts as another etcd's only if the list of namespaces is not ahead too.
-A cache that cannot reach the main etcd cannot compare, which is [an open bug](cut_off_cache_expires_other_etcd.md).
+**Test.** `bugs/scripts/restore_expires_other_kinds_of_other_etcd.py`, which is expected to fail.
 
-**Test.** `a_restore_expires_no_resume_of_an_unused_kind_that_lies_in_another_etcd` in `crates/gateway` failed without the fix. The script is `bugs/scripts/restore_expires_other_kinds_of_other_etcd.py`.
-
-**Cost.** After a restore, a doubted resume or page of such a kind costs two probes and two lists of one object. Kinds that come from memory pay nothing.
-
-**Tried and failed.** Nothing.
+**Tried and failed.** The comparison for events was made for every kind that the cache does not check otherwise. Unlike events, these have a watch cache, which stays ahead of a restored etcd until kube-apiserver restarts. So a higher revision counted as another etcd's only if the list of namespaces was not ahead too.
+That [let resumes cross a restore](quiet_namespaces_let_resume_cross_restore.md), and was undone. Counting only a lower revision as another etcd's was not tried.

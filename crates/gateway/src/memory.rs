@@ -82,7 +82,7 @@ pub(crate) fn resource_name(group: &str, plural: &str) -> String {
     }
 }
 
-pub(crate) fn group_path(group: &str, version: &str) -> String {
+fn group_path(group: &str, version: &str) -> String {
     match group {
         "" => format!("/api/{version}"),
         _ => format!("/apis/{group}/{version}"),

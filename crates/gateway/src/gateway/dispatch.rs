@@ -22,15 +22,12 @@ use crate::fallback::{
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
-use crate::memory::{KindFailing, OwnToken, group_path};
+use crate::memory::{KindFailing, OwnToken};
 use crate::pages::{revision_in_their_token, with_their_token};
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::turns::{Taker, Turn};
 use crate::visit::Visit;
-
-/// A collection that lies in the main etcd.
-const NAMESPACES: &str = "/api/v1/namespaces";
 
 enum Outcome {
     Answered(Response<Body>),
@@ -254,22 +251,21 @@ impl Gateway {
             && self.unseen_end.may_include(restores, revision)
             || self.memory.may_be_from_before_restore(revision)
             || !self.store_has_reached(revision).await?;
-        Ok(is_doubted && !Box::pin(self.reads_other_store(read.as_ref())).await)
+        Ok(is_doubted && !Box::pin(self.reads_events_of_other_store(read.as_ref())).await)
     }
 
-    /// For a kind that is not served from memory, so that nothing else has found out where it lies.
-    async fn reads_other_store(&self, read: Option<&Attributes>) -> bool {
-        let Some(read) = read.filter(|read| self.routes.is_unlocated(read)) else {
-            return false;
+    /// Events often have an etcd of their own. They are never served from memory, so nothing else
+    /// has found out where they lie.
+    async fn reads_events_of_other_store(&self, read: Option<&Attributes>) -> bool {
+        let path = match read.map(|read| (&*read.group, &*read.plural)) {
+            Some(("", "events")) => "/api/v1/events",
+            Some(("events.k8s.io", "events")) => "/apis/events.k8s.io/v1/events",
+            _ => return false,
         };
-        let path = format!("{}/{}", group_path(&read.group, &read.version), read.plural);
         let comparing = async {
             let before = store_revision(&*self.memory).await?;
-            let theirs = revision_at_apiserver(&self.servers, &path).await?;
-            // A kube-apiserver that has run since before the restore can be ahead in every kind.
-            let namespaces = revision_at_apiserver(&self.servers, NAMESPACES).await;
-            let after = store_revision(&*self.memory).await?;
-            Some(theirs < before || theirs > after && namespaces? <= after)
+            let theirs = revision_at_apiserver(&self.servers, path).await?;
+            Some(!(before..=store_revision(&*self.memory).await?).contains(&theirs))
         };
         comparing.await == Some(true)
     }
@@ -278,7 +274,8 @@ impl Gateway {
     async fn store_has_reached(&self, revision: i64) -> Result<bool, Refusal> {
         match has_reached(&*self.memory, revision).await {
             Err(unknown) if !self.is_store_down.load(Relaxed) => {
-                let current = Box::pin(revision_at_apiserver(&self.servers, NAMESPACES)).await;
+                let current =
+                    Box::pin(revision_at_apiserver(&self.servers, "/api/v1/namespaces")).await;
                 Ok(revision <= current.ok_or(unknown)?)
             }
             outcome => outcome,

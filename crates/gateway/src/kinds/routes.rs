@@ -293,16 +293,6 @@ impl Routes {
             .is_some_and(|it| matches!(it.borrow().reason, Reason::Aggregated | Reason::Elsewhere))
     }
 
-    /// Whether no check is going to say in which store the kind lies.
-    pub fn is_unlocated(&self, read: &Attributes) -> bool {
-        self.entry(&read.kind()).is_none_or(|it| {
-            matches!(
-                it.borrow().reason,
-                Reason::Unused | Reason::Unknown | Reason::Expiring | Reason::Unsupported(_)
-            )
-        })
-    }
-
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {
         self.entries.read().get(name).cloned()
     }

@@ -431,22 +431,16 @@ async fn a_restore_expires_no_resume_of_events_that_lie_in_another_etcd() {
 }
 
 #[tokio::test]
-async fn a_restore_expires_no_resume_of_an_unused_kind_that_lies_in_another_etcd() {
+async fn no_resume_crosses_a_restore_although_only_its_kind_is_ahead_at_kube_apiserver() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     world.memory.0.lock().was_restored = true;
     let resume = "/api/v1/pods?watch=1&resourceVersion=7";
-    let passed_on = &*world.servers[0].url;
-    // In the second, all lists are ahead, as at a kube-apiserver that still holds the replaced history.
-    for (of_all, of_pods, way) in [
-        (0, 0, "ERROR 410"),
-        (1, 0, "ERROR 410"),
-        (0, -1, passed_on),
-        (0, 1, passed_on),
-    ] {
+    // Each watch cache of a kube-apiserver that still holds the replaced history has its own revision.
+    for (of_all, of_pods) in [(0, 0), (1, 0), (0, 1)] {
         world.script.lock().revision_offset = of_all;
         world.script.lock().pods_offset = of_pods;
         let answer = get(&gateway, &ann, resume, &[("impersonate-user", "bob")]).await;
-        assert_eq!(outcome(answer).await, way, "{of_all} {of_pods}");
+        assert_eq!(outcome(answer).await, "ERROR 410", "{of_all} {of_pods}");
     }
 }
