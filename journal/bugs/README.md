@@ -14,6 +14,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A corrected clock hides writes since an overrule](overrule_outlives_corrected_clock.md) (**open**)
 - [A founder that had restarted lost to the history that it had ended](restarted_founder_loses_to_old_history.md)
 - [An ended history went on serving beside a founder that had restarted](restarted_founder_loses_to_expiring_lease.md)
+- [The first founder's empty disk passed for giving up a second overrule](second_overrule_passes_for_given_up.md)
 - [A second overrule made the first give up later writes](second_overrule_drops_later_writes.md)
 - [An upgraded member could give up writes that 0.4.0 had logged after an overrule](upgrade_hides_writes_since_overrule.md)
 - [After an overrule by 0.4.0, upgraded members gave up later writes](overrule_of_old_release_drops_later_writes.md)

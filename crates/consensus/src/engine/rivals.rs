@@ -170,9 +170,11 @@ impl<R: Send + 'static> Engine<R> {
     /// confirmed writes before a restart. Without the overrule's record, which 0.4.0 drops, nothing
     /// shows whether its founder has been removed.
     fn must_stop_for_waiting(&self, report: &Report, theirs: &Membership) -> bool {
-        let ending = theirs.ending_of(self.membership.history);
+        // Each overrule since is given up only by its own founder.
+        let mut endings =
+            (theirs.endings.iter()).skip_while(|it| it.history != self.membership.history);
         self.membership.member(report.id).is_some()
-            && ending.is_some_and(|it| !self.has_founder_rejoined(it, report))
+            && endings.any(|it| !self.has_founder_rejoined(it, report))
     }
 
     /// Whether the founder has come back empty since its overrule, and so has given that up.

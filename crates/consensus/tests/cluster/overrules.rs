@@ -247,6 +247,31 @@ async fn the_old_disk_of_a_founder_that_has_rejoined_stops_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_empty_disk_of_the_first_founder_does_not_give_up_a_second_overrule() {
+    let mut cluster = Cluster::start(5, 1).await;
+    cluster.write(0, 1).await;
+    cluster.assert_holds_all_writes().await;
+    cluster.split(&[0, 1]);
+    sleep(seconds(5)).await;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    sleep(seconds(10)).await;
+    cluster.kill(0).await;
+    cluster.wipe(0);
+    sleep(seconds(5)).await;
+    cluster.node(1).overrule(command(8, 8)).await.unwrap();
+    cluster.node(1).propose(command(10, 8)).await.unwrap();
+    cluster.node(2).propose(command(11, 8)).await.unwrap();
+    cluster.kill(1).await;
+    cluster.network.heal();
+    cluster.boot(0);
+    sleep(seconds(5)).await;
+    cluster.boot(1);
+    for member in 2..5 {
+        cluster.assert_waits(member).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_clock_that_went_back_does_not_make_a_founder_seem_to_have_rejoined() {
     for lead_of_others in [0, 600] {
         let mut cluster = Cluster::stopped(3, 1);
