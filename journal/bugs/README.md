@@ -20,6 +20,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an overrule by 0.4.0, upgraded members gave up later writes](overrule_of_old_release_drops_later_writes.md)
 - [An overrule took a member that refused its certificate for gone](overrule_takes_refusal_for_silence.md)
 - [A removed member ended the history of a healthy store](removed_member_ends_the_history.md)
+- [A founder's old disk revived an overrule that had been given up](old_disk_revives_given_up_overrule.md)
 - [An overrule took a loading member for gone](overrule_while_survivor_loads.md)
 - [An overrule skipped its checks just after a start](overrule_right_after_start.md)
 - [Two overrules that overlapped split the store](two_overrules_split_the_store.md)

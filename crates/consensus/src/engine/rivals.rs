@@ -128,6 +128,7 @@ impl<R: Send + 'static> Engine<R> {
         };
         let objection = match theirs.ending_of(self.membership.history) {
             Some(ending) if self.membership.disowns(ending) => return,
+            Some(ending) if self.is_founders_old_disk(ending, report, theirs) => return,
             Some(ending) if Some(self.last_position()) <= ending.last => None,
             Some(ending) if self.has_written_since(ending, report) => Some(format!(
                 "{name} keeps the history of an overrule, but this member has taken writes since \
@@ -175,6 +176,14 @@ impl<R: Send + 'static> Engine<R> {
             (theirs.endings.iter()).skip_while(|it| it.history != self.membership.history);
         self.membership.member(report.id).is_some()
             && endings.any(|it| !self.has_founder_rejoined(it, report))
+    }
+
+    /// Whether the peer is the founder, and waits on a copy of the disk that it has given up.
+    fn is_founders_old_disk(&self, ending: &Ending, report: &Report, theirs: &Membership) -> bool {
+        report.id == ending.founder
+            && !report.trusted
+            && theirs.endings.last() == Some(ending)
+            && self.has_founder_rejoined(ending, report)
     }
 
     /// Whether the founder has come back empty since its overrule, and so has given that up.

@@ -247,6 +247,29 @@ async fn the_old_disk_of_a_founder_that_has_rejoined_stops_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_old_disk_of_a_founder_that_has_rejoined_replaces_no_idle_members_data() {
+    let mut cluster = cut_one_off().await;
+    cluster.write(1, 1).await;
+    sleep(seconds(5)).await;
+    cluster.node(0).overrule(command(9, 8)).await.unwrap();
+    cluster.kill(0).await;
+    let old_copy = cluster.members[0].disk.copy();
+    cluster.wipe(0);
+    cluster.network.heal();
+    cluster.boot(0);
+    cluster.until_serving(0).await;
+    let history = cluster.status(1).history;
+    cluster.kill(0).await;
+    cluster.members[0].disk = old_copy;
+    cluster.boot(0);
+    cluster.assert_waits(0).await;
+    for member in [1, 2] {
+        let status = cluster.status(member);
+        assert_eq!((status.phase, status.history), (Phase::Serving, history));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_empty_disk_of_the_first_founder_does_not_give_up_a_second_overrule() {
     let mut cluster = Cluster::start(5, 1).await;
     cluster.write(0, 1).await;

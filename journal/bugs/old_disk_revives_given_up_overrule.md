@@ -1,0 +1,17 @@
+# A founder's old disk revived an overrule that had been given up
+
+Status: fixed.
+
+**Found by** a model tester of this release's fixes. 0.4.0 has it too.
+
+**How it showed.** An overrule was given up: its founder was emptied, and rejoined. It later started from a copy that held the overrule. Members that had logged no write since set their data aside and joined it. The store then served without a write that all three had held.
+
+**Cause.** [An earlier fix](old_disk_stops_the_store.md) asked whether the founder had rejoined only where a member would stop, and not where it would join.
+
+**Fix.** A member that has seen the founder come back empty ignores it while it waits with that overrule (`is_founders_old_disk` in `crates/consensus/src/engine/rivals.rs`).
+
+**Test.** `overrules::the_old_disk_of_a_founder_that_has_rejoined_replaces_no_idle_members_data` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/old_disk_revives_given_up_overrule.py`.
+
+**Cost.** To go back to such a copy on purpose, overrule on it again. [A member that has restarted since has forgotten the emptying](old_disk_stops_restarted_member.md).
+
+**Tried and failed.** Nothing.
