@@ -42,6 +42,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`certs` replaced an authority in silence](certs_replaces_authority.md)
 - [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
 - [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md) (**open**)
+- [Members that have restarted join a founder's old disk](restarted_members_join_old_disk.md) (**open**)
 - [Behind an HTTP/2 proxy, a cache confirms the writes of a stray of 0.4.0](released_stray_takes_proxied_writes.md) (**open**)
 - [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
 - [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)

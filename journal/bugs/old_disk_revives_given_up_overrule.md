@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `overrules::the_old_disk_of_a_founder_that_has_rejoined_replaces_no_idle_members_data` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/old_disk_revives_given_up_overrule.py`.
 
-**Cost.** To go back to such a copy on purpose, overrule on it again. [A member that has restarted since has forgotten the emptying](old_disk_stops_restarted_member.md).
+**Cost.** To go back to such a copy on purpose, overrule on it again. [A member that has restarted since has forgotten the emptying](restarted_members_join_old_disk.md).
 
 **Tried and failed.** Nothing.

@@ -2,7 +2,7 @@
 
 Status: open.
 
-An overrule is given up, and its founder is emptied and rejoins. If it later starts from a copy of its disk that still holds the overrule, every member stops that has restarted since the emptying, or was down during it. By reading, such a member that has logged no write since the overrule joins the copy instead, and moves its data to `aside-*`.
+An overrule is given up, and its founder is emptied and rejoins. If it later starts from a copy of its disk that still holds the overrule, every member stops that has restarted since the emptying, or was down during it. One that has logged no write since the overrule [joins the copy instead](restarted_members_join_old_disk.md).
 
 **Found by** the model that fixed [the case without a restart](old_disk_stops_the_store.md).
 
