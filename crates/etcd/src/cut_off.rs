@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tidemark_kv::Error;
+use tidemark_net::held_open;
 use tidemark_proto::etcdserverpb::WatchRequest;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tokio::time::{sleep, timeout};
@@ -40,7 +41,8 @@ pub async fn awaited(backend: &impl Backend, channel: Channel) {
 
 /// False if the stream ends for any other reason.
 async fn loses_leader(channel: Channel) -> bool {
-    let mut request = tonic::Request::new(futures::stream::pending::<WatchRequest>());
+    let (requests, _open) = held_open(None::<WatchRequest>);
+    let mut request = tonic::Request::new(requests);
     let route = Route {
         needs_leader: true,
         ..Route::default()

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_kv::Error;
 use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use tidemark_net::{SecurityArgs, parse_endpoint};
+use tidemark_net::{SecurityArgs, held_open, parse_endpoint};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
@@ -199,12 +199,12 @@ impl Remote {
             prev_kv: true,
             ..Default::default()
         });
-        let requests = stream::iter([WatchRequest {
+        let (requests, _open) = held_open([WatchRequest {
             request_union: Some(create),
         }]);
         let mut client =
             WatchClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
-        let watch = client.watch(requests.chain(stream::pending())).await;
+        let watch = client.watch(requests).await;
         let mut watch = watch.map_err(explain)?.into_inner();
         // Every revision has an event, and a response holds whole revisions.
         while reached < through {

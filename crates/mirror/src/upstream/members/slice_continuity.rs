@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Context;
-use futures::{StreamExt, stream};
 use tidemark_history::{KeyRange, Revision};
+use tidemark_net::held_open;
 use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
 use tidemark_slices::{Join, Refusal, Request, Slice, State, Update, read_update};
 use tokio::time::sleep;
@@ -153,7 +153,7 @@ impl Comparison<'_> {
             joins: joins.to_vec(),
             leaves: Vec::new(),
         };
-        let requests = stream::iter([request.into()]).chain(stream::pending());
+        let (requests, _open) = held_open([request.into()]);
         let mut client =
             SlicesClient::new(connection.channel.clone()).max_decoding_message_size(usize::MAX);
         let opening = async { Ok(client.follow(requests).await?.into_inner()) };

@@ -1,0 +1,17 @@
+# Lock calls that had waited at a cache left their connections open
+
+Status: fixed.
+
+**Found by** a model tester of [the connections for waiting calls](lock_waiters_stop_caches_writes.md), which turned a leak of streams into one of connections. No release has it.
+
+**How it showed.** Each burst of 1,000 Lock calls that waited over a second left about 25 connections at the cache and at the member. A member with 512 files was full after 11 bursts, and took no new client.
+
+**Cause.** Beside a waiting call stands a watch stream that notices a cut-off member. Its requests never ended. Once a server has sent its headers, as ours do at once, dropping the responses does not reset such a stream, and the stream keeps its connection open.
+
+**Fix.** `net/src/held_open.rs` gives requests that end when their caller goes. An edge's comparison of slices and the watch of a migration had the same mistake, and use it too. The `watch` command needs none, since its process ends with its stream.
+
+**Test.** `bugs/scripts/lock_waiters_leak_connections.py`, which takes 40 s, failed without the fix.
+
+**Cost.** None known.
+
+**Tried and failed.** A cluster test that counted the member's connections behind the tests' own proxy. It timed out with and without the fix, for a reason that was not found, and was not kept.
