@@ -205,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [Behind a balancer, a Lock call failed that a stopping etcd member had granted](balanced_stop_fails_granted_lock.md)
 - [Lock calls that had waited at a cache left their connections open](lock_waiters_leak_connections.md)
 - [When a proxy went back to its first etcd member, a granted Lock call failed](failback_fails_granted_lock.md)
 - [Two overruled members that have restarted wait for each other](two_restarted_overrules_wait_for_each_other.md) (**open**)

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The check reached the first member, so the grant was withheld. The cache [asks again](proxy_reload_fails_granted_lock.md) for a grant that it cannot trust, but by then it saw only a failure.
 
-**Fix.** It asks again for a withheld grant too, once its probes have noticed the change. A grant in the moment before that still fails with `Unavailable`, like any call whose outcome is unknown.
+**Fix.** It asks again for a withheld grant too, once its probes have noticed the change. [A later fix](balanced_stop_fails_granted_lock.md) covers a grant before that.
 
 **Test.** `bugs/scripts/failback_fails_granted_lock.py`, which takes 9 s, failed without the fix.
 

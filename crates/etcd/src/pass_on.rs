@@ -254,7 +254,7 @@ impl<B: Backend> Call<B> {
         let (framed, mut started, mut memory) = (Bytes::from(framed), Instant::now(), None);
         let mut dial_timeout = FIRST_DIAL_TIMEOUT;
         let (mut misled, mut vouched) = (Vec::new(), None);
-        let mut waiting = None;
+        let (mut waiting, mut has_asked_again) = (None, false);
         loop {
             let redials = upstream.redials();
             let is_replaced = upstream.test_for_replacement();
@@ -293,9 +293,14 @@ impl<B: Backend> Call<B> {
             // A proxy may have held the request until a stray had taken that server's place.
             let is_in_doubt = is_replaced.is_some_and(|test| test());
             // etcd answers a second Lock or Campaign with the first one's key, if that holds the lock.
-            let was_granted = (outcome.as_ref())
-                .is_some_and(|it| it.as_ref().err().is_none_or(stray::is_withheld_answer));
-            let asks_again = is_in_doubt && self.may_wait_for_ever && was_granted;
+            let is_withheld = matches!(&outcome, Some(Err(why)) if stray::is_withheld_answer(why));
+            let was_granted = is_withheld || matches!(outcome, Some(Ok(_)));
+            // Behind a balancer, the probes may not notice that the call's member is stopping.
+            let may_be_stopping = is_withheld && !self.front.backend.names_history();
+            let asks_again = self.may_wait_for_ever
+                && was_granted
+                && (is_in_doubt || may_be_stopping && !has_asked_again);
+            has_asked_again |= asks_again;
             let failure = match outcome {
                 Some(Ok(_)) if is_in_doubt => unreachable("it may have been restarted"),
                 Some(Err(refusal)) if is_in_doubt && !unsent::had_no_effect(&refusal) => {
