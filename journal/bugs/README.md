@@ -205,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md) (**open**)
 - [Behind a balancer, a Lock call failed that a stopping etcd member had granted](balanced_stop_fails_granted_lock.md)
 - [Lock calls that had waited at a cache left their connections open](lock_waiters_leak_connections.md)
 - [When a proxy went back to its first etcd member, a granted Lock call failed](failback_fails_granted_lock.md)
