@@ -19,6 +19,9 @@ pub fn judge(record: &Record, recovery: &Recovery, ledger: &Ledger) -> anyhow::R
                 .and_then(|()| judge_changes(&model, query, *after, messages)),
             Answer::Refused(after, source) => judge_refusal(&model, query, *after, *source),
             Answer::Unreadable(since, key) => judge_failure(&model, query, *since, key),
+            Answer::Healed { since, key, sent } => {
+                judge_healing(&model, ledger, *since, key, *sent)
+            }
         };
         if let Err(error) = verdict {
             bail!("{error:#} ({who}, for {query:?})");
@@ -125,6 +128,23 @@ fn judge_failure(model: &Model, query: &Query, since: Revision, key: &str) -> an
     ensure!(
         model.has_bad_value(query, key, since),
         "needless failure: since {since}, {key} has had no bad value that concerns this reader"
+    );
+    Ok(())
+}
+
+/// While a value stays bad, a list fails too. The reverse is not demanded: a cache may lag.
+fn judge_healing(
+    model: &Model,
+    ledger: &Ledger,
+    since: Revision,
+    key: &str,
+    sent: usize,
+) -> anyhow::Result<()> {
+    // Nearly every key heals in the end. A lease's end is no write, and may come at any time.
+    let was_sent = |revision| ledger.writes.get(&revision).is_none_or(|&it| it < sent);
+    ensure!(
+        model.healings(key, since).any(was_sent),
+        "needless relist: since {since}, no bad value of {key} had been mended or deleted"
     );
     Ok(())
 }

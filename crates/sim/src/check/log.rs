@@ -40,6 +40,13 @@ pub(super) enum Answer {
     Refused(Revision, Source),
     /// A read of this revision or a later one failed because of the value at this key.
     Unreadable(Revision, String),
+    /// A watch that failed so was told to list again, as the value has been mended or deleted.
+    Healed {
+        since: Revision,
+        key: String,
+        /// How many writes had been sent by then.
+        sent: usize,
+    },
 }
 
 /// How a watcher came by the revision that it resumes from.
@@ -302,8 +309,20 @@ impl Client {
     }
 
     pub fn failed(&self, query: &Query, since: Revision, key: &str) {
+        self.note_answer(query, |_| Answer::Unreadable(since, key.to_owned()));
+    }
+
+    pub fn healed(&self, query: &Query, since: Revision, key: &str) {
+        self.note_answer(query, |record| Answer::Healed {
+            since,
+            key: key.to_owned(),
+            sent: record.writes.len(),
+        });
+    }
+
+    fn note_answer(&self, query: &Query, answer: impl FnOnce(&Record) -> Answer) {
         self.note(|record| {
-            let answer = Answer::Unreadable(since, key.to_owned());
+            let answer = answer(record);
             record
                 .answers
                 .push((record.describe(self), query.clone(), answer));

@@ -269,18 +269,27 @@ impl Model {
     /// Whether at some time from `since` on, `key` had a bad value that `query` selects, or that
     /// replaced a version which it selects.
     pub fn has_bad_value(&self, query: &Query, key: &str, since: Revision) -> bool {
-        let is_bad = |version: Option<Version>| version.is_some_and(|it| it.object.flaw.is_some());
         let selects =
             |version: Option<Version>| version.and_then(|it| query.item(key, it)).is_some();
-        let events = self.by_key.get(key).into_iter().flatten();
-        let mut later =
-            (events.map(|&at| &self.events[at])).filter(|event| event.revision >= since);
+        let mut later = self.events_of(key, since);
         let at_first = self.version(key, since);
         (is_bad(at_first) && selects(at_first))
             || later.any(|it| {
                 (is_bad(it.after) && (selects(it.after) || selects(it.before)))
                     || (is_bad(it.before) && selects(it.before))
             })
+    }
+
+    /// The revisions from `since` on that have mended or deleted a bad value of `key`.
+    pub fn healings(&self, key: &str, since: Revision) -> impl Iterator<Item = Revision> {
+        self.events_of(key, since)
+            .filter(|it| is_bad(it.before) && !is_bad(it.after))
+            .map(|it| it.revision)
+    }
+
+    fn events_of(&self, key: &str, since: Revision) -> impl Iterator<Item = &Event> {
+        let positions = self.by_key.get(key).into_iter().flatten();
+        (positions.map(|&at| &self.events[at])).filter(move |event| event.revision >= since)
     }
 
     /// What a watch of `query` from `after` must deliver, in order.
@@ -386,6 +395,10 @@ impl Item {
             lineage,
         }
     }
+}
+
+fn is_bad(version: Option<Version>) -> bool {
+    version.is_some_and(|it| it.object.flaw.is_some())
 }
 
 fn digest(value: &[u8]) -> u64 {

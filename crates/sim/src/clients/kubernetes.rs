@@ -236,15 +236,12 @@ impl Actor {
 
     fn refusal(&self, status: &Value) -> Setback {
         match status["code"].as_u64() {
-            // It is a 410 once the key has healed. The judge demands a bad value behind either.
-            Some(410 | 500) if let Some(key) = named_key(status) => {
-                Setback::Unreadable(key.to_owned())
-            }
-            Some(410) => Setback::TooOld,
+            Some(410) if named_key(status).is_none() => Setback::TooOld,
             Some(429) if status["details"]["retryAfterSeconds"].as_u64() > Some(0) => {
                 self.log.count(Count::Refusals);
                 Setback::Retry
             }
+            Some(500) if let Some(key) = named_key(status) => Setback::Unreadable(key.to_owned()),
             _ => Setback::Unexpected(status.to_string()),
         }
     }
@@ -256,9 +253,12 @@ impl Actor {
             self.choose_server(self.scenario.caches.clone());
             let floor = self.log.start().floor;
             if let Err(setback) = self.follow_http(&selection, &mut position).await {
-                if let Setback::Unreadable(key) = &setback {
+                if let Setback::Unreadable(key) | Setback::Healed(key) = &setback {
                     let since = position.take().map_or(floor, |it| it.revision);
                     self.log.failed(&selection.query, since, key);
+                    if matches!(setback, Setback::Healed(_)) {
+                        self.log.healed(&selection.query, since, key);
+                    }
                 }
                 match position.take_if(|_| matches!(setback, Setback::TooOld)) {
                     // Whether this relist is needless depends on what that revision holds.
@@ -412,7 +412,13 @@ impl Actor {
 
     async fn next_event(&mut self, lines: &mut Lines) -> Result<Option<Value>, Setback> {
         match self.next_line(lines).await? {
-            Some(event) if event["type"] == "ERROR" => Err(self.refusal(&event["object"])),
+            Some(event) if event["type"] == "ERROR" => {
+                let status = &event["object"];
+                Err(match named_key(status) {
+                    Some(key) if status["code"] == 410 => Setback::Healed(key.to_owned()),
+                    _ => self.refusal(status),
+                })
+            }
             event => Ok(event),
         }
     }

@@ -64,6 +64,8 @@ enum Setback {
     TooOld,
     /// The value at this key cannot be served. Start over from a fresh state.
     Unreadable(String),
+    /// A watch has met such a value, and is told that it has since been mended or deleted.
+    Healed(String),
     /// No client should ever be told this.
     Unexpected(String),
 }
@@ -169,7 +171,7 @@ impl Actor {
     /// Notes a setback, and waits as long as a prompt client does.
     async fn suffer(&mut self, setback: &Setback) {
         match setback {
-            Setback::Retry | Setback::Unreadable(_) => {}
+            Setback::Retry | Setback::Unreadable(_) | Setback::Healed(_) => {}
             Setback::TooOld if self.scenario.forgetting.is_some() => self.log.count(Count::TooOld),
             Setback::TooOld => self
                 .log
