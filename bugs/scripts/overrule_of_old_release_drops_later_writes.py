@@ -3,10 +3,12 @@ member meanwhile ... goes on" (docs/storage.md: The overrule). The manual except
 
 Members 1 and 2 of five still run 0.4.0 ($RELEASED), and are cut off. 1 is overruled and 2 joins it. The three upgraded members remove 1 and
 confirm a write. 1 and 2 are upgraded, and the network heals. CONTROL=1: 1 and 2 run this release from the start.
+Then 1 and 2 are emptied, which is the manual's way to keep that write, and the majority must serve it.
 With the argument `three` there are three members, only 1 is old and cut off, and nobody is removed.
 """
 
 import os
+import shutil
 import sys
 import time
 
@@ -33,13 +35,24 @@ def check(rig):
     for n in few:
         running[n].terminate()
         running[n].wait()
-        spawn(rig, n, everyone)
+        running[n] = spawn(rig, n, everyone)
     time.sleep(3)
     net.split()
     time.sleep(10)
     [print(n, listed(n), state(n)) for n in everyone]
     shown = listed(3)
-    return ["members of this release serve without a write that they confirmed after the overrule"] * bool(shown and "later" not in shown)
+    if shown and "later" not in shown:
+        return ["members of this release serve without a write that they confirmed after the overrule"]
+    for n in few:
+        running[n].terminate()
+        running[n].wait()
+        shutil.rmtree(rig.dir / f"m{n}")
+    for n in few:
+        spawn(rig, n, everyone)
+    # The last of them was not removed, and so must join.
+    is_kept = until(lambda: all("later" in (listed(n) or []) for n in (3, few[-1])), 60)
+    [print(n, listed(n), state(n)) for n in everyone]
+    return ["the write is not served after the overruled side was emptied"] * (not is_kept)
 
 
 main(check)

@@ -104,6 +104,10 @@ async fn engine_of(name: &str, membership: Membership) -> Engine<()> {
     };
     let written = storage::snapshot::write(&*disk, &header, std::iter::empty(), 1).await;
     written.unwrap();
+    engine_on(disk, name, membership).await
+}
+
+async fn engine_on(disk: Arc<dyn Disk>, name: &str, membership: Membership) -> Engine<()> {
     let dialer = Dialer::from_fn(|_| {
         let never = tower::service_fn(|_| {
             std::future::pending::<io::Result<hyper_util::rt::TokioIo<tokio::io::DuplexStream>>>()
@@ -159,6 +163,15 @@ async fn no_write_is_given_up_for_an_overrule_of_which_no_voter_has_a_record() {
         assert!(!engine.replacement.is_fetching);
         assert!(engine.objection().unwrap().contains("an earlier release"));
     }
+}
+
+#[tokio::test]
+async fn a_member_with_an_empty_log_joins_an_overrule_of_which_no_voter_has_a_record() {
+    let mut engine = engine_on(Arc::new(MemoryDisk::default()), "c", old_membership()).await;
+    for name in ["a", "b"] {
+        engine.handle_report(report_of(name, as_released(new_membership())));
+    }
+    assert!(engine.replacement.is_fetching);
 }
 
 #[tokio::test]
