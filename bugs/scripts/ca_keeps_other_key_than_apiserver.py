@@ -32,22 +32,23 @@ def read(rig, port):
     return rig.call(port, f"{DEFAULT}/secrets", user="holder").status
 
 
-def verdict(rig):
+def verdict(rig, seconds):
     need(until(lambda: read(rig, API) == 401, 90), "kube-apiserver did not drop the authority")
-    return ["kube-apiserver gives 401, and the cache lists secrets"] * (not until(lambda: read(rig, CACHE) != 200, 15))
+    return ["kube-apiserver gives 401, and the cache lists secrets"] * (not until(lambda: read(rig, CACHE) != 200, seconds))
 
 
 def given_up(rig):
     start(rig, ["old-ca", "new-ca"], trusted=["old-ca", "new-ca"], signer="new-ca")
     install(rig, "old-ca" if CONTROL else "new-ca", to="client-ca.crt")
     install(rig, "old-ca", to="api-ca.crt")
-    return verdict(rig)
+    return verdict(rig, 10)
 
 
 def earlier(rig):
     start(rig, ["old-ca", "new-ca"] if CONTROL else ["new-ca", "old-ca"], trusted=["old-ca"], signer="old-ca")
     install(rig, "new-ca", to="api-ca.crt")
-    return verdict(rig)
+    # The handshake's names stay the same, so the cache learns of the new key only from the config map, which it reads every 10 s.
+    return verdict(rig, 15)
 
 
 main(given_up, earlier)
