@@ -199,13 +199,17 @@ async fn a_strays_list_of_members_is_not_believed_with_another_members_answer() 
     let mut cluster = Cluster::start(3, 0).await;
     split_off(&cluster).await;
     let servers = Vec::from_iter(cluster.stores.iter().map(|it| it.patient_etcd().channel));
-    let [phase, probes] = [0, 0].map(|it| Arc::new(AtomicUsize::new(it)));
-    let (now, counted) = (phase.clone(), probes.clone());
+    let [phase, probes, lists] = [0; 3].map(|it| Arc::new(AtomicUsize::new(it)));
+    let (now, counted, listed) = (phase.clone(), probes.clone(), lists.clone());
     start_cache_behind(&mut cluster, &[], move |request| {
         let at = match (now.load(SeqCst), request.uri().path()) {
             (0, _) => 1,
             (1, path) if path.ends_with("/Probe") => 1 + counted.fetch_add(1, SeqCst) % 2,
-            (1, path) if !path.ends_with("/MemberList") => 1,
+            (1, path) if path.ends_with("/MemberList") => {
+                listed.fetch_add(1, SeqCst);
+                0
+            }
+            (1, _) => 1,
             _ => 0,
         };
         let answer = servers[at].clone().oneshot(request);
@@ -216,6 +220,7 @@ async fn a_strays_list_of_members_is_not_believed_with_another_members_answer() 
     cache.ready().await;
     cluster.separate(cache, &cluster.stores, Link::Cut);
     phase.store(1, SeqCst);
+    until("the stray is asked", async || lists.load(SeqCst) > 0).await;
     until("some probes", async || probes.load(SeqCst) > 4).await;
     phase.store(2, SeqCst);
     let list = cache.http().get("/api/v1/pods").await;
