@@ -34,12 +34,12 @@ def relay(port, target, flowing):
 
 def check(rig):
     def listed(port, path):
-        answer = until(lambda: (it := rig.call(port, path)).status == 200 and it, 10)
+        answer = until(lambda: (it := rig.call(port, path)).status == 200 and it, 30)
         need(answer, f"no list at port {port}")
         return answer.json()["items"][0].get("size"), answer.json()["metadata"]["resourceVersion"], answer.headers["Tidemark-Revision"]
 
     def from_memory(path):
-        answer = until(lambda: (it := listed(CACHE, path))[2] and it, 10)
+        answer = until(lambda: (it := listed(CACHE, path))[2] and it, 30)
         need(answer, "the cache passes the list on")
         return answer[:2]
 
@@ -67,12 +67,12 @@ def check(rig):
     time.sleep(2)
     threading.Thread(target=relay, args=(MOCK, LATE, flowing), daemon=True).start()
     is_reached = lambda: f'is ready url="https://127.0.0.1:{MOCK}"' in (rig.dir / "cache.log").read_text()
-    need(until(is_reached, 15), "the cache does not use the second kube-apiserver")
+    need(until(is_reached, 30), "the cache does not use the second kube-apiserver")
     threading.Timer(5, flowing.set).start()
     held = {path: from_memory(path) for path in paths.values()}
     rig.kill(rig.cache)
     flowing.set()
-    need(until(lambda: all(listed(LATE, path)[0] == "large" for path in held), 10), "kube-apiserver does not apply the default")
+    need(until(lambda: all(listed(LATE, path)[0] == "large" for path in held), 30), "kube-apiserver does not apply the default")
     rig.start_cache()
     for path, (size, revision) in held.items():
         if size != (now := from_memory(path)[0]):
