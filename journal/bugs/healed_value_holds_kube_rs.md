@@ -13,7 +13,8 @@ Status: fixed.
 **Test.** `a_resume_that_meets_a_value_which_has_healed_is_told_to_list_again` in `crates/tidemark/tests/cluster/http_api/bad_values.rs` failed without the fix.
 Three older tests demanded 500 after the key had healed, and now demand 410. The simulation took the new answer for a needless "too old".
 It now takes a 410 that names a key only from a watch. That key must have had a bad value which concerns the reader, and a write that was sent before the 410 arrived must have mended or deleted it.
-Demanding only that the key heals at some time let a cache pass all 100 seeds that always answered 410. The script is `bugs/scripts/healed_value_holds_kube_rs.py`.
+With `has_healed` planted to say yes for every unreadable value, 79 of the 100 seeds with bad values fail. None did while the judge asked only that the key heals at some time.
+The script is `bugs/scripts/healed_value_holds_kube_rs.py`.
 
 **Cost.** One pass over the failing watch's unread events, without a break. It was not measured.
 
