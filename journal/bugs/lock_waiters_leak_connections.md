@@ -10,7 +10,10 @@ Status: fixed.
 
 **Fix.** `net/src/held_open.rs` gives requests that end when their caller goes. An edge's comparison of slices and the watch of a migration had the same mistake, and use it too. The `watch` command needs none, since its process ends with its stream.
 
-**Test.** `bugs/scripts/lock_waiters_leak_connections.py`, which takes 40 s, failed without the fix.
+The load generator's watches (`crates/bench/src/reader/etcd.rs`) have endless requests too. No leak was looked for there, and they are unchanged.
+
+**Test.** `stream_limits::the_connections_of_lock_calls_that_have_waited_close_with_them` in `crates/tidemark/tests/cluster` and `bugs/scripts/lock_waiters_leak_connections.py` failed without the fix.
+Behind HAProxy in `mode http`, the cache's connections fell from 101 to 4. The member kept about 690 from the proxy with and without the fix, probably the proxy's idle ones.
 
 **Cost.** None known.
 

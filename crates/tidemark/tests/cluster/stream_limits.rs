@@ -3,11 +3,14 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures::FutureExt;
-use tidemark_proto::etcdserverpb::WatchCreateRequest;
+use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, WatchCreateRequest};
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
+use tokio::task::JoinSet;
 
 use crate::harness::*;
 
@@ -24,7 +27,7 @@ async fn waiting_lock_calls_hold_up_no_renewal_and_no_unlock() {
     };
     let holder = store.grant(600).await;
     let key = locks.lock(request(holder)).await.unwrap().into_inner().key;
-    let mut waiters = tokio::task::JoinSet::new();
+    let mut waiters = JoinSet::new();
     for _ in 0..MAX_STREAMS {
         let (mut locks, request) = (locks.clone(), request(store.grant(600).await));
         waiters.spawn(async move {
@@ -39,6 +42,38 @@ async fn waiting_lock_calls_hold_up_no_renewal_and_no_unlock() {
     for outcome in patiently("each to have its turn", waiters.join_all()).await {
         outcome.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_connections_of_lock_calls_that_have_waited_close_with_them() {
+    /// They fill six connections, of which only the first may stay.
+    const WAITERS: usize = 240;
+    let cluster = Cluster::start(1, 1).await;
+    let (client, store) = (cluster.caches[0].patient_etcd(), cluster.stores[0].etcd());
+    let (holder, waiter) = (store.grant(600).await, store.grant(600).await);
+    let lock = |nth, lease| {
+        let mut locks = LockClient::new(client.channel.clone());
+        let name = format!("/mutex/{nth}").into();
+        async move { locks.lock(LockRequest { name, lease }).await.unwrap() }
+    };
+    for nth in 0..WAITERS {
+        lock(nth, holder).await;
+    }
+    let connections = async || cluster.stores[0].metric("tidemark_connections").await;
+    let before = connections().await;
+    let waiters: JoinSet<_> = (0..WAITERS).map(|nth| lock(nth, waiter)).collect();
+    let all_wait = async || store.list("/mutex/").await.0.len() == 2 * WAITERS;
+    until("all to wait", all_wait).await;
+    // A call gets its second stream only after it has waited for a second.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(connections().await > before + 2.0);
+    let mut leases = LeaseClient::new(store.channel.clone());
+    (leases.lease_revoke(LeaseRevokeRequest { id: holder }).await).unwrap();
+    patiently("each to have its turn", waiters.join_all()).await;
+    until("them to close", async || {
+        connections().await <= before + 2.0
+    })
+    .await;
 }
 
 fn watch_of(key: &str) -> WatchCreateRequest {
