@@ -69,6 +69,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [A passed-on watch resumes past the rest of a revision](passed_on_resume_skips_rest_of_revision.md) (**open**)
 - [In front of etcd, a cancelled Lock call can give a lock two holders](cancelled_lock_at_etcd_frees_holder.md) (**open**)
+- [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md) (**open**)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
 - [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)
@@ -421,6 +422,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
 - [A server's certificate with a critical policy was refused](server_with_critical_policy_is_refused.md)
 - [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
+- [After a restore of etcd, a serializable read needs a majority](restore_makes_serializable_read_need_majority.md) (**open**)
 - [A cache never got ready if its kubeconfig had an address in brackets as the server name](bracketed_name_in_kubeconfig.md)
 - [Two of Kubernetes' resources could not be declared by group and plural](declared_kind_is_unreadable.md)
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
