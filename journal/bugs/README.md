@@ -41,8 +41,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`--cluster` lost to endpoints from the environment](flag_loses_to_environment.md)
 - [`certs` replaced an authority in silence](certs_replaces_authority.md)
 - [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
+- [An overrule is not joined after its founder has started once without its disk](founder_started_once_without_its_disk.md) (**open**)
 - [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md) (**open**)
 - [Members that have restarted join a founder's old disk](restarted_members_join_old_disk.md) (**open**)
+- [A founder's old disk revives an overrule that was made twice and given up](old_disk_revives_repeated_overrule.md) (**open**)
 - [Behind an HTTP/2 proxy, a cache confirms the writes of a stray of 0.4.0](released_stray_takes_proxied_writes.md) (**open**)
 - [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
 - [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)
@@ -170,6 +172,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, memory resumed from a lost revision that the cache had never seen](lagging_cache_resumes_across_noticed_restore.md)
 - [For two minutes after a restore by the manual, watches from new lists got 410](lawful_restore_expires_new_lists.md)
 - [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md) (**open**)
+- [A cache misses that all members went back past a write outside its prefix](old_disk_passes_after_write_outside_prefix.md) (**open**)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 - [A serializable read outside the prefix missed a write that the cache had acknowledged](passed_on_read_misses_own_write.md)
 
@@ -215,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Advice on another overrule hid whom a member waited for](advice_on_rival_hides_missing_voter.md)
 - [The old disk of a founder that had rejoined stopped the store](old_disk_stops_the_store.md)
 - [The old disk of a founder stops a member that has restarted](old_disk_stops_restarted_member.md) (**open**)
+- [A founder's old disk stops the store if a second founder was removed](removed_second_founder_stops_the_store.md) (**open**)
 - [In one seed of the simulation, a store grows too slowly](simulated_cluster_grows_too_slowly.md) (**open**)
 - [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)

@@ -12,6 +12,7 @@ Status: fixed.
 
 **Test.** `overrules::the_old_disk_of_a_founder_that_has_rejoined_replaces_no_idle_members_data` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/old_disk_revives_given_up_overrule.py`.
 
-**Cost.** To go back to such a copy on purpose, overrule on it again. [A member that has restarted since has forgotten the emptying](restarted_members_join_old_disk.md).
+**Cost.** The fix trades one loss for another: [an overrule that still stands is no longer joined if its founder starts once without its disk](founder_started_once_without_its_disk.md). The others then serve without the writes that it confirmed. To go back to such a disk, stop the others first and overrule on it again; that is refused while they have a leader.
+The fix does not cover [a member that has restarted since, and so has forgotten the emptying](restarted_members_join_old_disk.md), or [a founder that was overruled twice](old_disk_revives_repeated_overrule.md).
 
 **Tried and failed.** Nothing.

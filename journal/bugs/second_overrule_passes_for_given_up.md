@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `overrules::the_empty_disk_of_the_first_founder_does_not_give_up_a_second_overrule` in `crates/consensus/tests/cluster` failed without the fix. The script is `bugs/scripts/second_overrule_passes_for_given_up.py`.
 
-**Cost.** None known.
+**Cost.** [If the second founder was removed, the first one's old disk stops the store](removed_second_founder_stops_the_store.md).
 
 **Tried and failed.** Nothing.
