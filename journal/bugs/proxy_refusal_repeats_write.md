@@ -11,4 +11,6 @@ HAProxy also gives that reset when its server dies after the request was forward
 
 **Test.** `bugs/scripts/proxy_refusal_repeats_write.py`. It is a race, so it is marked `sometimes`.
 
-**Tried and failed.** Nothing yet.
+**Tried and failed.** Built and run: the cache no longer took `REFUSED_STREAM` for proof. The script then passed twice. It was not kept, because by reading it would fail writes where nothing is wrong:
+Tidemark's own servers give that reset on a connection that is closing, or whose certificate has been replaced, and count on the repeat. The reset looks the same from them and from HAProxy.
+They would first need another way to refuse, which members of 0.4.0 lack.
