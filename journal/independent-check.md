@@ -500,3 +500,16 @@ and the first on ten machines, there are 32, and they avoid a server that holds 
 | `d5145ea`, `8b036df` | Tests were added, and none changed |
 | `e6f41db`: probes get a connection of their own, and reads in a crowd are asked once | As strict as before `e86b459`: the test, its helpers and its memory bound are the same, line for line. It passed 10 runs of 10, held to two cores of a busy machine |
 | `7eb08d7`: a slow reader's connection loses its latency only after 5 s, and only if kept busy | Stricter than `8be2d59`, but **still a little weaker** than at `e86b459`: [some wasted round trips pass](#runs-of-the-simulation), in runs that a better server could have passed unaided. The 10 s, the load and the checks are the same. Both changes are since undone, and `crates/sim/src` is as at `e86b459` |
+
+## The check of 0.5.0
+
+A model that wrote none of the code checked records of clients under faults at `c4e777af`, which has the release's programs. Its 25 runs had about 2,500 faults and 377,000 transactions.
+They covered three and five members, caches, edges, etcd, locks, leases, overrules, restores, proxies and an upgrade. Four more ran in front of kube-apiserver. Its checkers caught all 33 planted faults.
+
+No run lost a confirmed write. It found [one bug](bugs/proxy_refusal_repeats_write.md), which is open. Two flags were seen once each, and are not explained:
+
+- At an edge, a watch that began while a pod was encrypted got no 500, and got `MODIFIED` when that pod healed.
+- A slowed, starting edge over members of 0.4.0 gave 410 to a resume from about 870 revisions back.
+
+It did not check scale, rights, limits, the quota, import and export, faulty clocks, a given-up overrule, or a restore of etcd without the manual's flags.
+Another tester saw up to five reads through a cache fail in each rolling restart of the members, with 0.4.0 too, and did not look into them.
