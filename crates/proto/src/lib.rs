@@ -4,6 +4,12 @@
 //! Every `bytes` field is a `Bytes`. A decoded one shares the connection's receive buffer, so copy
 //! whatever is kept for long.
 
+/// What Tidemark's processes tell each other about their release. A process uses whatever is new in
+/// a protocol only with peers that have named it.
+pub const PROTOCOL: u32 = 3;
+/// The protocol of 0.5.0, the earliest release that may run beside this one.
+pub const OLDEST_PROTOCOL: u32 = 2;
+
 /// Keys, values and events.
 #[allow(missing_docs, clippy::all)]
 pub mod mvccpb {
