@@ -21,7 +21,8 @@ const MAGIC: &[u8; 8] = b"TIDEMARK";
 /// Version 2 has the layout of version 1. Its logs may hold guarded revocations.
 /// Version 3 has it too. Its snapshots note what damaged values replaced, which older releases would drop.
 /// Version 4 has it too. Its logs and snapshots may make the store read-only.
-pub const VERSION: u32 = 4;
+/// Version 5 has it too. Its `member` file may say that the member is paused, which 0.5.0 would ignore.
+pub const VERSION: u32 = 5;
 pub const FILE_HEADER_BYTES: u64 = 24;
 const RECORD_HEADER_BYTES: usize = 24;
 /// Marks a file that is not complete yet.

@@ -1,0 +1,94 @@
+# Only the operator chooses between histories
+
+**Result.** When two histories of one cluster meet, at least one of them pauses, and both keep their data until the operator runs
+`tidemark resolve`. No clock is read. This supersedes rules 3, 4 and 6 of [the overrule](recovery.md#the-overrule), and the
+caches' ranking of rival overrules in [trust](trust.md).
+
+## The problem
+
+An overrule founds a new history N on one member's log, and takes the silent members of the old history O for gone. They may only be cut
+off, and go on confirming writes. The operator may then prefer either side. 0.5.0 guessed that wish:
+
+| Guess | What broke it |
+| --- | --- |
+| A member whose last write is older than the overrule may give up its data | A clock that is corrected ([1](bugs/overrule_outlives_corrected_clock.md), [2](bugs/slow_clocks_hide_writes_since_overrule.md)) |
+| A founder that comes back empty has given up its overrule | [A volume that was missing for one start](bugs/founder_started_once_without_its_disk.md) |
+| Members remember that they saw it empty | A restart ([1](bugs/restarted_members_join_old_disk.md), [2](bugs/old_disk_stops_restarted_member.md)), or a second overrule ([1](bugs/old_disk_revives_repeated_overrule.md), [2](bugs/removed_second_founder_stops_the_store.md)) |
+| Of two overrules, the one with a leader and more voters is meant | [Neither has a leader](bugs/two_restarted_overrules_wait_for_each_other.md) |
+
+Five of these eight bugs lost confirmed writes. Each earlier patch had added a guess, and the next bug lay in that guess.
+
+## The rule
+
+Histories are *related* if they descend from one first boot or restore. A member listens to a peer of a related history if it lists that
+peer as a member, or if the peer trusts its disk and so may be serving. Each member saves two things in its `member` file, and sends them in every report.
+
+- **Rivals** are the other histories of which it has met a peer with data, except those that an overrule on its own side has ended. Members of one history share them.
+- **Verdicts** say of a history whether the operator has kept or discarded it, and in which *round*. All related members share them. The
+  higher round wins, and in one round "discarded" wins.
+
+1. **A member pauses** while its own history is discarded, or one of its rivals is not. It refuses clients, and stays in Raft.
+2. **`tidemark resolve --keep A --discard B`** asks every member that it can reach, and gives them both verdicts in a round above all that it has heard.
+   It also *orders* each process of B that it reaches to join A. An order is never saved or passed on, and lapses if either verdict is reversed.
+3. **A member gives up its data** only for a history that is not discarded, and only in one of these cases:
+   - this process has the order;
+   - its log is empty, and its history was ended or discarded;
+   - an overrule ended its history on a log that reaches at least as far as its own, and as far as the last change of members that it knows.
+4. **It fetches first.** It checks rule 3 again once the other state is whole on its disk, and then moves its own files to `aside-*`. In the last case that state must reach the overrule.
+   It enters the other history as an empty disk does.
+5. **An overrule ends the rivals of its member too,** since it takes whoever is silent for gone. It is refused while a member answers with data of a rival that is not discarded.
+6. **A cache** moves from A to B on one member's word if B's claim against A is higher than A's against B. A claim is the round in which the other was discarded. Having ended it by an
+   overrule is the lowest claim.
+
+## The argument
+
+**No confirmed write is given up unless the operator has named its history.** Take the cases of rule 3. The order names it. An empty log holds no write. In the third case,
+let L be the member's last position and F the founder's, with L ≤ F. By Raft's election argument, a log that reaches L holds every committed entry of the member's log, whenever that
+entry was committed: if the terms are equal, one log is a prefix of the other, and otherwise the leader of F's term was elected with every entry that an earlier leader has committed or still can.
+The new history starts from the founder's whole log, and the fetched state reaches that far. So the member holds all of these writes afterwards too. The comparison is made
+in the turn in which the member leaves Raft, so it covers whatever the member acknowledged during the fetch.
+
+**An old disk destroys nothing.** All that it can replay are rivals, verdicts and the record of an overrule. The first two can only pause a member that has data, or forbid it to move. The
+third moves only logs that it contains. This is why the order is not a verdict: the operator may since have changed their mind, and B may have gone on for months.
+
+**Two histories that meet do not both serve.** A member that serves trusts its disk, so each listens to the other, and they come to hold the same verdicts. If either history is
+discarded, it pauses. Otherwise each is the other's rival unless it has ended the other. An overrule ends only histories that exist already, so that holds for at most one of the two.
+The pause reaches the rest of that history with the next report. A member that starts hears those reports before it trusts its disk, so a restart or an emptied disk does not end a pause.
+
+**The operator's last word stands.** A verdict outranks every one that a member in reach knew. Two operators on two sides of a partition can use the same round. Then both
+histories are discarded, both pause, and a third command settles it. If their rounds differ, the side with the lower one pauses and keeps its data.
+
+**The kept history recovers by the usual rules.** A paused member has stayed in Raft, so a majority that ran serves again at once, even if the other side is switched off. A member that comes over counts as an empty
+disk until it is refilled. If most voters come over, the kept history may lack writes that only they held, so it waits for an overrule.
+
+## What no rule can do
+
+**While every disk of N is missing, O's members may serve O.** Compare two runs. In both, members 2 and 3 of three are down, and all three then start, 1 with an empty directory. In the first, 1 was
+overruled meanwhile and confirmed a write, and its volume is not mounted. In the second, 1 has simply lost its disk. Every running process has the same disk, flags and messages in both runs.
+The second is one lost disk of three, after which the store must serve. So it serves in the first too. When the disk returns, O pauses and nothing has been set aside.
+If any member of O had heard of N, O stays paused all along.
+
+For the same reason O serves while it is cut off from N. An overrule is the operator's word that this is not so.
+
+## Upgrading from 0.5.0
+
+The record of an overrule has had the founder's last position since 0.5.0, so rule 3 applies to overrules in a cluster's past. An overrule by 0.4.0 has no record, so members with data pause for it.
+A cluster whose members all keep one history has no rivals, whatever its past, and upgrades without a pause. If a listed member still runs on the data of a history that lost, the upgraded members pause for it.
+
+A member of 0.5.0 drops rivals and verdicts, and follows its own rules. It finds no time in an overrule that an upgraded member has made or passed on, takes that for the year 1970, and so stops rather than give up a
+longer log. Logs that hold the times of writes still open, as those are protobuf fields that are now skipped.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Better clocks, or counters in their place | Nothing orders events on two sides of a partition. And "before the overrule" does not show that the operator still wants the overrule |
+| Members that were declared gone never return, as in TiKV, CockroachDB and etcd | The old majority then goes on as a cluster of its own, and nobody is told |
+| Every lost disk needs a command, as in TigerBeetle | It would close the gap above, and make the commonest fault wait for a person |
+| An id for each directory, as in Kafka | It tells a new disk from an old one, but would again take emptying for giving up |
+| A pause leaves Raft | Tried in a prototype. After `resolve` the members had to prove their disks again, and stayed down while the founder was off |
+| Only the processes that answered the overrule join unasked | The prototype's rule. The comparison of logs is the whole proof, so it only made members that were down wait for a command, and it needed a new field |
+| A plain set of discarded histories | The prototype's rule. An operator who changed their mind left both histories discarded for good |
+
+**The cost** is one command for a member that returns with a longer log than the founder had, even if the rest was never confirmed. An operator who gives up an overrule by emptying its
+member, and does not run `resolve`, risks a pause if a copy of that disk ever starts.
