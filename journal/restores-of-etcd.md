@@ -1,0 +1,105 @@
+# Noticing a restore of etcd
+
+A cache notices a restore of etcd from etcd's Raft index, even if it starts afterwards. If the restore may have reused revisions, all caches
+answer "too old" to every request that names a revision, until etcd is restored properly or the operator runs `tidemark accept-restore`.
+Nothing rests on what a connection did before, or on a clock. This supersedes the parts of [continuity](continuity.md) and
+[old-revisions](old-revisions.md) about reused revisions.
+
+## The problem
+
+`etcdutl snapshot restore` keeps the cluster id and goes back to the backup's revision, unless it is given three flags. Revision 1,000 then
+names two states, and a resume carries nothing but that number. 0.5.0 guessed which one a client held, with three memories of what each
+connection had listed, and with limits of a million revisions and two minutes. Three wrong answers got through, and five other open bugs were
+harm done by the guesses. The journal said that a cache which starts later cannot notice at all. That was wrong.
+
+## What etcd shows
+
+Call the revision minus the Raft index the *lead*. Every revision takes one entry of the log, and some entries make no revision. So **within
+one log the lead never rises.** A restore keeps the revision and starts a new log at an index of a few.
+
+| Lead of a lone etcd | 3.7.4 | 3.4.16 |
+| --- | ---: | ---: |
+| New | −3 | −3 |
+| Restored at revision 2 | −1 | −2 |
+| After 20 puts with a lease, and after its revocation | −2 | −3 |
+| After a compaction and a defragmentation | −3 | −4 |
+| After a kill and a restart | −5 | −6 |
+| After `--force-new-cluster` | −7 | −8 |
+| Restored at revision 23 | 20 | 19 |
+| The same with `--bump-revision 1000000000` | 1,000,000,020 | It has no such flag |
+
+In 3.7.4's source, `Restore` sets the index to the number of members. `Status` reads the revision first and the committed index afterwards, and a
+member raises that index before it applies the entries. So one answer of `Status` never overstates the lead.
+
+## The rule
+
+A **reading** is `Status`, a linearizable read of the note, and `Status` again, all from one run of one server. A cache takes one before it believes
+a new connection's first probe, and once a second. A cache behind another takes its own, through that one.
+
+A **mark** is the cluster id, the first call's index and the read's revision. Its lead is at least that of every later point of the same log.
+A reading **breaks** a mark if the cluster id differs, or the revision is lower, or if the last call shows a higher revision and a higher lead.
+(A member that only lags can show a higher lead, but not with a higher revision.)
+
+The **note** is the key `tidemark_etcd_history`. It holds a mark, the highest revision known to have been issued, whether revisions are reused, and how often
+an operator has accepted. Caches write it when it is missing or broken, when the verdict changes, and every 100,000 revisions, always by compare-and-swap.
+A running cache also remembers its own last mark, and the highest revision that it has seen.
+
+| The cache finds | Verdict |
+| --- | --- |
+| Nothing broken | It keeps its own, or takes the note's if that is worse |
+| The note broken, or its own mark broken, or a comparison that differs | **Trusted** if the restore was proper, and otherwise **reused** |
+| A sound note with more acceptances than it last saw | It forgets what it knew, and takes the note's verdict |
+| On starting, no note, and a lead of −2 or less, as in a log that began empty | **Trusted** |
+| On starting, no note, and a higher lead | **Unexplained:** etcd was restored, and nothing says when or how |
+
+A restore is **proper** if the new lead is above every revision that the note or the cache knows of, and at least 900,000,000 above a revision that the backup
+is known to be near: that of a note which caches kept renewing, or else the highest that this cache saw. Another cache's sound note proves the second half.
+
+| Verdict | A watch from a revision, a later page, or a read at a revision | Everything else |
+| --- | --- | --- |
+| Trusted | Served. A cache that has started over still refuses what is older than its new window | Served |
+| Reused | "Too old", in the client's format, also if it would be passed on. Open watches end | Served |
+| Unexplained, or the reading failed | "Try again", so that nobody lists again | Served. An unexplained cache fails `/readyz` |
+
+`tidemark accept-restore` writes a sound note with one more acceptance. It says that no client holds a revision of a lost history any more.
+
+## Why it is right
+
+1. **No false alarm.** Take a mark (i, r), where r is at least the revision at index i, and a later answer (i′, r′) of the same log with r′ > r. Then i′ > i, and at most
+   i′ − i revisions lie between, so r′ − i′ ≤ r − i. Restarts, elections, compaction and changes of members only add entries.
+2. **A restore shows.** A backup holds a note (i, r) that is sound for the old log, and has a revision R > r. After the restore the lead is R − k, where k counts the new
+   log's entries that made no revision. That breaks the note while k < i + R − r: until the new log has had more idle entries than the old one had entries of
+   any kind. The first cache that looks records it, and the record outlasts that.
+3. **A proper restore reuses nothing.** Its first revision is at least the lead. The backup lay within about 100,000 revisions of the note, so the bump was about the
+   1,000,000,000 that the manual asks for. etcd compacts all below, so etcd and kube-apiserver refuse the lost revisions themselves. A smaller bump proves nothing,
+   because the note went back with the backup, and nobody knows how far the lost history came.
+4. **No answer comes between.** The verdict is set before the probe's answer releases any read, and before the feed may use the new connection. A request is
+   judged after it has its view. One that is to be passed on to kube-apiserver waits for a probe first.
+
+## The hard cases
+
+| Case | What happens |
+| --- | --- |
+| Several caches | Each judges for itself. "Reused" wins over "trusted", in the note and in memory. Only a proper restore or an acceptance ends it |
+| A cache that sleeps through a restore and its acceptance | It sees more acceptances, and raises no new alarm. If the backup had fewer than it knew of, it does, and the operator accepts again |
+| A cache that may not write, or a full etcd | Every cache derives the same verdict from the broken note, so none needs the record. An acceptance needs room, and a user who may write |
+| A note that only an operator wrote | Nobody may have renewed it, so it proves no bump. A cache that can write takes it over at once |
+| A cache that may not read the note | As if there were none |
+| A user who may not call `Status`, as in some releases with auth on | The cache refuses to start, and names the cure |
+| A backup from before the first note | A running cache judges by its own mark. A later one finds it unexplained |
+| The upgrade from 0.5.0, or a first installation | An etcd that was never restored is trusted. On any other the first new cache stays unready and sends nobody to list again, until `accept-restore` |
+| Import | Tidemark's store names its histories, so none of this applies, and the verdict is dropped |
+| Export | It writes an accepted note, since it has checked that etcd lies above the store |
+| A way back to the old etcd, an emptied etcd, or a copy by `make-mirror` | A running cache's mark breaks, as does a copied note, and the lead is low: reused |
+
+## What no server can tell
+
+Each of these gives a cache that starts afterwards the same answers from etcd, and the same request, as a lawful run. A running cache notices them if they lose
+anything that it has seen, and records that for the others.
+
+- **All of etcd's disks are rolled back,** or `--force-new-cluster` runs on a member that lagged. That is the state of a lawful etcd that was stopped at that moment.
+- One backup is restored twice with the same bump. That is a rollback to the moment after the first restore. A bump below the number of lost revisions is alike: the same
+  backup and flags would be right had less been lost.
+- No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
+
+A cache that cannot reach etcd keeps its last verdict, and what it passes on is kube-apiserver's own answer.
