@@ -6,11 +6,9 @@
 //! ```text
 //! 0 u32 | the value itself
 //! 2^31 + base number u32 | [base length u32 | base] | outline length u32 | outline | code
-//! base number u32 | [base length u32 | base] | unpacked length u32 | LZ4 block
 //! ```
 //!
-//! A payload numbers its bases from 1, and each comes with its first use. Only releases before 0.4.0
-//! write the third form, and they cannot read the second.
+//! A payload numbers its bases from 1, and each comes with its first use.
 //!
 //! A base is the start of an earlier value, which may have been deleted since. So a payload holds
 //! only those bytes of a base that its own values contain, with zeros in place of the rest.
@@ -21,32 +19,12 @@ use std::hint::black_box;
 use bytes::{BufMut, Bytes};
 use tidemark_history::{Base, Packed, Value, ValueRef};
 
-use crate::block::{self, Entry, MAX_BYTES, Malformed, take_counted, take_number};
+use crate::block::{self, Entry, Malformed, take_counted, take_number};
 use crate::replaced::{NoteReader, NoteWriter};
 
 const IS_CODE: usize = 1 << 31;
 /// About twice the reads from memory that a core can have under way.
 const FETCHED_TOGETHER: usize = 16;
-
-/// The forms of a value that the receiver reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Forms {
-    /// Only the first.
-    Plain,
-    /// All.
-    Packed,
-}
-
-impl Forms {
-    /// Those of a caller whose request has this `reads_codes`.
-    pub fn asked(reads_codes: bool) -> Self {
-        if reads_codes {
-            Self::Packed
-        } else {
-            Self::Plain
-        }
-    }
-}
 
 /// Lends an empty buffer that is likely to be in this core's cache, and needs no fresh pages.
 fn with_buffer<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
@@ -70,8 +48,8 @@ pub struct Frame {
 
 impl Frame {
     /// Compresses `entries`.
-    pub fn new(entries: &[Entry<'_>], forms: Forms) -> Self {
-        let (payload, raw_length) = compress(entries, forms);
+    pub fn new(entries: &[Entry<'_>]) -> Self {
+        let (payload, raw_length) = compress(entries);
         Self {
             payload: payload.into(),
             raw_length,
@@ -81,9 +59,9 @@ impl Frame {
 
 /// The payload for `entries` as it is sent, compressed and followed by their notes, and its length
 /// before compression.
-pub fn compress(entries: &[Entry<'_>], forms: Forms) -> (Vec<u8>, usize) {
+pub fn compress(entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
     with_buffer(|raw| {
-        write(entries, forms, raw);
+        write(entries, raw);
         let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
         entries.iter().for_each(|entry| notes.push(entry));
         notes.append_to(&mut frames);
@@ -113,7 +91,7 @@ impl SentBase {
 }
 
 /// Appends the payload for `entries`.
-pub fn write(entries: &[Entry<'_>], forms: Forms, out: &mut Vec<u8>) {
+pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
     let mut bases = Vec::new();
     for group in entries.chunks(FETCHED_TOGETHER) {
         // The values lie all over memory, and these waits for it overlap.
@@ -125,7 +103,7 @@ pub fn write(entries: &[Entry<'_>], forms: Forms, out: &mut Vec<u8>) {
         for entry in group {
             entry.encode_with(out, |out| {
                 let code = |packed: Packed<'_>| write_code(packed, &mut bases, out);
-                if forms == Forms::Plain || entry.value.if_packed(code).is_none() {
+                if entry.value.if_packed(code).is_none() {
                     out.put_u32_le(0);
                     entry.value.append_to(out);
                 }
@@ -184,28 +162,17 @@ pub fn read<T>(
         let entry = entry?;
         let mut give = |value: ValueRef<'_>| Ok(each(Entry { value, ..entry }, value.to_value()));
         let mut sent = &*entry.value.read();
-        let form = take_number(&mut sent)?;
-        let Some(position) = (form & !IS_CODE).checked_sub(1) else {
-            return give(ValueRef::Slice(sent));
+        let position = match take_number(&mut sent)? {
+            0 => return give(ValueRef::Slice(sent)),
+            form => form.checked_sub(IS_CODE + 1).ok_or(Malformed::Packing)?,
         };
         if position == bases.len() {
             bases.push(Base::new(take_counted(&mut sent)?));
         }
         let base = bases.get(position).ok_or(Malformed::Packing)?;
-        if form & IS_CODE == 0 {
-            return give(ValueRef::Slice(&unpack_lz4(base, sent)?));
-        }
         let outline = take_counted(&mut sent)?;
         let packed = Packed::checked(base, sent, outline).ok_or(Malformed::Packing)?;
         give(ValueRef::Packed(&packed))
     };
     block::entries(payload).map(read_one).collect()
-}
-
-fn unpack_lz4(base: &Base, mut sent: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let length = take_number(&mut sent)?;
-    lz4_flex::block::decompress_with_dict(sent, length.min(MAX_BYTES), base.text())
-        .ok()
-        .filter(|value| value.len() == length)
-        .ok_or(Malformed::Packing)
 }

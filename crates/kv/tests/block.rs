@@ -69,7 +69,6 @@ fn packed_payload(records: &[Fields]) -> Vec<u8> {
     let mut payload = Vec::new();
     packed::write(
         &held.iter().map(Entry::from).collect::<Vec<_>>(),
-        packed::Forms::Packed,
         &mut payload,
     );
     payload
@@ -173,37 +172,4 @@ fn a_false_length_is_refused() {
             .is_err()
         );
     }
-}
-
-#[test]
-fn a_block_of_a_release_before_codes_is_read_and_one_for_it_holds_plain_values() {
-    let (base, value) = (
-        b"what all values say".repeat(3),
-        b"what all values say, and more".repeat(50),
-    );
-    let number = |number: usize| (number as u32).to_le_bytes();
-    let lz4 = lz4_flex::block::compress_with_dict(&value, &base);
-    let old = [
-        &number(1)[..],
-        &number(base.len()),
-        &base,
-        &number(value.len()),
-        &lz4,
-    ]
-    .concat();
-    let payload = pack(&[entry(&(b"key".to_vec(), old, [1; 4]))]);
-    let read = packed::read(&payload, |entry, kept| entry.to_record_with(kept, ())).unwrap();
-    assert_eq!(*read[0].value.read(), value);
-
-    read[0].value.pack(|_| Base::new(&base));
-    let mut plain = Vec::new();
-    packed::write(&[Entry::from(&read[0])], packed::Forms::Plain, &mut plain);
-    assert_eq!(
-        plain,
-        pack(&[entry(&(
-            b"key".to_vec(),
-            [&number(0)[..], &value].concat(),
-            [1; 4]
-        ))])
-    );
 }

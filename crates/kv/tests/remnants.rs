@@ -39,7 +39,7 @@ proptest! {
             record
         }).collect();
         let mut payload = Vec::new();
-        packed::write(&records.iter().map(Entry::from).collect::<Vec<_>>(), packed::Forms::Packed, &mut payload);
+        packed::write(&records.iter().map(Entry::from).collect::<Vec<_>>(), &mut payload);
 
         let read = packed::read(&payload, |_, value| value.read().to_vec());
         prop_assert_eq!(read.unwrap(), values);

@@ -37,7 +37,7 @@ pub struct Join {
     /// It is refused if its state and past would hold more, as counted by `Record::bytes`.
     pub max_bytes: usize,
     /// In an owner's past, an event that leaves an object with that owner need not bring the version
-    /// that it replaced. That halves a node's resume. Sources before 0.4.0 send it all the same.
+    /// that it replaced. That halves a node's resume.
     pub spares_previous: bool,
 }
 

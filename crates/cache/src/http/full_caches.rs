@@ -269,7 +269,10 @@ impl FullCache {
                 "takes this collection for other keys: give it the same --prefix and --collections",
             ),
             _ if load.is_none() && !read.call.may_name_others() => {
-                unsuitable("is too old to answer on behalf of a node")
+                unsuitable("did not answer on behalf of the node")
+            }
+            StatusCode::OK if read.is_watch && !response.headers().contains_key(DELIMITED) => {
+                unsuitable("is no full cache of 0.5.0 or later")
             }
             StatusCode::TOO_MANY_REQUESTS => Err(Failure::Overloaded((response, channel).into())),
             _ => Ok((response, channel)),
@@ -361,7 +364,6 @@ pub struct PassedOn {
     limit: Option<usize>,
     /// Whether this very edge has passed it on.
     is_own: bool,
-    /// Edges before 0.5.0 do not send it.
     keys: Option<HeaderValue>,
     wants_delimited: bool,
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use tidemark_history::{Event, KeyRange, Revision};
 use tidemark_kv::block::{Entry, TARGET_BYTES};
-use tidemark_kv::packed::Forms;
 use tidemark_net::threads;
 use tidemark_proto::tidemark::v1::ChangesRequest;
 use tonic::Status;
@@ -54,13 +53,11 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         let events = Vec::from_iter(view.events(after, through).filter(in_range).cloned());
         drop(view);
         let sending = async {
-            let (mut events, forms) = (events.iter(), Forms::asked(request.reads_codes));
+            let mut events = events.iter();
             for nth in 0.. {
                 let entries = next_block(&mut events);
                 let contents = contents(&keys, after, through, nth);
-                let frame = frames
-                    .compress(history_key, contents, &entries, forms)
-                    .await;
+                let frame = frames.compress(history_key, contents, &entries).await;
                 send_block(&mut writer, header, after, entries.len(), frame).await?;
                 if events.len() == 0 {
                     break;

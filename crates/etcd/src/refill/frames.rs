@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
-use tidemark_kv::packed::{Forms, Frame};
+use tidemark_kv::packed::Frame;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,7 +64,7 @@ impl Contents {
     }
 }
 
-type Name = (HistoryKey, Forms, Contents);
+type Name = (HistoryKey, Contents);
 
 /// The frames of the scans now running. They are freed shortly after the last one ends.
 #[derive(Default)]
@@ -99,9 +99,8 @@ impl Frames {
         history_key: HistoryKey,
         contents: Contents,
         entries: &[Entry<'_>],
-        forms: Forms,
     ) -> Frame {
-        let name = (history_key, forms, contents);
+        let name = (history_key, contents);
         let cell = self
             .0
             .lock()
@@ -110,7 +109,7 @@ impl Frames {
             .or_default()
             .clone();
         let compress = async {
-            let frame = Frame::new(entries, forms);
+            let frame = Frame::new(entries);
             self.0.lock().account_for(name, frame.payload.len());
             frame
         };

@@ -12,7 +12,6 @@ use prost::Message;
 use tidemark_history::{KeyRange, Revision, Snapshot, View};
 use tidemark_kv::Error;
 use tidemark_kv::block::Entry;
-use tidemark_kv::packed::Forms;
 use tidemark_kv::protobuf::{field_len, put_field};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::ResponseHeader;
@@ -99,7 +98,6 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
             positions,
             &frames,
             history_key,
-            Forms::asked(request.reads_codes),
         );
         let outcome = bulk::within_lifetime(sending).await;
         writer.finish(outcome).await;
@@ -133,7 +131,6 @@ async fn send_blocks<N>(
     positions: Range<usize>,
     frames: &Frames,
     history_key: HistoryKey,
-    forms: Forms,
 ) -> Result<(), Status> {
     let mut records = snapshot.records().slice(positions);
     let mut entries = Vec::new();
@@ -148,9 +145,7 @@ async fn send_blocks<N>(
             }
         }
         let contents = Contents::of_records(&entries);
-        let frame = frames
-            .compress(history_key, contents, &entries, forms)
-            .await;
+        let frame = frames.compress(history_key, contents, &entries).await;
         send_block(writer, header, snapshot.revision, entries.len(), frame).await?;
         if records.len() == 0 {
             return Ok(());

@@ -15,7 +15,6 @@ use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
-use tidemark_kv::packed::Forms;
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{Peer, threads};
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
@@ -86,7 +85,6 @@ struct Stream<B: Backend> {
     unfinished: VecDeque<(Outgoing<Note<B>>, Instant)>,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
-    forms: Forms,
 }
 
 /// Begins the response, and a task that writes it.
@@ -147,7 +145,6 @@ impl<B: Backend> Stream<B> {
             left: Vec::new(),
             unfinished: VecDeque::new(),
             frames: None,
-            forms: Forms::Plain,
         }
     }
 
@@ -222,7 +219,6 @@ impl<B: Backend> Stream<B> {
     fn accept(&mut self, request: Option<SliceRequest>) -> Result<(), Status> {
         let closed = || Status::cancelled("tidemark: the holder has closed the stream");
         let request = request.ok_or_else(closed)?;
-        self.forms = self.forms.max(Forms::asked(request.reads_codes));
         let request = Request::try_from(request)?;
         self.reach = self.reach.max(request.reach);
         if self.mailbox.reach(request.reach) {
@@ -376,9 +372,9 @@ impl<B: Backend> Stream<B> {
         let shared = all.first().and_then(|delivery| delivery.frame.as_ref());
         let compress = || match entries.is_empty() {
             true => Frame::default(),
-            false => Frame::new(&entries, self.forms),
+            false => Frame::new(&entries),
         };
-        let frame = match shared.filter(|_| !lacks_a_state && self.forms == Forms::Packed) {
+        let frame = match shared.filter(|_| !lacks_a_state) {
             Some(frame) => frame.get_or_init(compress).clone(),
             None => compress(),
         };
@@ -432,7 +428,7 @@ impl<B: Backend> Stream<B> {
             }
         }
         let (message, entries) = update.finish();
-        let frame = Frame::new(&entries, self.forms);
+        let frame = Frame::new(&entries);
         let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
         (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
@@ -471,7 +467,7 @@ impl<B: Backend> Stream<B> {
             let (message, entries) = update.finish();
             let frame = match may_be_shared {
                 true => self.shared_frame(&entries).await,
-                false => Frame::new(&entries, self.forms),
+                false => Frame::new(&entries),
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
@@ -489,7 +485,7 @@ impl<B: Backend> Stream<B> {
         let frames = self.frames.get_or_insert_with(|| self.slices.frames.join());
         let contents = refill::Contents::of_records(entries);
         let history = (self.identity.0, self.era);
-        (frames.compress(history, contents, entries, self.forms)).await
+        (frames.compress(history, contents, entries)).await
     }
 
     async fn put(&mut self, message: SliceUpdate, frame: Frame) -> Result<(), Status> {

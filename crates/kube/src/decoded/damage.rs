@@ -133,7 +133,6 @@ pub fn note_for(key: &[u8], value: &[u8], old: &Value, version: i64) -> Option<A
         _ if !reading.is_damaged_pod(pod) || !(lies_among_pods(key) || has_node(pod)) => {
             return None;
         }
-        // One version is the form that caches of 0.4.0 can read too.
         _ if pod == before => before,
         _ => UNKNOWN,
     };

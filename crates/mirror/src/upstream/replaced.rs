@@ -32,8 +32,6 @@ pub struct ReplacedVersions {
     completed: HashMap<Key, Arc<Record>>,
     /// Of all that has been put there.
     remembered_bytes: usize,
-    /// The source has said that a pod without a spec has a note if it needs one.
-    notes_lost_specs: bool,
 }
 
 impl ReplacedVersions {
@@ -42,7 +40,6 @@ impl ReplacedVersions {
             source: Source::new(upstream, start, upstream.members.preferred()),
             completed: HashMap::new(),
             remembered_bytes: 0,
-            notes_lost_specs: false,
         }
     }
 
@@ -54,22 +51,18 @@ impl ReplacedVersions {
     }
 
     /// The same for records that came in one of Tidemark's blocks. A pod without a spec has its
-    /// note there if it needs one, unless the source is older than 0.5.0.
+    /// note there if it needs one.
     pub async fn complete_noted(&mut self, records: impl IntoIterator<Item = &mut Arc<Record>>) {
         for record in records {
-            if Self::may_lack_note(Some(self), record) {
+            if Self::may_lack_note(record) {
                 self.complete(record, None).await;
             }
         }
     }
 
-    /// Whether [`complete_noted`](Self::complete_noted) has work to do for `record`, given what
-    /// earlier searches, if any, have `learned` of the source.
-    pub fn may_lack_note(learned: Option<&Self>, record: &Record) -> bool {
-        match learned.is_some_and(|it| it.notes_lost_specs) {
-            true => could_be_anybodys(record),
-            false => depends_on_replaced(record),
-        }
+    /// Whether [`complete_noted`](Self::complete_noted) has work to do for `record`.
+    pub fn may_lack_note(record: &Record) -> bool {
+        could_be_anybodys(record)
     }
 
     /// Completes both versions of each change.
@@ -100,7 +93,6 @@ impl ReplacedVersions {
                 Ok(replaced) => break replaced,
                 Err(failure) if is_compacted(&failure) => break None,
                 Err(failure) => {
-                    self.notes_lost_specs = false;
                     Box::pin(self.source.move_on("read a replaced version", &failure)).await;
                 }
             }
@@ -145,14 +137,14 @@ impl ReplacedVersions {
             // A note that came with the value has been of no use.
             if version.value.replaced().is_none() {
                 match self.noted_upstream(&version).await? {
-                    Some(note) => {
+                    Some(Some(note)) => {
                         let noted = self.replacing(&version, Some(note.clone()));
                         if !could_be_anybodys(&noted) {
                             return Ok(Some(note));
                         }
                     }
-                    None if is_object(&version) && self.notes_lost_specs => return Ok(None),
-                    None => {}
+                    Some(None) if is_object(&version) => return Ok(None),
+                    Some(None) | None => {}
                 }
             }
             let Some(before) = self.read_before(&version).await? else {
@@ -182,7 +174,8 @@ impl ReplacedVersions {
         both.find(is_wanted).cloned()
     }
 
-    async fn noted_upstream(&mut self, version: &Record) -> anyhow::Result<Replaced> {
+    /// `None` if upstream is etcd, which keeps no notes.
+    async fn noted_upstream(&mut self, version: &Record) -> anyhow::Result<Option<Replaced>> {
         let request = ReplacedRequest {
             key: version.key.to_vec().into(),
             mod_revision: version.mod_revision.0,
@@ -192,8 +185,7 @@ impl ReplacedVersions {
             return Ok(None);
         };
         revision_in(answer.header.as_ref(), self.source.start.identity)?;
-        self.notes_lost_specs = answer.notes_lost_specs;
-        Ok(answer.value.map(|value| value[..].into()))
+        Ok(Some(answer.value.map(|value| value[..].into())))
     }
 
     async fn read_before(&mut self, version: &Record) -> anyhow::Result<Option<Arc<Record>>> {

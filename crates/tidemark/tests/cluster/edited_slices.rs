@@ -8,13 +8,11 @@ use http_body_util::{BodyStream, StreamBody};
 use hyper::body::Frame;
 use prost::Message;
 use tidemark_proto::tidemark::v1::SliceUpdate;
-use tidemark_proto::tidemark::v1::slice_answer::Kind;
 use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
 use crate::harness::*;
-use crate::store::new_history::{back_up, restore};
 
 /// Changes a message, drops it, or breaks its stream.
 pub trait Edit: Fn(SliceUpdate) -> Result<Option<SliceUpdate>, Status> + Send + 'static {}
@@ -65,33 +63,4 @@ pub async fn start_edge_behind<E: Edit>(
     let edge = cluster.add_edge_of(&url, arguments);
     edge.start();
     edge.ready().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_old_member_is_not_believed_that_a_key_was_quiet_across_a_restore() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let kept = cluster.stores[0].etcd().put_pod("a", "kept").await;
-    let backup = back_up(&cluster).await;
-    let lost = cluster.stores[0].etcd().put_pod("a", "lost").await;
-    restore(&cluster, &backup).await;
-    // As 0.3.0 does, it goes by the revision of the key.
-    let as_of_old = move |mut update: SliceUpdate| {
-        update.knows_its_start = false;
-        for answer in (update.answers.iter_mut()).filter(|it| it.kind() == Kind::TooOld) {
-            (answer.kind, answer.quiet_from) = (Kind::Joined.into(), kept);
-        }
-        Ok(Some(update))
-    };
-    start_edge_behind(&mut cluster, &[], move || as_of_old).await;
-    let resume = async |revision: i64| {
-        let pod = "/api/v1/namespaces/default/pods?fieldSelector=metadata.name=a";
-        let path = format!("{pod}&watch=true&allowWatchBookmarks=true&resourceVersion={revision}");
-        cluster.caches[0].http().watch(&path).await
-    };
-    let refusal = resume(lost).await.next().await;
-    assert_eq!(refusal["object"]["code"], 410, "{refusal}");
-    let held = cluster.stores[0].etcd().put_pod("a", "n1").await;
-    let next = cluster.stores[0].etcd().put_pod("a", "n2").await;
-    let event = resume(held).await.next_change().await;
-    assert_eq!(revision_of(&event["object"]), next);
 }

@@ -107,12 +107,6 @@ impl Joins {
         Ok(())
     }
 
-    /// Where the past begins that the join `id` has asked for, if it is that of one key.
-    pub fn past_of_one_key(&self, id: SliceId) -> Option<Revision> {
-        let pending = self.0.get(&(id & !1)).filter(|it| it.carrier == id)?;
-        pending.ask.slice.keys.single_key().map(|_| pending.after)
-    }
-
     /// Takes a piece, and adds the joins that have done their job to `leaves`.
     pub fn add(
         &mut self,

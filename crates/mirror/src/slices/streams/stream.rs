@@ -62,8 +62,6 @@ pub struct SliceStream {
     reach: Revision,
     /// The source's position, and how many heartbeats in a row have shown it there, short of `reach`.
     stuck: (Revision, usize),
-    /// Whether the source's answers have said that none reaches back into a replaced history.
-    knows_its_start: bool,
     assembly: Assembly,
     /// It is inside `completing` while that runs.
     replaced: Option<ReplacedVersions>,
@@ -108,7 +106,6 @@ impl SliceStream {
             leaves: Vec::new(),
             reach: Revision(0),
             stuck: (Revision(0), 0),
-            knows_its_start: false,
             assembly: Assembly::new(
                 upstream.catalog.clone(),
                 max_revision_bytes(upstream),
@@ -233,9 +230,7 @@ impl SliceStream {
                 biased;
                 message = self.responses.message() => {
                     let mut updates = self.read(message?)?;
-                    let learned = self.replaced.as_ref();
-                    let may_lack_note = |it: &mut Arc<_>| ReplacedVersions::may_lack_note(learned, it);
-                    if !versions_in_pieces(&mut updates).any(may_lack_note) {
+                    if !versions_in_pieces(&mut updates).any(|it| ReplacedVersions::may_lack_note(it)) {
                         self.apply_all(updates)?;
                         break;
                     }
@@ -348,7 +343,6 @@ impl SliceStream {
         let message = message.context("the stream of slices ended")?;
         let position = revision_in(message.header.as_ref(), self.start.identity)?;
         self.messages += 1;
-        self.knows_its_start |= message.knows_its_start;
         // A member that is cut off from the others is not silent, but its joins would wait for good.
         let is_heartbeat = message.answers.is_empty() && message.has_previous.is_empty();
         let is_stuck = is_heartbeat && position == self.stuck.0 && position < self.reach;
@@ -375,22 +369,10 @@ impl SliceStream {
             }
             Update::Joined {
                 at,
-                mut quiet_from,
+                quiet_from,
                 is_resume_point,
                 piece,
             } => {
-                // An older source may say that a key was quiet since before a restore. Only from its
-                // own start on does the mirror know that the revisions are of this history.
-                if let Some(after) = self.joins.past_of_one_key(piece.id)
-                    && !self.knows_its_start
-                {
-                    if after < self.start.revision {
-                        let refusal = slices::Refusal::TooOld(self.start.revision);
-                        self.leaves.push(piece.id);
-                        return self.apply(Update::Refused(piece.id, refusal));
-                    }
-                    quiet_from = quiet_from.max(self.start.revision.min(at));
-                }
                 self.joins.cut(piece.id, at, quiet_from, is_resume_point)?;
                 piece
             }

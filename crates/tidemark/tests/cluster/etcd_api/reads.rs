@@ -144,7 +144,7 @@ async fn split_and_scan_copy_a_range_exactly() {
                 key: part[0].clone(),
                 range_end: part[1].clone(),
                 min_revision,
-                reads_codes: round % 2 == 0,
+                reads_codes: true,
             };
             let mut blocks = refill.scan(request).await.unwrap().into_inner();
             while let Some(block) = blocks.message().await.unwrap() {

@@ -1,9 +1,7 @@
 //! Every cache and edge agrees on whom it concerns when an object is overwritten with something else.
 
-use std::ops::ControlFlow::Continue;
-
 use super::*;
-use crate::harness::{Cluster, go_between, refuse, start_as_if_on_etcd, start_cache_behind};
+use crate::harness::{Cluster, start_as_if_on_etcd};
 
 const NOT_THAT_POD: [&str; 6] = [
     "{}",
@@ -78,51 +76,6 @@ async fn in_front_of_etcd_the_history_tells_whom_an_overwritten_pod_concerns() {
     assert_only_their_nodes_fail(&cluster).await;
     cluster.caches[0].restart().await;
     assert_only_their_nodes_fail(&cluster).await;
-}
-
-/// The store notes nothing among secrets, so there it stands in for a member of 0.4.0.
-#[tokio::test]
-async fn behind_a_member_that_notes_no_emptied_pod_a_starting_cache_searches_the_history() {
-    let mut cluster = Cluster::start(1, 0).await;
-    overwrite_pods(&cluster.stores[0].etcd(), "secrets/pods").await;
-    let pods = "[[collection]]\nplural = 'pods'\nprefix = 'secrets/pods'";
-    let file = declare(&cluster, pods);
-    start_cache_behind(
-        &mut cluster,
-        &["--collections", &file],
-        |request| match request.uri().path().ends_with("/Replaced") {
-            true => refuse(tonic::Status::unimplemented("")),
-            false => Continue(request),
-        },
-    )
-    .await;
-    cluster.ready().await;
-    assert_only_their_nodes_fail(&cluster).await;
-}
-
-#[tokio::test]
-async fn behind_a_member_that_notes_no_emptied_pod_an_edge_searches_the_history() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let good = r#"{"metadata":{"labels":{"app":"web"}},"spec":{"nodeName":"n1"}}"#;
-    for (name, value) in [("web", good), ("web", "{}"), ("new", "{}"), ("new", "{}")] {
-        let key = format!("/registry/secrets/pods/default/{name}");
-        cluster.stores[0].etcd().put(&key, value).await;
-    }
-    let pods = "[[collection]]\nplural = 'pods'\nprefix = 'secrets/pods'";
-    let file = declare(&cluster, pods);
-    let url = go_between(&cluster, |request| {
-        match request.uri().path().ends_with("/Replaced") {
-            true => refuse(tonic::Status::unimplemented("")),
-            false => Continue(request),
-        }
-    })
-    .await;
-    cluster.add_edge_of(&url, &["--collections", &file]).start();
-    cluster.ready().await;
-    let (http, path) = (cluster.caches[0].http(), "/api/v1/namespaces/default/pods");
-    let labelled = http.get(&format!("{path}?labelSelector=app=web")).await;
-    expect_status(&labelled, 500);
-    assert_eq!(http.get(&format!("{path}/new")).await.status, 200);
 }
 
 #[tokio::test]
