@@ -97,6 +97,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot use {{ $labels.url }}"}
+      - alert: TidemarkUntriedAuthority
+        expr: tidemark_gateway_untried_authority == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses an authority's clients until `tidemark certs --probe` has run"}
       - alert: TidemarkKindPassedOn
         expr: tidemark_gateway_kind{reason=~"checking|elsewhere|unlistable"} == 1
         for: 10m

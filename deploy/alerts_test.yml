@@ -2,6 +2,18 @@
 rule_files: [alerts.yml]
 
 tests:
+  - name: UntriedAuthority outwaits a probe that is on its way
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_gateway_untried_authority{instance="rotating"}', values: "1x3"}
+      - {series: 'tidemark_gateway_untried_authority{instance="mended"}', values: "0 0 1 0"}
+    alert_rule_test:
+      - alertname: TidemarkUntriedAuthority
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: rotating}
+            exp_annotations: {summary: "rotating refuses an authority's clients until `tidemark certs --probe` has run"}
+
   - name: RefillLoop tells a cache that keeps copying from one that copied once
     interval: 1m
     input_series:

@@ -52,6 +52,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [restart-in-front-of-kubernetes](restart-in-front-of-kubernetes.md) | Resuming a fleet without fetches, token reviews or lists |
 | [asking-as-the-caller](asking-as-the-caller.md) | Reviews in the caller's name, and leaving late reads to kube-apiserver |
 | [safe-defaults](safe-defaults.md) | Six defaults that lost or leaked something |
+| [doubted-authorities](doubted-authorities.md) | Asking kube-apiserver which of two authorities of one name it trusts |
 | [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |
 | [standing-in](standing-in.md) | Ending watches, failing and stopping as kube-apiserver does |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |

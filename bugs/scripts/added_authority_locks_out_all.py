@@ -42,6 +42,8 @@ def balance():
 def prepare(rig, *ports):
     name = "/CN=other" if os.environ.get("CONTROL") == "1" else "/CN=ca"
     rig.certificate("new-ca", name, None, "basicConstraints=critical,CA:TRUE", "keyUsage=keyCertSign")
+    # The daily timer has run, but not since the new key was made.
+    rig.issue_probe("ca")
     rig.issue("newcomer", "/O=system:masters/CN=newcomer", by="new-ca")
     rig.start_etcd()
     rig.start_api()

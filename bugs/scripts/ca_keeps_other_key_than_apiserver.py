@@ -21,6 +21,7 @@ def start(rig, oldest_first, trusted, signer):
     for name in oldest_first:
         time.sleep(1)  # Certificates are dated in whole seconds.
         rig.certificate(name, "/CN=kubernetes", None, "basicConstraints=critical,CA:TRUE", "keyUsage=keyCertSign")
+    rig.issue_probe(*oldest_first)
     rig.issue("holder", "/O=system:masters/CN=holder", by=signer)
     for file in ("api-ca.crt", "client-ca.crt"):
         install(rig, *trusted, to=file)

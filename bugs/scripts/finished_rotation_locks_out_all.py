@@ -16,6 +16,7 @@ def check(rig):
     for name in ("old", "new"):
         rig.certificate(f"{name}-ca", "/CN=kubernetes", None, "basicConstraints=critical,CA:TRUE", "keyUsage=keyCertSign")
         rig.issue(name, f"/O=system:masters/CN={name}", by=f"{name}-ca")
+        rig.issue_probe(f"{name}-ca")
         time.sleep(1.1)
     read = lambda port, user: rig.call(port, f"{DEFAULT}/secrets", user=user).status
     install(*(("old-ca", "new-ca") if os.environ.get("CONTROL") == "1" else ("new-ca", "old-ca")))

@@ -39,6 +39,7 @@ def judge(rig):
 def namesake(rig):
     for name in ["old-ca", "new-ca", *["proxy-ca"] * (not CONTROL)]:
         authority(rig, name, "/CN=kubernetes")
+    rig.issue_probe("old-ca", "new-ca")
     rig.issue("proxy", "/CN=front-proxy-client", by="proxy-ca")
     rig.append("new-ca.crt", to="client-ca.crt")
     return judge(rig)

@@ -12,6 +12,7 @@ API2 = BASE + 10
 def check(rig):
     is_control = os.environ.get("CONTROL") == "1"
     rig.certificate("old-ca", "/CN=ca", None, "basicConstraints=critical,CA:TRUE", "keyUsage=keyCertSign")
+    rig.issue_probe("ca", "old-ca")
     rig.issue("former", "/O=system:masters/CN=former", by="old-ca")
     rig.append("old-ca.crt", to="client-ca.crt")
     for name in ("first.crt", "second.crt"):

@@ -24,6 +24,8 @@ def rotation(rig: Rig) -> list[str]:
     for name in "ca.crt", "ca.key":
         shutil.copy(rig.dir / name, rig.dir / "pki")
     need(timer().returncode == 0, "the first certificate was not issued")
+    for probe in (rig.dir / "pki").glob("tidemark-probe-*"):
+        shutil.copy(probe, rig.dir)
     rig.start_etcd()
     rig.start_api()
     rig.grant_cache_rights()

@@ -202,7 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An authority that a namesake had replaced still got in through the cache](replaced_authority_stays_trusted.md)
 - [A writer without the right to secrets could keep a secret from expiring](writer_renews_secrets_lease.md)
 - [A replaced authority stayed trusted if a wrong `--ca` was written again](rewritten_ca_keeps_replaced_authority.md)
-- [A dropped authority stays trusted if `--ca` keeps it in place of its namesake](ca_keeps_other_key_than_apiserver.md) (**open**)
+- [A dropped authority stayed trusted if `--ca` kept it in place of its namesake](ca_keeps_other_key_than_apiserver.md)
 - [After a finished rotation, a cache took the old authority for the successor](finished_rotation_locks_out_all.md)
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)
 - [A slow check of the cache's proxy certificate locked out a front proxy](slow_check_locks_out_front_proxy.md)

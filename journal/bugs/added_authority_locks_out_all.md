@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Probes](../doubted-authorities.md) have since replaced this fix. Its case is now tested in `crates/gateway/tests/gateway/authorities.rs`.
+
 **Found by** a model tester of the first fixes.
 
 **How it showed.** In the first step of a rotation, the cache gave 429 and failed `/readyz`: behind a balancer, or while the one updated kube-apiserver was down.

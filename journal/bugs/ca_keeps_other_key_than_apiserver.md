@@ -1,6 +1,6 @@
-# A dropped authority stays trusted if `--ca` keeps it in place of its namesake
+# A dropped authority stayed trusted if `--ca` kept it in place of its namesake
 
-Status: open.
+Status: fixed.
 
 **Found by** the model that fixed [a `--ca` that is only written again](rewritten_ca_keeps_replaced_authority.md).
 
@@ -12,9 +12,10 @@ Status: open.
 - kube-apiserver moves to a key whose certificate is dated earlier, and `--ca` is left alone. That looks like a finished rotation the other way.
 - kube-apiserver drops a client authority that `--ca` keeps, and has two authorities of that name for front proxies. That looks like a finished rotation of the front proxy's.
 
-**Fix.** None is known that lets a rotation finish. Only the holder of a certificate's key can show it to kube-apiserver, so the cache can neither ask about it nor pass the request on.
+**Fix.** The cache [asks kube-apiserver with a certificate of its own](../doubted-authorities.md) from each doubted key.
 
-**Tried and failed.** Only by reading. The cache could refuse whenever more keys are published than named. But the config map keeps a key until it expires, and cannot lose it while any kube-apiserver has it. So every
-finished rotation would stop all caches until someone deleted the config map. Relaying such a client's TCP connection would be exact, but the cache would then serve nobody from memory after a rotation.
+**Test.** `authorities::of_two_namesakes_only_the_one_that_kube_apiserver_has_kept_counts` in `crates/gateway`. The script is `bugs/scripts/ca_keeps_other_key_than_apiserver.py`, which shows the fault with 0.5.0.
 
-**Test.** `bugs/scripts/ca_keeps_other_key_than_apiserver.py`, which is expected to fail.
+**Cost.** A doubted key's clients get 429 until its probe has been issued.
+
+**Tried and failed.** This entry first said that no fix lets a rotation finish, since only the holder of a key can show its certificate. It overlooked that the daily `tidemark certs` holds the authority's key.

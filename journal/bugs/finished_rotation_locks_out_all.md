@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Probes](../doubted-authorities.md) have since replaced this fix. Its case is now tested in `crates/gateway/tests/gateway/authorities.rs`.
+
 **Found by** a model tester who attacked the fix that had brought it. No release has it.
 
 **How it showed.** kube-apiserver first published its list while its file had the new authority before the old one. The old one was dropped everywhere. A cache that then restarted gave 429 to every client with a certificate.

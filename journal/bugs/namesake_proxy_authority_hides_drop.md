@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Probes](../doubted-authorities.md) have since replaced this fix. Its case is now tested in `crates/gateway/tests/gateway/authorities.rs`.
+
 **Found by** a model tester of the first fixes.
 
 **How it showed.** A dropped authority still read secrets and wrote, if it had the name of the front proxy's authority or was that authority.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Probes](../doubted-authorities.md) have since replaced this fix. Its case is now tested in `crates/gateway/tests/gateway/authorities.rs`.
+
 **Found by** a model tester of clients and connectors.
 
 **How it showed.** kube-apiserver's authority was replaced by a new one of the same name, and the cache's `--ca` was a copy with only the old one. The old administrator still read secrets and wrote.

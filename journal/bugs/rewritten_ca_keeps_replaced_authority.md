@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Probes](../doubted-authorities.md) have since replaced this fix. Its case is now tested in `crates/gateway/tests/gateway/authorities.rs`.
+
 **Found by** the model that fixed [the case of a copy that is left alone](replaced_authority_stays_trusted.md).
 
 **How it showed.** The cache refused the old authority after the replacement. Its `--ca` was touched, and the old administrator read secrets again.

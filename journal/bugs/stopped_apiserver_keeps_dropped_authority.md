@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[Probes](../doubted-authorities.md) have since replaced this fix. Its case is now tested in `crates/gateway/tests/gateway/authorities.rs`.
+
 **Found by** a model tester of the fix for [added_authority_locks_out_all](added_authority_locks_out_all.md).
 
 **How it showed.** One kube-apiserver dropped one of two authorities of the same name, and the other was then stopped. That authority's client got 401 from the one that ran, and read secrets through the cache.

@@ -12,7 +12,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 
 use crate::Gateway;
 use crate::attributes::resource_of;
@@ -98,7 +98,13 @@ impl Collector for Exporter {
                 .get_or_create(&[("url", server.url)])
                 .set(is_usable.into());
         }
-        let all: [(&str, &str, &dyn EncodeMetric); 7] = [
+        let untried = ConstGauge::new(i64::from(report.untried_authorities.is_some()));
+        let all: [(&str, &str, &dyn EncodeMetric); 8] = [
+            (
+                "untried_authority",
+                "Whether an authority's clients are refused, because the cache has not tried it.",
+                &untried,
+            ),
             (
                 "kind",
                 "One for each kind, with the way that its reads go and the reason.",

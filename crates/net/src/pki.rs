@@ -25,6 +25,16 @@ const AUTHORITY_NAME: &str = "Tidemark CA";
 const AUTHORITY_DAYS: u32 = 3650;
 /// Certificates start this much in the past, for machines whose clocks lag.
 const CLOCK_SKEW: Duration = Duration::from_secs(60 * 60);
+/// How the files of a [probe](Subject::probe) begin.
+pub const PROBE_PREFIX: &str = "tidemark-probe-";
+
+/// What the probe of the authority with this public key is called. Each key has its own name, so
+/// that the old key's probe outlasts a rotation.
+pub fn probe_name(public_key: &[u8]) -> String {
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, public_key);
+    let start = digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+    format!("{PROBE_PREFIX}{:08x}", u32::from_be_bytes(*start))
+}
 
 /// Whom a certificate is for.
 #[derive(Clone, Debug)]
@@ -143,6 +153,14 @@ impl Subject {
             is_client: false,
             ..Self::client(name, &[])
         })
+    }
+
+    /// A client with no rights, with which a cache asks kube-apiserver whether it trusts the
+    /// authority that signs in `directory`.
+    pub fn probe(directory: &Path) -> anyhow::Result<Self> {
+        let certificates = PemFile::read(&directory.join("ca.crt"))?.certificates()?;
+        let (_, authority) = x509_parser::parse_x509_certificate(&certificates[0])?;
+        Ok(Self::client(&probe_name(authority.public_key().raw), &[]))
     }
 
     /// A cache, which copies every key and passes on its clients' writes.

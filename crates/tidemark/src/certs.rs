@@ -27,6 +27,10 @@ pub struct Options {
     // kubeadm's kube-apiserver. See journal/handshakes.md.
     #[arg(long, value_name = "FILE")]
     serving_like: Option<PathBuf>,
+    /// Issue a certificate with no rights, with which a cache asks kube-apiserver whether it still
+    /// trusts this authority. --serving-like does that too
+    #[arg(long, help_heading = crate::config::REQUEST)]
+    probe: bool,
     /// A client that may do everything
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     admin: Vec<String>,
@@ -106,7 +110,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         let beside = Some(options.dir.join(model)).filter(|it| !model.exists() && it.exists());
         Subject::serving_like(SERVING_NAME, beside.as_ref().unwrap_or(model), &options.dir)
     });
+    let probe = (options.probe || serving.is_some()).then(|| Subject::probe(&options.dir));
     let subjects = (serving.transpose()?.into_iter())
+        .chain(probe.transpose()?)
         .chain(
             options
                 .store

@@ -39,11 +39,9 @@ pub fn problems(caches: &[(String, Report)]) -> Vec<String> {
         let kinds = by_reason(kinds).into_iter();
         let kinds =
             kinds.map(|(why, kinds)| format!("{url} passes on {}: {why}", kinds.join(", ")));
-        let flag = report
-            .refused_flag
-            .iter()
-            .map(|why| format!("{url}: {why}"));
-        Vec::from_iter(servers.chain(flag).chain(kinds))
+        let refusals = [&report.refused_flag, &report.untried_authorities];
+        let refusals = (refusals.into_iter().flatten()).map(|why| format!("{url}: {why}"));
+        Vec::from_iter(servers.chain(refusals).chain(kinds))
     };
     caches.iter().flat_map(of_cache).collect()
 }

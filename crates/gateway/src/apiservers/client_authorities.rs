@@ -4,16 +4,15 @@
 //! certificate is judged at every request, by the authorities and the time of that moment. Its
 //! authority must be in `--ca`, in the list that kube-apiserver publishes, and among those that it
 //! names in its handshakes. `--ca` may hold further authorities, such as etcd's, the list keeps a
-//! removed one until it expires, and a handshake gives no keys.
+//! removed one until it expires, and a handshake gives no keys. Where that leaves a doubt,
+//! kube-apiserver is [asked with a certificate](super::probes).
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Context;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::join_all;
 use http::HeaderMap;
@@ -23,17 +22,17 @@ use tidemark_net::{Authorities, Chain, Peer, PemFile};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::front_proxy::{SETTINGS, USUAL_PREFIX, is_also_a_client};
+use super::front_proxy::{SETTINGS, USUAL_PREFIX};
 use super::outer_proxies::{OuterProxies, name_of, signs};
-use super::{ApiServers, JSON, Lane, Query, ServerReport, Subjects};
+use super::probes::Probes;
+use super::standing::{Key, PublishedKeys, Standing, Verdicts};
+use super::{ApiServers, JSON, Query, ServerReport, Subjects};
 use crate::caller::{Certificate, Credential};
 use crate::refusal::Refusal;
 
 const READ_INTERVAL: Duration = Duration::from_secs(10);
-/// The same while one authority is published both for clients and for the front proxy.
-const READ_INTERVAL_IF_SHARED: Duration = Duration::from_secs(2);
-/// Enough to reach each of a few processes behind a balancer that picks at random.
-const DIALS_AFTER_A_CHANGE: usize = 16;
+/// The same while an authority is doubted, so that only asking shows its removal.
+const READ_INTERVAL_IF_DOUBTED: Duration = Duration::from_secs(2);
 /// The least time between two readings.
 const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
@@ -42,9 +41,6 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PROXY_PATIENCE: Duration = Duration::from_secs(2);
 
 const UNCONFIRMED: &str = "no running kube-apiserver is known to believe this front proxy";
-const AMBIGUOUS: &str = "kube-apiserver has dropped one of several authorities of one name, and does not say \
-                         which; make --ca equal to its --client-ca-file, and if it is, delete the config map \
-                         kube-system/extension-apiserver-authentication, which it then writes anew";
 
 pub struct ClientAuthorities {
     servers: Arc<ApiServers>,
@@ -61,75 +57,18 @@ pub struct ClientAuthorities {
 
 /// Whom kube-apiserver says that it believes.
 struct Published {
-    /// In the order in which it first had them.
-    clients: Vec<CertificateDer<'static>>,
-    /// The authority of the cache's proxy certificate, unless it is one of `clients`. Handshakes name it too.
-    only_for_proxies: Option<CertificateDer<'static>>,
-    /// Whether the list of clients' authorities has that one, so that only asking shows its removal.
-    shares_authority: bool,
-    proxies: OuterProxies,
+    keys: Arc<PublishedKeys>,
+    proxies: Arc<OuterProxies>,
+    verdicts: Verdicts,
     /// The latest outcome of [`ClientAuthorities::standing`].
-    standing: ArcSwapOption<Standing>,
+    judged: ArcSwapOption<Judged>,
 }
 
 /// What the published authorities are worth beside one reading of the file and one set of handshakes.
-struct Standing {
+struct Judged {
     in_file: Arc<Reading>,
     named: Arc<Subjects>,
-    trusted: Authorities,
-    /// They share their subject, and kube-apiserver has dropped some of them. It does not tell which.
-    ambiguous: Authorities,
-}
-
-impl Standing {
-    fn new(published: &Published, in_file: Arc<Reading>, named: Arc<Subjects>) -> Self {
-        let of_proxies = published.only_for_proxies.as_ref();
-        let of_proxies = of_proxies.and_then(|der| x509_parser::parse_x509_certificate(der).ok());
-        let count_for_clients = |subject: &[u8]| {
-            let is_proxies =
-                (of_proxies.as_ref()).is_some_and(|(_, it)| it.subject().as_raw() == subject);
-            named
-                .get(subject)
-                .map_or(0, |count| count - usize::from(is_proxies))
-        };
-        let parsed = published.clients.iter().filter_map(|der| {
-            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
-            let is_candidate = count_for_clients(certificate.subject().as_raw()) > 0;
-            is_candidate.then_some((der, certificate))
-        });
-        let mut parsed = Vec::from_iter(parsed);
-        // Those that were first published together are in their file's order, whatever their age.
-        parsed.sort_by_key(|(_, certificate)| certificate.validity().not_before);
-        let (mut trusted, mut ambiguous) = (Vec::new(), Vec::new());
-        for (position, (der, certificate)) in parsed.iter().enumerate() {
-            let subject = certificate.subject().as_raw();
-            // A later namesake may have taken its place, and a file that never had that one cannot deny it.
-            let has_room = |given_up: &[CertificateDer]| {
-                let rivals = parsed.iter().enumerate().filter(|(at, (der, other))| {
-                    let is_later = *at > position && !given_up.contains(der);
-                    other.subject().as_raw() == subject
-                        && (*at == position || is_later || in_file.certificates.contains(der))
-                });
-                let keys = rivals.map(|(_, (_, other))| other.public_key().raw);
-                BTreeSet::from_iter(keys).len() <= count_for_clients(subject)
-            };
-            let is_in_file = in_file.certificates.contains(der);
-            if has_room(&in_file.former) {
-                trusted.push((*der).clone());
-                if is_in_file && !has_room(&[]) {
-                    tracing::warn!("this cache will not be ready after a restart: {AMBIGUOUS}");
-                }
-            } else if is_in_file {
-                ambiguous.push((*der).clone());
-            }
-        }
-        Self {
-            trusted: Authorities::new(&trusted),
-            ambiguous: Authorities::new(&ambiguous),
-            in_file,
-            named,
-        }
-    }
+    standing: Arc<Standing>,
 }
 
 /// The last usable contents of the file.
@@ -138,26 +77,19 @@ struct Reading {
     stamp: Option<Stamp>,
     certificates: Vec<CertificateDer<'static>>,
     authorities: Arc<Authorities>,
-    /// Those that this process has seen in the file, and that were taken out again.
-    former: Vec<CertificateDer<'static>>,
+    keys: BTreeSet<Key>,
 }
 
 impl Reading {
     fn of(path: &Path) -> anyhow::Result<Self> {
         let (stamp, file) = (stamp(path), PemFile::read(path)?);
+        let certificates = file.certificates()?;
         Ok(Self {
             stamp,
             authorities: file.authorities()?.into(),
-            certificates: file.certificates()?,
-            former: Vec::new(),
+            keys: certificates.iter().filter_map(Key::of).collect(),
+            certificates,
         })
-    }
-
-    /// This reading as the successor of `earlier`.
-    fn after(mut self, earlier: &Self) -> Self {
-        let held = earlier.former.iter().chain(&earlier.certificates);
-        self.former = Vec::from_iter(held.filter(|it| !self.certificates.contains(it)).cloned());
-        self
     }
 }
 
@@ -252,8 +184,8 @@ impl ClientAuthorities {
         let is_in_file = matches!(by_file, Certificate::Trusted(_));
         if is_in_file && standing.trusted.vouch_for(chain, now).is_err() {
             self.doubted.notify_one();
-            if !standing.ambiguous.is_empty() && standing.ambiguous.vouch_for(chain, now).is_ok() {
-                return Err(Refusal::RetryLater(AMBIGUOUS.into()));
+            if !standing.untried.is_empty() && standing.untried.vouch_for(chain, now).is_ok() {
+                return Err(Refusal::RetryLater(self.explain(&standing)));
             }
             return Credential::of(&Certificate::Untrusted, headers);
         }
@@ -267,7 +199,7 @@ impl ClientAuthorities {
         peer: &Peer,
         headers: &HeaderMap,
     ) -> Result<Credential, Refusal> {
-        if self.published.borrow().is_ok() && self.check().is_ok() {
+        if (self.current_standing()).is_some_and(|it| it.untried.is_empty()) {
             return self.credential(peer, headers).await;
         }
         let certificate = match self.judge_by_file(peer) {
@@ -297,15 +229,31 @@ impl ClientAuthorities {
         Chain::new(&own.unwrap_or_default())
     }
 
-    /// Fails while some callers' certificates can be neither accepted nor refused.
+    /// Fails while the clients of all authorities of some name can be neither accepted nor refused.
     pub fn check(&self) -> Result<(), String> {
+        let standing = self.current_standing().filter(|it| it.has_name_without_key);
+        standing.map_or(Ok(()), |it| Err(self.explain(&it)))
+    }
+
+    /// Says which authorities' clients can be neither accepted nor refused, and what ends that.
+    pub fn problem(&self) -> Option<String> {
+        let standing = self.current_standing().filter(|it| !it.untried.is_empty());
+        standing.map(|it| self.explain(&it))
+    }
+
+    fn explain(&self, standing: &Standing) -> String {
+        let labels = Vec::from_iter(standing.untried_labels.iter().map(String::as_str));
+        format!(
+            "kube-apiserver has published several authorities of one name, and the cache has not tried {}; \
+             run `tidemark certs --probe --dir DIR` where DIR has that authority's ca.key, and put \
+             the two files beside --ca, or take the authority out of --ca",
+            labels.join(" and ")
+        )
+    }
+
+    fn current_standing(&self) -> Option<Arc<Standing>> {
         self.follow_file();
-        match &*self.published.borrow() {
-            Ok(published) if !self.standing(published).ambiguous.is_empty() => {
-                Err(AMBIGUOUS.into())
-            }
-            _ => Ok(()),
-        }
+        Some(self.standing(self.published.borrow().as_ref().ok()?))
     }
 
     fn standing(&self, published: &Published) -> Arc<Standing> {
@@ -313,15 +261,20 @@ impl ClientAuthorities {
             self.in_file.load_full(),
             self.servers.named_authorities.current(),
         );
-        let is_current = |it: &Arc<Standing>| {
-            Arc::ptr_eq(&it.in_file, &in_file) && Arc::ptr_eq(&it.named, &named)
-        };
-        let known = published.standing.load_full().filter(is_current);
-        known.unwrap_or_else(|| {
-            let standing = Arc::new(Standing::new(published, in_file, named));
-            published.standing.store(Some(standing.clone()));
-            standing
-        })
+        if let Some(judged) = &*published.judged.load()
+            && Arc::ptr_eq(&judged.in_file, &in_file)
+            && Arc::ptr_eq(&judged.named, &named)
+        {
+            return judged.standing.clone();
+        }
+        let standing = Standing::new(&published.keys, &named, &in_file.keys, &published.verdicts);
+        let judged = Arc::new(Judged {
+            standing: standing.into(),
+            in_file,
+            named,
+        });
+        published.judged.store(Some(judged.clone()));
+        judged.standing.clone()
     }
 
     fn follow_file(&self) {
@@ -335,8 +288,7 @@ impl ClientAuthorities {
         // If another reading ends meanwhile, this one starts again, so an older never replaces a newer.
         self.in_file.rcu(|earlier| {
             let stamp = stamp(&self.file);
-            let reading = Reading::of(&self.file).map(|it| it.after(earlier));
-            reading.unwrap_or_else(|_| Reading {
+            Reading::of(&self.file).unwrap_or_else(|_| Reading {
                 stamp,
                 ..Reading::clone(earlier)
             })
@@ -344,6 +296,7 @@ impl ClientAuthorities {
     }
 
     pub async fn keep_reading(&self) {
+        let (mut probes, mut logged) = (Probes::default(), None);
         loop {
             // A server that is known to be up is asked first, and one that hangs would delay a start.
             let is_any_up = |reports: &Vec<ServerReport>| {
@@ -353,20 +306,19 @@ impl ClientAuthorities {
             _ = reports.wait_for(is_any_up).await;
             // Two writes within one tick of the file system's clock can leave the same stamp.
             self.read_file();
-            let read = self.read_published().await;
-            self.published.send_if_modified(|published| {
-                let is_news = read.is_ok();
-                if is_news || published.is_err() {
-                    *published = read.map_err(|why| format!("{why:#}"));
-                }
-                is_news
-            });
+            self.refresh(&mut probes).await;
+            let problem = self.problem();
+            if problem.is_some() && problem != logged {
+                tracing::error!(problem, "some clients get 429");
+            }
+            logged = problem;
             sleep(READ_PAUSE).await;
-            let interval =
-                (self.published.borrow().as_ref().ok()).map(|it| match it.shares_authority {
-                    true => READ_INTERVAL_IF_SHARED,
-                    false => READ_INTERVAL,
-                });
+            let interval = (self.published.borrow().as_ref().ok()).map(|it| {
+                match self.doubted_keys(&it.keys).is_empty() {
+                    true => READ_INTERVAL,
+                    false => READ_INTERVAL_IF_DOUBTED,
+                }
+            });
             if let Some(interval) = interval {
                 tokio::select! {
                     _ = timeout(interval, self.doubted.notified()) => {}
@@ -377,48 +329,74 @@ impl ClientAuthorities {
         }
     }
 
-    /// Whether every ready server that answers says so.
-    async fn is_proxy_also_a_client(&self) -> anyhow::Result<bool> {
-        let ready = self.servers.all().filter(|it| it.is_ready.load(Relaxed));
-        let answers = join_all(Vec::from_iter(ready.map(is_also_a_client))).await;
-        let verdict = answers
-            .into_iter()
-            .flatten()
-            .reduce(|one, other| one && other);
-        verdict.context("none says whether the front proxy's authority is also one of clients")
+    /// The verdicts come together with the list. Otherwise a new namesake would lock out the clients
+    /// of the old key until that had been tried.
+    async fn refresh(&self, probes: &mut Probes) {
+        let earlier = (self.published.borrow().as_ref().ok())
+            .map(|it| ((it.keys.clone(), it.proxies.clone()), it.verdicts.clone()));
+        let (earlier_settings, earlier_verdicts) = earlier.unzip();
+        let (keys, proxies) = match (self.read_published().await, earlier_settings) {
+            (Ok(settings), _) | (Err(_), Some(settings)) => settings,
+            (Err(why), None) => {
+                _ = self.published.send_replace(Err(format!("{why:#}")));
+                return;
+            }
+        };
+        let earlier_verdicts = earlier_verdicts.unwrap_or_default();
+        let verdicts = self.try_doubted(&keys, probes, &earlier_verdicts).await;
+        _ = self.published.send_replace(Ok(Published {
+            keys,
+            proxies,
+            verdicts,
+            judged: ArcSwapOption::empty(),
+        }));
     }
 
-    async fn read_published(&self) -> anyhow::Result<Published> {
+    fn doubted_keys(&self, published: &PublishedKeys) -> BTreeSet<Key> {
+        let in_file = self.in_file.load();
+        let doubted = in_file.keys.iter().filter(|it| published.is_doubted(it));
+        doubted.cloned().collect()
+    }
+
+    /// While no kube-apiserver answers, a key keeps its `earlier` verdict.
+    async fn try_doubted(
+        &self,
+        published: &PublishedKeys,
+        probes: &mut Probes,
+        earlier: &Verdicts,
+    ) -> Verdicts {
+        let mut doubted = self.doubted_keys(published);
+        if doubted.is_empty() {
+            return Verdicts::new();
+        }
+        // A bare file name has an empty parent.
+        probes.reload(&self.file.with_file_name("."), &self.servers.files);
+        let trials = probes.all().filter_map(|probe| {
+            let key = doubted.take(published.sole_signer(&probe.chain)?)?;
+            Some(async move {
+                let verdict = probe.is_accepted(&self.servers).await;
+                let verdict = verdict.or(earlier.get(&key).copied())?;
+                Some((key, verdict))
+            })
+        });
+        let verdicts = join_all(Vec::from_iter(trials)).await;
+        verdicts.into_iter().flatten().collect()
+    }
+
+    async fn read_published(&self) -> anyhow::Result<(Arc<PublishedKeys>, Arc<OuterProxies>)> {
         let settings: Value = self.servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
-        let [mut clients, of_proxies] =
-            ["client-ca-file", "requestheader-client-ca-file"].map(|key| {
-                let pem = settings["data"][key].as_str().unwrap_or_default();
-                PemFile::new(key.into(), pem.into())
-                    .certificates()
-                    .unwrap_or_default()
-            });
+        let [clients, of_proxies] = ["client-ca-file", "requestheader-client-ca-file"].map(|key| {
+            let pem = settings["data"][key].as_str().unwrap_or_default();
+            PemFile::new(key.into(), pem.into())
+                .certificates()
+                .unwrap_or_default()
+        });
         let own = self.own_chain();
-        let signs_own = |root: &CertificateDer| own.as_deref().is_some_and(|own| signs(root, own));
-        let shares_authority = clients.iter().any(signs_own);
-        let is_for_clients = shares_authority && self.is_proxy_also_a_client().await?;
-        if !is_for_clients {
-            clients.retain(|root| !signs_own(root));
-        }
-        // Beside older handshakes, or too few, a new authority would look like one that has been dropped.
-        let is_known = (self.published.borrow().as_ref()).is_ok_and(|it| it.clients == clients);
-        if !is_known && clients.len() > 1 {
-            let ready = self.servers.all().filter(|it| it.is_ready.load(Relaxed));
-            let dials = ready.flat_map(|it| [it; DIALS_AFTER_A_CHANGE]);
-            join_all(Vec::from_iter(dials.map(|it| it.new_connection(Lane::Own)))).await;
-        }
         let mut proxies = OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names);
         proxies.confirm(&self.servers).await;
-        Ok(Published {
-            clients,
-            only_for_proxies: (of_proxies.into_iter().find(signs_own)).filter(|_| !is_for_clients),
-            shares_authority,
-            proxies,
-            standing: ArcSwapOption::empty(),
-        })
+        Ok((
+            PublishedKeys::new(clients, &of_proxies).into(),
+            proxies.into(),
+        ))
     }
 }

@@ -9,7 +9,6 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use hyper::client::conn::{http1, http2};
 use serde_json::{Value, json};
 
-use super::Lane;
 use super::server::{Answer, JSON, Query, Server, exchange, own_message, read_whole};
 use crate::caller::User;
 
@@ -22,7 +21,7 @@ const NOBODY: &str = "tidemark:front-proxy-check";
 /// A path that no role grants to that user, or to the cache's own.
 pub const FORBIDDEN_PATH: &str = "/tidemark/front-proxy-check";
 
-/// One connection with the front proxy's certificate. Behind a balancer each may lead to another process.
+/// One connection with the front proxy's certificate, or a probe's. Behind a balancer each may lead to another process.
 pub enum Link<'a> {
     Shared(&'a Server, &'a http2::SendRequest<Body>),
     Unshared(&'a Server, &'a mut http1::SendRequest<Body>),
@@ -42,7 +41,11 @@ impl<'a> Link<'a> {
             .await
     }
 
-    async fn ask(&mut self, query: Query<'_>, headers: HeaderMap) -> anyhow::Result<Answer> {
+    pub(super) async fn ask(
+        &mut self,
+        query: Query<'_>,
+        headers: HeaderMap,
+    ) -> anyhow::Result<Answer> {
         let mut request = own_message(&query)?;
         request.headers_mut().extend(headers);
         match self {
@@ -201,15 +204,6 @@ impl IdentityHeaders {
         }
         Ok(())
     }
-}
-
-/// Whether `server` also takes the front proxy's authority for one of clients. It then knows the
-/// proxy itself as a user. Otherwise it closes the connection, so this has one of its own.
-pub(super) async fn is_also_a_client(server: &Server) -> anyhow::Result<bool> {
-    let connection = server.new_connection(Lane::FrontProxy).await?;
-    let mut link = Link::Shared(server, &connection.sender);
-    let answer = link.ask(Query::get(FORBIDDEN_PATH, JSON), HeaderMap::new());
-    Ok(answer.await?.status != StatusCode::UNAUTHORIZED)
 }
 
 pub fn remove_headers(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {

@@ -10,8 +10,10 @@ mod kubeconfig;
 mod named_authorities;
 mod outer_proxies;
 mod pinned;
+mod probes;
 mod process;
 mod server;
+mod standing;
 mod unknown_headers;
 
 use std::collections::BTreeMap;

@@ -6,7 +6,7 @@ use super::server::{Answer, Query};
 
 /// One run of one kube-apiserver, named by the time of its start. Its flags and defaults are fixed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Process(pub(super) String);
+pub struct Process(String);
 
 impl Process {
     /// Unlike `/metrics`, this page is a few kilobytes long.

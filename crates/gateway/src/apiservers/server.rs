@@ -19,7 +19,8 @@ use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rustls::client::Resumption;
+use rustls::ClientConfig;
+use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::pki_types::ServerName;
 use scopeguard::ScopeGuard;
 use serde::de::DeserializeOwned;
@@ -430,13 +431,8 @@ impl Server {
             reached.push_front(process.clone());
         }
         // Only now is the other end known to be a kube-apiserver.
-        let authorities = &self.named_authorities;
-        match (named, &process) {
-            (Some(named), Some(process)) => {
-                authorities.note_process(&self.url, named, process, &sender)
-            }
-            (Some(named), None) => authorities.note(&self.url, named),
-            (None, _) => {}
+        if let Some(named) = named {
+            self.named_authorities.note(&self.url, named);
         }
         Ok(Arc::new(Connection {
             unknown_headers: UnknownHeaders::default(),
@@ -448,6 +444,21 @@ impl Server {
             lane,
             credentials,
         }))
+    }
+
+    /// A connection outside the lanes, which shows this certificate.
+    pub(super) async fn connection_showing(
+        &self,
+        certificate: Arc<dyn ResolvesClientCert>,
+    ) -> anyhow::Result<http2::SendRequest<Body>> {
+        let credentials = self.credentials.load_full();
+        let mut config = credentials.tls(Lane::Bare, b"h2");
+        config.client_auth_cert_resolver = certificate;
+        config.resumption = Resumption::disabled();
+        let stream = TokioIo::new(self.handshake(&credentials, config).await?);
+        let (sender, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
+        tokio::spawn(timeout(ANSWER_TIMEOUT, driver));
+        Ok(sender)
     }
 
     /// A new HTTP/1.1 connection, which carries one request at a time. With `like`, it shows the same
@@ -536,10 +547,6 @@ impl Server {
         lane: Lane,
         protocol: &[u8],
     ) -> anyhow::Result<(impl Io + use<>, Option<Subjects>)> {
-        let host = self.authority.host().trim_matches(['[', ']']);
-        let name = credentials.contents.kubeconfig.server_name.as_deref();
-        let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;
-        let socket = self.security.connect_tcp(&self.url).await?;
         let mut config = credentials.tls(lane, protocol);
         let recorder = (lane != Lane::Bare).then(|| {
             let recorder = SubjectRecorder::new(config.client_auth_cert_resolver.clone());
@@ -547,10 +554,21 @@ impl Server {
             config.resumption = Resumption::disabled();
             recorder
         });
-        let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
-        let stream = (stream.await)
-            .with_context(|| format!("the TLS handshake with {} failed", self.url))?;
+        let stream = self.handshake(credentials, config).await?;
         Ok((stream, recorder.map(|it| it.named.lock().clone())))
+    }
+
+    async fn handshake(
+        &self,
+        credentials: &Credentials,
+        config: ClientConfig,
+    ) -> anyhow::Result<impl Io + use<>> {
+        let host = self.authority.host().trim_matches(['[', ']']);
+        let name = credentials.contents.kubeconfig.server_name.as_deref();
+        let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;
+        let socket = self.security.connect_tcp(&self.url).await?;
+        let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
+        (stream.await).with_context(|| format!("the TLS handshake with {} failed", self.url))
     }
 }
 

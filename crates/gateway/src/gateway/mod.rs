@@ -67,6 +67,9 @@ pub struct Report {
     /// Why a flag is refused, if kube-apiserver's own flags contradict one.
     #[serde(default)]
     pub refused_flag: Option<String>,
+    /// Which authorities' clients get 429, because the cache has no probe for them.
+    #[serde(default)]
+    pub untried_authorities: Option<String>,
 }
 
 /// In the extensions of a watch that memory answers. Once it is cancelled the watch must end, at
@@ -146,6 +149,7 @@ impl Gateway {
             apiservers: self.servers.reports.borrow().clone(),
             kinds: self.routes.report(),
             refused_flag: self.rights.authorizers.refusal(),
+            untried_authorities: self.authorities.problem(),
         }
     }
 

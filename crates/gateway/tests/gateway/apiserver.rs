@@ -11,8 +11,9 @@ use http::request::Parts;
 use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use rustls::pki_types::UnixTime;
 use serde_json::{Value, json};
-use tidemark_net::{Peer, Security, Upgrade, serve};
+use tidemark_net::{Peer, PemFile, Security, Upgrade, serve};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::memory::{REVISION, page};
@@ -55,8 +56,8 @@ pub struct Script {
     /// The URL of a server that answers nothing.
     pub frozen: String,
     pub ignores_identity_headers: bool,
-    /// Whether the front proxy's certificate gets 401 if it names nobody.
-    pub takes_the_proxy_for_no_client: bool,
+    /// The PEM of the published authorities that it no longer trusts for clients, by a server's URL.
+    pub dropped_authorities: HashMap<String, String>,
     pub refuses_the_proxy: bool,
     pub api_services: Vec<Value>,
     /// The status of the cache's own watches, unless that is 200.
@@ -154,7 +155,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         .lock()
         .bodies
         .push(String::from_utf8_lossy(&body).into());
-    let (status, document) = document(&mut script.lock(), &request);
+    let (status, document) = document(&mut script.lock(), url, &request);
     let mut response = Response::builder().status(status);
     if let Some(warning) = script.lock().warning
         && request.uri.path().contains("/pods")
@@ -211,7 +212,16 @@ fn caller(request: &Parts) -> Option<&str> {
     header("x-remote-user").or((header("authorization") == Some("Bearer good")).then_some("robot"))
 }
 
-fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
+fn is_dropped(script: &Script, url: &str, request: &Parts) -> bool {
+    let peer: &Peer = request.extensions.get().unwrap();
+    script.dropped_authorities.get(url).is_some_and(|pem| {
+        let dropped = PemFile::new("dropped".into(), pem.clone().into());
+        let (dropped, chain) = (dropped.authorities().unwrap(), peer.certificate.as_ref());
+        chain.is_some_and(|it| dropped.vouch_for(it, UnixTime::now()).is_ok())
+    })
+}
+
+fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
     let mut unpublished = script.unpublished_user_headers.iter();
     let unpublished = unpublished.find_map(|name| request.headers.get(*name)?.to_str().ok());
@@ -236,9 +246,7 @@ fn document(script: &mut Script, request: &Parts) -> (u16, Value) {
             (200, json!({"data": data}))
         }
         "front-proxy-check" if script.refuses_the_proxy => (401, json!({})),
-        "front-proxy-check"
-            if script.takes_the_proxy_for_no_client && caller(request).is_none() =>
-        {
+        "front-proxy-check" if is_dropped(script, url, request) && caller(request).is_none() => {
             (401, json!({}))
         }
         "front-proxy-check" if !script.ignores_identity_headers => {

@@ -3,6 +3,7 @@
 
 mod apiserver;
 mod audit;
+mod authorities;
 mod fallback;
 mod kinds;
 mod memory;

@@ -1,21 +1,11 @@
 //! What the gateway has learned of identities and authorizers belongs to one kube-apiserver process.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use tidemark_gateway::{Authorizer, Gateway};
-use tidemark_net::Peer;
+use tidemark_gateway::Authorizer;
 
 use crate::apiserver::PODS;
-use crate::world::{World, eventually, get, metrics, source, within_a_minute};
-
-async fn until_it_goes_to(gateway: &Gateway, peer: &Peer, uri: &str, expected: &str) {
-    within_a_minute(async {
-        while source(&get(gateway, peer, uri, &[]).await) != expected {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    })
-    .await;
-}
+use crate::world::{World, eventually, get, metrics, source, until_it_goes_to, within_a_minute};
 
 #[tokio::test]
 async fn a_header_that_the_process_reads_is_removed_before_it_is_published() {
@@ -90,111 +80,6 @@ async fn declared_authorizers_are_refused_unless_the_metrics_show_them_and_no_we
             "{metrics:?}"
         );
     }
-}
-
-/// Both the published list and `--ca` still hold it.
-#[tokio::test]
-async fn an_authority_that_the_handshake_no_longer_names_vouches_for_nobody() {
-    for (has_same_name, refusal) in [(false, "401"), (true, "429")] {
-        let mut world = World::new(1);
-        let name = if has_same_name {
-            world.authority_name()
-        } else {
-            "retired".into()
-        };
-        let (retired, old) = World::other_authority(&name, SystemTime::now());
-        let own = world.script.lock().authorities.clone();
-        let both = [&*own, &retired].concat();
-        let [at_apiserver, copy] =
-            ["client-ca.crt", "copy.crt"].map(|it| world.directory.path().join(it));
-        std::fs::write(&copy, &both).unwrap();
-        world.restart_trusting(&both);
-        world.script.lock().authorities = both;
-        let gateway = world.start_trusting(&copy);
-        assert_eq!(source(&get(&gateway, &old, PODS, &[]).await), "memory");
-
-        std::fs::write(&at_apiserver, &own).unwrap();
-        until_it_goes_to(&gateway, &old, "/other", refusal).await;
-        assert_eq!(source(&get(&gateway, &old, PODS, &[]).await), refusal);
-        assert_eq!(gateway.check_ready().is_err(), has_same_name);
-
-        std::fs::write(&copy, &own).unwrap();
-        until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
-        assert_eq!(gateway.check_ready(), Ok(()));
-    }
-}
-
-/// The handshake is the same before and after, and so it is if the new one was given up again.
-#[tokio::test]
-async fn an_authority_whose_namesake_has_taken_its_place_vouches_for_nobody() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
-    let own = world.script.lock().authorities.clone();
-    let (successor, _) = World::other_authority(&world.authority_name(), SystemTime::now());
-    world.script.lock().authorities += &successor;
-    until_it_goes_to(&gateway, &ann, PODS, "429").await;
-    assert!(gateway.check_ready().unwrap_err().contains("--ca"));
-
-    // Neither a newer file nor a new cache knows any better.
-    let file = world.directory.path().join("ca.crt");
-    std::fs::write(&file, own.clone() + "\n").unwrap();
-    for gateway in [&gateway, &world.start()] {
-        assert_eq!(source(&get(gateway, &ann, PODS, &[]).await), "429");
-    }
-
-    // kube-apiserver has published its list anew.
-    world.script.lock().authorities = own;
-    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
-    assert_eq!(gateway.check_ready(), Ok(()));
-}
-
-#[tokio::test]
-async fn of_two_namesakes_the_newer_is_the_successor_in_whichever_order_they_are_published() {
-    let world = World::new(1);
-    let own = world.script.lock().authorities.clone();
-    let (successor, newcomer) = World::other_authority(&world.authority_name(), SystemTime::now());
-    world.script.lock().authorities = successor.clone() + &own;
-    let file = world.directory.path().join("copy.crt");
-    std::fs::write(&file, successor).unwrap();
-    let (mended, stale) = (world.start_trusting(&file), world.start());
-    assert_eq!(source(&get(&mended, &newcomer, PODS, &[]).await), "memory");
-    assert_eq!(
-        source(&get(&stale, &world.certified("ann"), PODS, &[]).await),
-        "429"
-    );
-}
-
-#[tokio::test]
-async fn of_two_namesakes_of_one_date_the_later_in_the_list_is_the_successor() {
-    for (is_own_last, expected) in [(true, "memory"), (false, "429")] {
-        let world = World::new(1);
-        let own = world.script.lock().authorities.clone();
-        let (other, _) = World::other_authority(&world.authority_name(), world.authority_date());
-        world.script.lock().authorities = match is_own_last {
-            true => other + &own,
-            false => own + &other,
-        };
-        let answer = get(&world.start(), &world.certified("ann"), PODS, &[]).await;
-        assert_eq!(source(&answer), expected);
-    }
-}
-
-#[tokio::test]
-async fn a_cache_that_sees_a_namesake_leave_its_file_again_goes_on_serving() {
-    let world = World::new(1);
-    let own = world.script.lock().authorities.clone();
-    let both = own.clone() + &World::other_authority(&world.authority_name(), SystemTime::now()).0;
-    let file = world.directory.path().join("copy.crt");
-    std::fs::write(&file, &own).unwrap();
-    let (gateway, ann) = (world.start_trusting(&file), world.certified("ann"));
-    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
-    std::fs::write(&file, &both).unwrap();
-    world.script.lock().authorities = both;
-    until_it_goes_to(&gateway, &ann, PODS, "429").await;
-    std::fs::write(&file, own).unwrap();
-    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
-    assert_eq!(gateway.check_ready(), Ok(()));
 }
 
 #[tokio::test]
@@ -287,52 +172,6 @@ async fn a_front_proxy_is_still_believed_while_the_check_of_the_caches_own_gets_
     })
     .await;
     assert_eq!(metrics(&gateway, &proxy, &named).await, 200);
-}
-
-/// That is the first step of a rotation, which goes node by node.
-#[tokio::test]
-async fn a_namesake_that_only_a_stopped_server_had_added_locks_nobody_out() {
-    let mut world = World::new(1);
-    let (added, _) = World::other_authority(&world.authority_name(), SystemTime::now());
-    let both = world.script.lock().authorities.clone() + &added;
-    let (file, behind) = (
-        world.directory.path().join("copy.crt"),
-        world.servers.remove(0),
-    );
-    std::fs::write(&file, &both).unwrap();
-    world.restart_trusting(&both);
-    world.script.lock().authorities = both;
-    world.options.apiservers.push(behind.url.clone());
-    let (gateway, ann) = (world.start_trusting(&file), world.certified("ann"));
-    let problems = || {
-        Vec::from_iter(
-            gateway
-                .report()
-                .apiservers
-                .iter()
-                .map(|it| it.problem.is_some()),
-        )
-    };
-    eventually("both are ready", || problems() == [false, false]).await;
-    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
-
-    world.servers.clear();
-    eventually("one has stopped", || problems() == [true, false]).await;
-    // It counts as gone at its second check, and they are checked equally often.
-    let checks = world.seen("/readyz").len();
-    eventually("it is gone", || world.seen("/readyz").len() > checks + 2).await;
-    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
-    assert_eq!(gateway.check_ready(), Ok(()));
-}
-
-/// The handshake names the front proxy's authority too.
-#[tokio::test]
-async fn an_authority_that_is_left_only_for_the_front_proxy_vouches_for_no_client() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
-    world.script.lock().takes_the_proxy_for_no_client = true;
-    until_it_goes_to(&gateway, &ann, PODS, "401").await;
 }
 
 #[tokio::test]

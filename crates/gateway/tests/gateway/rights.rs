@@ -128,9 +128,9 @@ async fn an_authority_that_only_the_port_trusts_vouches_for_nobody() {
 /// grow, so the removal shows in `--ca` alone.
 #[tokio::test]
 async fn a_removed_authority_stops_vouching_for_connections_that_are_still_open() {
-    let (mut world, retired) = (World::new(1), World::new(1));
-    let (ann, old) = (world.certified("ann"), retired.certified("old"));
-    let bundle = [&world, &retired].map(|world| world.script.lock().authorities.clone());
+    let (mut world, retired) = (World::new(1), World::other_authority("retired"));
+    let (ann, old) = (world.certified("ann"), retired.client);
+    let bundle = [world.script.lock().authorities.clone(), retired.pem];
     let file = world.directory.path().join("bundle.crt");
     std::fs::write(&file, bundle.concat()).unwrap();
     world.script.lock().authorities = bundle.concat();

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::body::Body;
 use http::{Request, Response};
 use parking_lot::Mutex;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tempfile::TempDir;
@@ -71,7 +71,7 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         }
     }
 
-    /// Replaces the kube-apiservers by one that names these client authorities in its handshakes.
+    /// Replaces the kube-apiservers by as many that name these client authorities in their handshakes.
     pub fn restart_trusting(&mut self, authorities: &str) {
         let mut files = (self
             .authority
@@ -79,11 +79,9 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
         .unwrap();
         let file = files.ca.insert(self.directory.path().join("client-ca.crt"));
         std::fs::write(file, authorities).unwrap();
-        self.servers = vec![ApiServer::start(
-            &files.load().unwrap(),
-            self.script.clone(),
-        )];
-        self.options.apiservers = vec![self.servers[0].url.clone()];
+        let start = |_| ApiServer::start(&files.load().unwrap(), self.script.clone());
+        self.servers = (0..self.servers.len()).map(start).collect();
+        self.options.apiservers = self.servers.iter().map(|it| it.url.clone()).collect();
     }
 
     pub fn start(&self) -> Arc<Gateway> {
@@ -108,43 +106,35 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
     }
 
     pub fn certified(&self, name: &str) -> Peer {
-        let files = self.authority.issue(&Subject::client(name, &[])).unwrap();
-        let der = CertificateDer::from_pem_file(files.cert.unwrap()).unwrap();
-        Peer {
-            certificate: Chain::new(&[der]),
-            ..uncertified()
+        certified(&self.authority, name)
+    }
+
+    /// Makes an authority of this name.
+    pub fn other_authority(name: &str) -> OtherAuthority {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let pem = params.self_signed(&key).unwrap().pem();
+        std::fs::write(directory.path().join("ca.crt"), &pem).unwrap();
+        std::fs::write(directory.path().join("ca.key"), key.serialize_pem()).unwrap();
+        let authority = Authority::open_or_create(directory.path()).unwrap();
+        OtherAuthority {
+            client: certified(&authority, "holder"),
+            probe: Subject::probe(directory.path()).unwrap(),
+            pem,
+            authority,
+            _directory: directory,
         }
     }
 
-    pub fn authority_name(&self) -> String {
-        let der = CertificateDer::from_pem_file(self.directory.path().join("ca.crt")).unwrap();
-        tidemark_net::Subject::of(&der).unwrap().common_name
-    }
-
-    /// When the world's own authority became valid.
-    pub fn authority_date(&self) -> SystemTime {
-        let der = CertificateDer::from_pem_file(self.directory.path().join("ca.crt")).unwrap();
-        let (_, certificate) = x509_parser::parse_x509_certificate(&der).unwrap();
-        certificate.validity().not_before.to_datetime().into()
-    }
-
-    /// The PEM of a new authority of this name that is valid from `date`, and one of its clients.
-    pub fn other_authority(name: &str, date: SystemTime) -> (String, Peer) {
-        let named = |name: &str| {
-            let mut params = CertificateParams::default();
-            params.distinguished_name.push(DnType::CommonName, name);
-            params
-        };
-        let (mut params, key) = (named(name), || KeyPair::generate().unwrap());
-        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.not_before = date.into();
-        let authority = CertifiedIssuer::self_signed(params, key()).unwrap();
-        let client = named("old").signed_by(&key(), &authority).unwrap();
-        let peer = Peer {
-            certificate: Chain::new(&[client.der().clone()]),
-            ..uncertified()
-        };
-        (authority.pem(), peer)
+    /// Puts that authority's probe beside `--ca`.
+    pub fn install_probe(&self, of: &OtherAuthority) {
+        let issued = of.authority.issue(&of.probe).unwrap();
+        let installed = of.probe.files(self.directory.path()).unwrap();
+        for (from, to) in [issued.cert, issued.key].into_iter().zip(installed) {
+            std::fs::copy(from.unwrap(), to).unwrap();
+        }
     }
 
     /// The requests that kube-apiserver has had for exactly this path and query.
@@ -157,6 +147,33 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
             .cloned()
             .collect()
     }
+}
+
+pub struct OtherAuthority {
+    pub pem: String,
+    pub client: Peer,
+    probe: Subject,
+    authority: Authority,
+    _directory: TempDir,
+}
+
+fn certified(authority: &Authority, name: &str) -> Peer {
+    let files = authority.issue(&Subject::client(name, &[])).unwrap();
+    let der = CertificateDer::from_pem_file(files.cert.unwrap()).unwrap();
+    Peer {
+        certificate: Chain::new(&[der]),
+        ..uncertified()
+    }
+}
+
+/// Returns once the peer's request gets this [`source`].
+pub async fn until_it_goes_to(gateway: &Gateway, peer: &Peer, uri: &str, expected: &str) {
+    within_a_minute(async {
+        while source(&get(gateway, peer, uri, &[]).await) != expected {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
 }
 
 pub fn uncertified() -> Peer {

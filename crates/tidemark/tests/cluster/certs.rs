@@ -8,6 +8,7 @@ use rustls::CertificateError;
 use rustls::client::verify_server_name;
 use rustls::pki_types::UnixTime;
 use rustls::server::ParsedCertificate;
+use tidemark_net::pki::Subject;
 use tidemark_net::{Chain, PemFile};
 
 use crate::harness::*;
@@ -148,6 +149,34 @@ async fn a_serving_certificate_follows_the_hosts_of_its_model_and_is_no_clients(
     let flags = ["--serving-like", model.to_str().unwrap()];
     let error = Output::of(certs(&empty, &flags)).await.failure();
     assert!(error.contains("ca.crt") && !empty.exists(), "{error}");
+}
+
+#[tokio::test]
+async fn each_key_has_a_probe_of_its_own_which_outlasts_a_rotation() {
+    let (pki, next) = (authority().await, authority().await);
+    let authorities = |dir: &Path| PemFile::read(&dir.join("ca.crt")).unwrap().authorities();
+    let both = [pki.path(), next.path()].map(|dir| authorities(dir).unwrap());
+    let old_probe = Subject::probe(pki.path()).unwrap();
+    for flag in [
+        "--cache=apiserver=a.example",
+        "--serving-like=apiserver.crt",
+    ] {
+        Output::of(certs(pki.path(), &[flag])).await.success();
+    }
+    for name in ["ca.crt", "ca.key"] {
+        fs::copy(next.path().join(name), pki.path().join(name)).unwrap();
+    }
+    Output::of(certs(pki.path(), &["--probe"])).await.success();
+
+    let probes = [old_probe, Subject::probe(pki.path()).unwrap()];
+    for (probe, authority) in probes.iter().zip(both) {
+        let [file, _] = probe.files(pki.path()).unwrap();
+        let issued = PemFile::read(&file).unwrap().certificates().unwrap();
+        let verdict = authority.vouch_for(&Chain::new(&issued).unwrap(), UnixTime::now());
+        assert_eq!(verdict, Ok(()));
+        let subject = tidemark_net::Subject::of(&issued[0]).unwrap();
+        assert!(subject.organizations.is_empty());
+    }
 }
 
 #[tokio::test]

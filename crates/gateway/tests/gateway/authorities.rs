@@ -1,0 +1,182 @@
+//! A client's certificate counts only while kube-apiserver trusts its authority.
+
+use std::sync::Arc;
+
+use tidemark_gateway::Gateway;
+
+use crate::apiserver::PODS;
+use crate::world::{OtherAuthority, World, eventually, get, source, until_it_goes_to};
+
+fn bundle(world: &World, others: &[&OtherAuthority]) -> String {
+    let own = std::fs::read_to_string(world.directory.path().join("ca.crt")).unwrap();
+    others.iter().fold(own, |pem, other| pem + &other.pem)
+}
+
+/// Writes the copy that `--ca` names.
+fn write_copy(world: &World, others: &[&OtherAuthority]) {
+    let copy = world.directory.path().join("copy.crt");
+    std::fs::write(copy, bundle(world, others)).unwrap();
+}
+
+fn start(world: &World) -> Arc<Gateway> {
+    world.start_trusting(&world.directory.path().join("copy.crt"))
+}
+
+/// kube-apiserver trusts these authorities, and `--ca` has them too.
+fn trusting(servers: usize, others: &[&OtherAuthority]) -> World {
+    let mut world = World::new(servers);
+    world.restart_trusting(&bundle(&world, others));
+    world.script.lock().authorities = bundle(&world, others);
+    write_copy(&world, others);
+    world
+}
+
+fn drop_at(world: &World, server: usize, pem: &str) {
+    let url = world.servers[server].url.clone();
+    (world.script.lock().dropped_authorities).insert(url, pem.to_owned());
+}
+
+fn namesakes() -> [OtherAuthority; 2] {
+    ["kubernetes"; 2].map(World::other_authority)
+}
+
+async fn answer_to(gateway: &Gateway, authority: &OtherAuthority) -> String {
+    source(&get(gateway, &authority.client, PODS, &[]).await)
+}
+
+/// Both the published list and `--ca` still hold it.
+#[tokio::test]
+async fn an_authority_that_the_handshake_no_longer_names_vouches_for_nobody() {
+    let retired = World::other_authority("retired");
+    let world = trusting(1, &[&retired]);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, &retired).await, "memory");
+
+    let at_apiserver = world.directory.path().join("client-ca.crt");
+    std::fs::write(at_apiserver, bundle(&world, &[])).unwrap();
+    until_it_goes_to(&gateway, &retired.client, "/other", "401").await;
+    assert_eq!(answer_to(&gateway, &retired).await, "401");
+    until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
+    assert_eq!(gateway.check_ready(), Ok(()));
+}
+
+/// The handshakes and the published list are the same in all these cases.
+#[tokio::test]
+async fn of_two_namesakes_only_the_one_that_kube_apiserver_has_kept_counts() {
+    let [first, second] = &namesakes();
+    for (kept, dropped) in [(first, second), (second, first)] {
+        let world = trusting(1, &[first, second]);
+        world.install_probe(kept);
+        world.install_probe(dropped);
+        let gateway = start(&world);
+        for authority in [kept, dropped] {
+            assert_eq!(answer_to(&gateway, authority).await, "memory");
+        }
+
+        drop_at(&world, 0, &dropped.pem);
+        until_it_goes_to(&gateway, &dropped.client, PODS, "401").await;
+        for gateway in [&gateway, &start(&world)] {
+            assert_eq!(answer_to(gateway, dropped).await, "401");
+            assert_eq!(answer_to(gateway, kept).await, "memory");
+            assert_eq!(gateway.check_ready(), Ok(()));
+        }
+
+        // The copy is edited the other way than kube-apiserver's file.
+        write_copy(&world, &[dropped]);
+        for gateway in [&gateway, &start(&world)] {
+            assert_eq!(answer_to(gateway, dropped).await, "401");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_namesake_with_no_probe_is_refused_with_the_command_that_ends_that() {
+    let [old, new] = &namesakes();
+    let world = trusting(1, &[old, new]);
+    write_copy(&world, &[old]);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, old).await, "429");
+    let why = gateway.check_ready().unwrap_err();
+    assert!(why.contains("tidemark certs --probe"), "{why}");
+    assert_eq!(gateway.report().untried_authorities, Some(why));
+
+    world.install_probe(old);
+    until_it_goes_to(&gateway, &old.client, PODS, "memory").await;
+    assert_eq!(gateway.report().untried_authorities, None);
+}
+
+/// That is the first step of a rotation, which goes node by node.
+#[tokio::test]
+async fn adding_a_namesake_locks_out_no_client_of_the_old_key() {
+    let [old, new] = &namesakes();
+    let mut world = trusting(2, &[old]);
+    world.install_probe(old);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, old).await, "memory");
+
+    drop_at(&world, 0, &new.pem);
+    world.script.lock().authorities += &new.pem;
+    write_copy(&world, &[old, new]);
+    until_it_goes_to(&gateway, &new.client, PODS, "429").await;
+    assert_eq!(answer_to(&gateway, old).await, "memory");
+    assert_eq!(gateway.check_ready(), Ok(()));
+    assert!(gateway.report().untried_authorities.is_some());
+
+    // Only the second server has the new key, and then that one stops.
+    world.install_probe(new);
+    until_it_goes_to(&gateway, &new.client, PODS, "401").await;
+    world.servers.pop();
+    let has_stopped = || gateway.report().apiservers[1].problem.is_some();
+    eventually("it has stopped", has_stopped).await;
+    // It counts as gone at its second check.
+    let checks = world.seen("/readyz").len();
+    eventually("it is gone", || world.seen("/readyz").len() > checks + 2).await;
+    until_it_goes_to(&gateway, &old.client, PODS, "memory").await;
+    assert_eq!(answer_to(&gateway, new).await, "401");
+    assert_eq!(gateway.check_ready(), Ok(()));
+}
+
+#[tokio::test]
+async fn a_key_keeps_its_verdict_while_its_probe_gets_no_answer() {
+    let [kept, dropped] = &namesakes();
+    let world = trusting(1, &[kept, dropped]);
+    world.install_probe(kept);
+    world.install_probe(dropped);
+    drop_at(&world, 0, &dropped.pem);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, kept).await, "memory");
+
+    const CHECK: &str = "/tidemark/front-proxy-check";
+    world.script.lock().stalls =
+        Some(|seen| seen.uri == CHECK && !seen.headers.contains_key("x-remote-user"));
+    // Each round tries both, so the first has been given up by the time of the third.
+    let checks = world.seen(CHECK).len();
+    eventually("it goes on", || world.seen(CHECK).len() > checks + 4).await;
+    assert_eq!(answer_to(&gateway, kept).await, "memory");
+    assert_eq!(answer_to(&gateway, dropped).await, "401");
+}
+
+/// The handshake names the front proxies' authorities too.
+#[tokio::test]
+async fn an_authority_whose_name_is_left_only_for_front_proxies_vouches_for_no_client() {
+    let [of_clients, namesake] = &namesakes();
+    for of_proxies in [of_clients, namesake] {
+        let world = trusting(1, &[of_clients]);
+        world.script.lock().proxy_authorities = of_proxies.pem.clone();
+        world.install_probe(of_clients);
+        let gateway = start(&world);
+        assert_eq!(answer_to(&gateway, of_clients).await, "memory");
+        drop_at(&world, 0, &of_clients.pem);
+        until_it_goes_to(&gateway, &of_clients.client, PODS, "401").await;
+    }
+}
+
+#[tokio::test]
+async fn the_front_proxys_certificate_is_the_probe_of_its_own_authority() {
+    let world = World::new(1);
+    world.script.lock().proxy_authorities = bundle(&world, &[]);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    drop_at(&world, 0, &bundle(&world, &[]));
+    until_it_goes_to(&gateway, &ann, PODS, "401").await;
+}
