@@ -1,5 +1,6 @@
 //! Opens connections to the cluster: plain or TLS by the URL's scheme, for HTTP or gRPC.
 
+mod hello;
 mod socket;
 mod trust;
 
@@ -16,7 +17,6 @@ use http_body_util::{BodyExt, Empty};
 use hyper_util::rt::TokioIo;
 use nix::sys::socket::{setsockopt, sockopt};
 use rustls::ClientConfig;
-use rustls::crypto::aws_lc_rs::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -117,13 +117,7 @@ impl Dialer {
 
     pub fn like(dialing: Dialing, file: Option<&Path>) -> Result<Self> {
         let credentials = file.map(Credentials::read).transpose()?.unwrap_or_default();
-        let mut provider = aws_lc_rs::default_provider();
-        provider.kx_groups = match dialing {
-            Dialing::Frugal => vec![kx_group::X25519],
-            // The hello has a key for each of the two.
-            Dialing::Go => vec![kx_group::X25519MLKEM768, kx_group::X25519],
-        };
-        let provider = Arc::new(provider);
+        let provider = Arc::new(hello::provider(dialing));
         let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?;
         let builder = match &credentials.ca {
@@ -141,6 +135,7 @@ impl Dialer {
             )?,
             _ => builder.with_no_client_auth(),
         };
+        config.kx_selector = &hello::X25519Keys;
         // Real agents are separate processes, and cannot resume each other's sessions.
         config.resumption = rustls::client::Resumption::disabled();
         let authorization = credentials
