@@ -54,7 +54,7 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 			program, err := os.Executable()
 			require.NoError(s, err)
 			// Real clients have machines of their own, so these must not starve the servers or the writer.
-			worker := harness.Background(s, "worker", "nice", program, "worker", listener.Addr().String())
+			worker := harness.Background(s, "worker", s.pins.wrap("clients", "nice", program, "worker", listener.Addr().String())...)
 			if s.verbose {
 				s.Cleanup(func() { log.Print(worker.Log()) })
 			}
@@ -65,7 +65,7 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 		require.NoError(s, err)
 		worker := rpc.NewClient(connection)
 		s.Cleanup(func() { worker.Close() })
-		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), ports, members, keys, s.verbose}
+		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), ports, members, keys, s.verbose, s.pins}
 		require.NoError(s, worker.Call("Worker.Take", share, &None{}))
 		s.crew.workers = append(s.crew.workers, worker)
 	}

@@ -17,7 +17,7 @@ import (
 type haproxy struct{ address string }
 
 // startHAProxy starts a balancer for the servers at these addresses. It ends with this process.
-func startHAProxy(servers []string) (*haproxy, error) {
+func startHAProxy(servers []string, pins pins) (*haproxy, error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, err
@@ -33,8 +33,8 @@ func startHAProxy(servers []string) (*haproxy, error) {
 		return nil, fmt.Errorf("the -haproxy scenarios need HAProxy 2.6 or later: %w", err)
 	}
 	const script = `exec "$0" -db -f <("$@")`
-	arguments := []string{"-c", script, program, harness.InRepository("scripts/haproxy-config"), "fd@3"}
-	command := exec.Command("bash", append(arguments, servers...)...)
+	arguments := pins.wrap("balancers", "bash", "-c", script, program, harness.InRepository("scripts/haproxy-config"), "fd@3")
+	command := exec.Command(arguments[0], append(arguments[1:], servers...)...)
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return &haproxy{listener.Addr().String()}, command.Start()

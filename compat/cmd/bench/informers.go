@@ -29,14 +29,21 @@ func informers(args []string, figures *table) {
 	var storage string
 	choice(flags, &storage, "storage", "how pods are stored", runtime.ContentTypeProtobuf, runtime.ContentTypeJSON)
 	peerFlags := flags.String("peer-flags", "", "further flags for the kube-apiservers, separated by spaces")
+	figures.defineFile(flags)
 	load.parse(flags, args)
 	figures.title = fmt.Sprintf("%s, %d controllers, stored as %s", &load, *controllers, storage)
 
 	for _, system := range *systems {
 		harness.Script(func(t harness.T) {
 			cluster := startSystem(t, system, &load, strings.Fields(*peerFlags))
-			s := &storm{T: t, workload: &load, record: figures.column(system), tier: tier{servers: cluster.AllCaches, trust: cluster.Description}}
+			s := &storm{T: t, workload: &load, record: figures.column(system), noteRestart: figures.noter(system), tier: tier{servers: cluster.AllCaches, trust: cluster.Description}}
 			s.isKubeAPIServer = system == "peer"
+			s.pin("stores", cluster.Members...)
+			if s.isKubeAPIServer {
+				s.pin("apiservers", s.servers...)
+			} else {
+				s.pin("caches", s.servers...)
+			}
 			s.pods = fleet.NewWriter(load.Population, load.Seed, cluster.Writer(t), serializer(storage).Serializer)
 			require.NoError(t, s.pods.Load(t.Context()))
 			identity := func(name string) pki.Pair {

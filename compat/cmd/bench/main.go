@@ -35,6 +35,9 @@ func main() {
 	var figures table
 	commands[os.Args[1]](os.Args[2:], &figures)
 	figures.print()
+	if err := figures.saveRestarts(); err != nil {
+		log.Fatal(err)
+	}
 }
 
 // workload holds the flags that both commands have.
@@ -46,6 +49,7 @@ type workload struct {
 	verbose              bool
 	workers              int
 	healthCheck          string
+	pins                 pins
 }
 
 func (w *workload) define(flags *flag.FlagSet, nodes, pods int, healthCheck string) {
@@ -56,6 +60,8 @@ func (w *workload) define(flags *flag.FlagSet, nodes, pods int, healthCheck stri
 	flags.BoolVar(&w.verbose, "v", false, "print client-go's log, which says why an informer backs off or lists again")
 	flags.IntVar(&w.workers, "workers", 8, "processes that the nodes are spread over")
 	flags.StringVar(&w.healthCheck, "health-check", healthCheck, "the path by which a balancer admits each kube-apiserver; if empty, it admits one that listens, and uses /readyz in a rolling restart")
+	w.pins = pins{}
+	flags.Var(w.pins, "pin", "keeps the "+strings.Join(pinnedSorts, ", ")+" on some cores, as in caches=0-7; can be repeated")
 	choice(flags, (*string)(&w.release), "kubernetes", "kube-apiserver's release", string(harness.Newest), string(harness.Oldest))
 }
 
@@ -117,6 +123,7 @@ type table struct {
 	title         string
 	rows, columns []string
 	cells         map[[2]string]string
+	restartLog
 }
 
 // column adds a column, and returns the function that fills in its cells.

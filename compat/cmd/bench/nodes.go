@@ -42,13 +42,15 @@ func nodes(args []string, figures *table) {
 	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", restartScenarios...)
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
 	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
+	figures.defineFile(flags)
 	load.parse(flags, args)
 	figures.title = fmt.Sprintf("%s, %d services, 14 watches a node, on %s", &load, *services, store)
 
 	for _, route := range *routes {
 		harness.Script(func(t harness.T) {
-			s := &storm{T: t, workload: &load, record: figures.column(route)}
-			stores := harness.Store(store).Start(t, 3)
+			s := &storm{T: t, workload: &load, record: figures.column(route), noteRestart: figures.noter(route)}
+			members, stores := harness.Store(store).StartMembers(t, 3)
+			s.pin("stores", members...)
 			writer := func(objects fleet.Objects) *fleet.Writer {
 				store := harness.EtcdClient(t, stores, stores.Endpoints()...)
 				writer := fleet.NewWriter(objects, load.Seed, store, serializer(runtime.ContentTypeProtobuf).Serializer)
@@ -58,6 +60,7 @@ func nodes(args []string, figures *table) {
 			endpointSlices := fleet.EndpointSlices{Seed: load.Seed, Services: *services}
 			s.pods, s.endpointSlices = writer(load.Population), writer(endpointSlices)
 			plane := load.release.StartControlPlane(t, stores, 3, strings.Fields(*apiServerFlags)...)
+			s.pin("apiservers", plane.APIServers...)
 			held := populate(t, plane, load.Population, *services)
 			held["pods"] = &collection{ledger: &s.pods.Ledger}
 			held["endpointslices"] = &collection{ledger: &s.endpointSlices.Ledger, keys: endpointSlices.Keys()}
@@ -65,6 +68,7 @@ func nodes(args []string, figures *table) {
 			s.tier = tier{servers: plane.APIServers, trust: plane.Admin, isKubeAPIServer: true}
 			if route == "tidemark" {
 				s.tier = tier{servers: plane.StartCaches(3, strings.Fields(*cacheFlags)...), trust: plane.Admin}
+				s.pin("caches", s.servers...)
 				if restarted == "all" {
 					s.behind = plane.APIServers
 				}

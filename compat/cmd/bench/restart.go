@@ -38,6 +38,7 @@ type storm struct {
 	// endpointSlices is nil if nobody reads any.
 	pods, endpointSlices *fleet.Writer
 	record               recorder
+	noteRestart          func(scenario string, start time.Time, seconds map[string][]float64)
 	// whileSteady, if set, runs between the fleet's first sync and the restart.
 	whileSteady func()
 	// beforeRestart, if set, returns what to run once the fleet is fresh again.
@@ -111,6 +112,9 @@ func (s *storm) restart(scenario string) {
 	seconds := s.crew.await(question)
 	writeP99 := stopWrites()
 	whenFresh()
+	if !s.isRolling {
+		s.noteRestart(scenario, question.Start, seconds)
+	}
 
 	for _, class := range slices.Sorted(maps.Keys(seconds)) {
 		times := seconds[class]

@@ -47,6 +47,7 @@ type Share struct {
 	// Keys lists the objects of each resource but pods.
 	Keys    map[string][]string
 	Verbose bool
+	Pins    pins
 }
 
 // Balancing is the state of the balancer. Unless it is HAProxy, it is part of each client's dialer, so that no relay adds to the times.
@@ -123,7 +124,7 @@ func (w *Worker) Learn(news map[string][]fleet.Entry, _ *None) error {
 // Balance changes where new connections go.
 func (w *Worker) Balance(balancing Balancing, _ *None) (err error) {
 	if balancing.IsHAProxy && w.haproxy == nil {
-		if w.haproxy, err = startHAProxy(w.addresses(w.share.Ports)); err != nil {
+		if w.haproxy, err = startHAProxy(w.addresses(w.share.Ports), w.share.Pins); err != nil {
 			return err
 		}
 	}

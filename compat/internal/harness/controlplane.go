@@ -29,11 +29,17 @@ const (
 
 // Start starts a store of this kind. As in a kubeadm cluster, it has TLS and an authority of its own.
 func (s Store) Start(t T, members int) cluster.Description {
-	if s == OnTidemark {
-		return UpWith(t, TidemarkProgram(), 0, "--stores", strconv.Itoa(members), "--tls").Description
-	}
-	_, store := StartEtcdWithTLS(t, members)
+	_, store := s.StartMembers(t, members)
 	return store
+}
+
+// StartMembers is Start for a caller that also needs the processes.
+func (s Store) StartMembers(t T, members int) ([]*Server, cluster.Description) {
+	if s == OnTidemark {
+		store := UpWith(t, TidemarkProgram(), 0, "--stores", strconv.Itoa(members), "--tls")
+		return store.Members, store.Description
+	}
+	return StartEtcdWithTLS(t, members)
 }
 
 // StartEtcdWithTLS returns the members, and how a client reaches them.

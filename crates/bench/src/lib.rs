@@ -73,6 +73,17 @@ struct RunOptions {
     /// Send HTTP clients through these TCP balancers, and not through the simulated one. Each node keeps to one.
     #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     balancer: Vec<String>,
+    /// The balancers' processes on this machine, whose processor time is then reported too.
+    #[arg(
+        long,
+        value_name = "PID,..",
+        value_delimiter = ',',
+        requires = "balancer"
+    )]
+    balancer_pid: Vec<u32>,
+    /// Keep the stores, caches, edges, balancers or clients on these cores, as in caches=0-7. Can be repeated.
+    #[arg(long, value_name = "SORT=CORES", conflicts_with = "observe")]
+    pin: Vec<coordinator::Pin>,
     /// Multiplies the objects, writes and agents.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,

@@ -10,7 +10,7 @@ use super::server::{Role, Server};
 use crate::clock;
 use crate::objects::Filter;
 use crate::reader::selection_path;
-use crate::report::Figures;
+use crate::report::{Figures, Sort};
 use crate::workload::{Fault, FaultKind};
 use crate::writer::Books;
 
@@ -113,7 +113,10 @@ impl Faults<'_> {
                 );
             }
             FaultKind::SlowCache => {
-                let serving = caches.iter().find(|cache| cache.is_edge).or(caches.first());
+                let serving = caches
+                    .iter()
+                    .find(|cache| cache.sort == Sort::Edge)
+                    .or(caches.first());
                 let cache = serving.context("there is no cache to slow down")?;
                 let speed = fault.speed.expect("the workload was validated");
                 slow_down(cache, speed, fault.seconds).await;

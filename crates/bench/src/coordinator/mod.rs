@@ -4,6 +4,7 @@ mod faults;
 mod fleet;
 mod judge;
 mod launch;
+mod pins;
 mod server;
 mod timeline;
 mod writers;
@@ -25,13 +26,15 @@ use crate::dial::Dialer;
 use crate::link::{Setup, Stage};
 use crate::objects::{Catalog, Filter};
 use crate::reader::selection_path;
-use crate::report::{Consumption, Measurer, Outcome, Process};
+use crate::report::{Consumption, Measurer, Outcome, Process, Sort};
 use crate::workload::Workload;
 use crate::writer::{Books, Store};
 use crate::{RunOptions, clock, usage};
 use faults::Faults;
 use fleet::Fleet;
 pub use launch::OwnCluster;
+pub use pins::Pin;
+use pins::Pins;
 use server::{Role, Server};
 use writers::Writers;
 
@@ -58,6 +61,7 @@ pub async fn run(
     shutdown: CancellationToken,
 ) -> Result<Outcome> {
     let catalog = Catalog::new(workload, options.seed);
+    let pins = Pins::new(&options.pin).await?;
     let mut own = None;
     let mut servers = Vec::new();
     let attempt = async {
@@ -75,10 +79,19 @@ pub async fn run(
         for (role, nodes) in [(Role::Store, cluster.stores), (Role::Cache, cluster.caches)] {
             for node in nodes {
                 servers.push(Arc::new(
-                    Server::new(role, node, dialer.clone(), file.clone()).await?,
+                    Server::new(role, node, dialer.clone(), file.clone(), &pins).await?,
                 ));
             }
         }
+        for server in servers.iter().filter(|it| pins.of(it.sort).is_some()) {
+            server.move_to_its_cores().await?;
+        }
+        for pid in &options.balancer_pid {
+            pins.move_process(Sort::Balancer, *pid).await?;
+        }
+        // The workers and writers that this process starts inherit its cores.
+        pins.move_process(Sort::Simulator, std::process::id())
+            .await?;
         let members: Vec<_> = servers[..endpoints.stores.len()]
             .iter()
             .map(|store| store.target.clone())
@@ -201,7 +214,7 @@ impl Run<'_> {
             &classes,
             over.clone(),
         );
-        let (own_consumption, _monitors) = self.monitor();
+        let (other_processes, _monitors) = self.monitor();
 
         let load_seconds = self.load().await?;
         let expected = self.options.workers.unwrap_or(local_workers.len());
@@ -237,8 +250,7 @@ impl Run<'_> {
             .map(|server| server.as_process())
             .collect();
         processes.extend(self.writers.processes());
-        let own_consumption = own_consumption.lock().clone();
-        processes.push(Process::of_simulator("coordinator".into(), own_consumption));
+        processes.append(&mut other_processes.lock());
         let mut outcome = measurer.finish(self.books(), &processes, verdict);
         outcome.run.set("load_s", load_seconds);
         outcome
@@ -251,13 +263,22 @@ impl Run<'_> {
         Ok(outcome)
     }
 
-    /// Samples the servers and this process, until the handles are dropped.
-    fn monitor(&self) -> (Arc<Mutex<Consumption>>, Vec<AbortOnDropHandle<()>>) {
-        let own = Arc::<Mutex<Consumption>>::default();
+    /// Samples the servers, the balancers and this process, until the handles are dropped. Returns
+    /// those that are no servers.
+    fn monitor(&self) -> (Arc<Mutex<Vec<Process>>>, Vec<AbortOnDropHandle<()>>) {
+        let pids = [&[std::process::id()], &self.options.balancer_pid[..]].concat();
+        let process = |name: &str, sort| Process::new(name.into(), sort, Consumption::default());
+        let mut processes = vec![process("coordinator", Sort::Simulator)];
+        processes.resize_with(pids.len(), || process("balancer", Sort::Balancer));
+        let own = Arc::new(Mutex::new(processes));
         let sampled = own.clone();
         let mut tasks = vec![tokio::spawn(async move {
-            while let Some(usage) = usage::of_this_process() {
-                sampled.lock().record(clock::now(), usage);
+            loop {
+                for (process, pid) in sampled.lock().iter_mut().zip(&pids) {
+                    if let Some(usage) = usage::of_process(*pid as i32) {
+                        process.consumption.record(clock::now(), usage);
+                    }
+                }
                 clock::sleep_seconds(OWN_SAMPLE_SECONDS).await;
             }
         })];

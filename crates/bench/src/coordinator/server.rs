@@ -11,6 +11,7 @@ use nix::unistd::Pid;
 use parking_lot::Mutex;
 use tokio::process::{Child, Command};
 
+use super::pins::Pins;
 use super::wait_until;
 use crate::clock::{self, Micros};
 use crate::cluster::{Node, read_json};
@@ -45,8 +46,10 @@ pub struct Server {
     pub starts: Mutex<Vec<Micros>>,
     became_ready: Mutex<Vec<Micros>>,
     dialer: Dialer,
-    pub is_edge: bool,
+    pub sort: Sort,
     argv: Vec<String>,
+    /// What goes before `argv` to start the process on its own cores.
+    wrapper: Vec<String>,
     pid: Mutex<Option<i32>>,
     /// The process, if this run started it.
     child: Mutex<Option<Child>>,
@@ -59,16 +62,23 @@ impl Server {
         node: Node,
         dialer: Dialer,
         cluster_file: Option<PathBuf>,
+        pins: &Pins,
     ) -> Result<Self> {
+        let sort = match role {
+            Role::Store => Sort::Store,
+            Role::Cache if node.edge => Sort::Edge,
+            Role::Cache => Sort::Cache,
+        };
         Ok(Self {
             role,
+            sort,
             target: Target::resolve(&node.url).await?,
             name: node.name,
             consumption: Mutex::default(),
             starts: Mutex::default(),
             became_ready: Mutex::default(),
             dialer,
-            is_edge: node.edge,
+            wrapper: pins.wrapper(sort),
             argv: node.argv,
             pid: Mutex::new(node.pid),
             child: Mutex::default(),
@@ -77,14 +87,9 @@ impl Server {
     }
 
     pub fn as_process(&self) -> Process {
-        let sort = match self.role {
-            Role::Store => Sort::Store,
-            Role::Cache if self.is_edge => Sort::Edge,
-            Role::Cache => Sort::Cache,
-        };
         Process {
             name: self.name.clone(),
-            sort,
+            sort: self.sort,
             consumption: self.consumption.lock().clone(),
             became_ready: self.became_ready.lock().clone(),
         }
@@ -98,7 +103,8 @@ impl Server {
         // A stale cluster file could name a pid that now belongs to something else. A wrapper such
         // as `env` leaves only the end of its arguments.
         let running = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        let same = !running.is_empty() && (self.argv.join("\0") + "\0").ends_with(&running);
+        let same = !running.is_empty()
+            && ([&self.wrapper[..], &self.argv].concat().join("\0") + "\0").ends_with(&running);
         ensure!(
             same,
             "process {pid} is not {}: it died, or the cluster file is out of date",
@@ -125,13 +131,11 @@ impl Server {
             .create(true)
             .append(true)
             .open(file.with_file_name(format!("{}.restarted.log", self.name)))?;
-        let (program, arguments) = self
-            .argv
-            .split_first()
-            .with_context(|| format!("{} has no argv", self.name))?;
+        ensure!(!self.argv.is_empty(), "{} has no argv", self.name);
+        let argv = [&self.wrapper[..], &self.argv].concat();
         self.starts.lock().push(clock::now());
-        let child = Command::new(program)
-            .args(arguments)
+        let child = Command::new(&argv[0])
+            .args(&argv[1..])
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
@@ -141,6 +145,13 @@ impl Server {
         *self.pid.lock() = Some(pid);
         *self.child.lock() = Some(child);
         self.publish_pid(file, pid)
+    }
+
+    /// Starts it anew, since a server sizes its threads by the cores that it starts on.
+    pub async fn move_to_its_cores(&self) -> Result<()> {
+        self.stop(Signal::SIGTERM).await?;
+        self.start()?;
+        self.wait_until_it_answers("/readyz").await
     }
 
     fn publish_pid(&self, file: &Path, pid: i32) -> Result<()> {

@@ -13,7 +13,7 @@ use crate::link::{
     FromWriter, Inbox, Outbox, REPORT_INTERVAL, SILENCE, Share, Stage, ToWriter, WriterReport,
 };
 use crate::objects::Revision;
-use crate::report::{Consumption, Process};
+use crate::report::{Consumption, Process, Sort};
 use crate::workload::{Phase, WriteMix};
 use crate::writer::{Books, Writer};
 
@@ -132,8 +132,9 @@ impl Writers {
     pub fn processes(&self) -> Vec<Process> {
         let each = self.remotes().map_or(&[][..], |remotes| &remotes.each);
         let process = |(number, remote): (u32, &Remote)| {
-            Process::of_simulator(
+            Process::new(
                 format!("writer-{number}"),
+                Sort::Simulator,
                 remote.consumption.lock().clone(),
             )
         };

@@ -8,11 +8,17 @@ use crate::usage::Usage;
 
 pub const MEGABYTE: f64 = 1e6;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Sort {
+    #[value(name = "stores")]
     Store,
+    #[value(name = "caches")]
     Cache,
+    #[value(name = "edges")]
     Edge,
+    #[value(name = "balancers")]
+    Balancer,
+    #[value(name = "clients")]
     Simulator,
 }
 
@@ -25,10 +31,10 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn of_simulator(name: String, consumption: Consumption) -> Self {
+    pub fn new(name: String, sort: Sort, consumption: Consumption) -> Self {
         Self {
             name,
-            sort: Sort::Simulator,
+            sort,
             consumption,
             became_ready: Vec::new(),
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::figures::{Spans, Unit};
 use super::follower::{Follower, Spell};
+use super::restart::{Counts, Restart, Step};
 use super::tally::Tally;
 use super::{Consumption, Figures, Outcome, PhaseOutcome, Played, Process, Sort, summary};
 use crate::check::{Origin, Verdict};
@@ -28,9 +29,18 @@ struct PhaseTally {
     floor_wait: Spans,
     /// By node, the time to fresh of its slowest watch. `Micros::MAX` is never.
     nodes: HashMap<u32, Micros>,
+    /// When the first cache started in this phase.
+    restarted: Option<Micros>,
+    since_restart: Counts,
 }
 
 impl PhaseTally {
+    fn note_step(&mut self, step: Step, at: Micros) {
+        if let Some(restarted) = self.restarted.filter(|restarted| *restarted <= at) {
+            self.since_restart.note(step, at - restarted);
+        }
+    }
+
     fn node_took(&mut self, node: u32, took: Micros) {
         let slowest = self.nodes.entry(node).or_default();
         *slowest = took.max(*slowest);
@@ -85,11 +95,13 @@ impl<'a> Measurer<'a> {
             .values()
             .map(Class::must_be_fresh)
             .collect();
-        let tally = PhaseTally {
+        let tally = |phase: &Played| PhaseTally {
             classes: vec![Tally::default(); must_be_fresh.len()],
+            restarted: (cache_starts.iter().copied())
+                .find(|at| (phase.start..phase.end).contains(at)),
             ..Default::default()
         };
-        let tallies = vec![tally; played.len()];
+        let tallies = played.iter().map(tally).collect();
         Self {
             workload,
             played,
@@ -107,6 +119,7 @@ impl<'a> Measurer<'a> {
         for (ours, theirs) in self.tallies.iter_mut().zip(other.tallies) {
             ours.timer_lateness.merge(&theirs.timer_lateness);
             ours.floor_wait.merge(&theirs.floor_wait);
+            ours.since_restart.merge(&theirs.since_restart);
             for (node, took) in theirs.nodes {
                 ours.node_took(node, took);
             }
@@ -204,6 +217,9 @@ impl<'a> Measurer<'a> {
         let Some(phase) = self.phase_at(due) else {
             return;
         };
+        if let Some(step) = Step::of(observation) {
+            phase.note_step(step, at);
+        }
         let tally = &mut phase.classes[usize::from(reader.class)];
         match observation {
             Observation::Event(_) => tally.events += 1,
@@ -291,6 +307,9 @@ impl<'a> Measurer<'a> {
                 phase.classes[class]
                     .fresh
                     .record_or_endless(ended.map(|ended| ended - origin));
+                if let Some(ended) = ended.filter(|_| restart == Some(origin)) {
+                    phase.note_step(Step::Fresh, ended);
+                }
                 if let Some(node) = node {
                     phase.node_took(node, ended.map_or(Micros::MAX, |ended| ended - origin));
                 }
@@ -314,7 +333,7 @@ impl<'a> Measurer<'a> {
         }
         let workers: Vec<_> = std::mem::take(&mut self.workers)
             .into_iter()
-            .map(|(number, used)| Process::of_simulator(format!("worker-{number}"), used))
+            .map(|(number, used)| Process::new(format!("worker-{number}"), Sort::Simulator, used))
             .collect();
         let all_processes: Vec<_> = processes.iter().chain(&workers).collect();
         let phases = self
@@ -336,11 +355,15 @@ impl<'a> Measurer<'a> {
                     groups.push((name.clone(), tally.figures(class, seconds)));
                 }
                 groups.push(("whole-nodes".into(), tally.whole_nodes(phase)));
-                if let Some(&started) = self.cache_starts.iter().find(|at| span.contains(at)) {
-                    let fresh = started.saturating_add(tally.slowest_class());
-                    let cost = summary::cost(&all_processes, started, fresh, span.end);
+                let restart = tally.restarted.map(|started| {
+                    let fresh = started.saturating_add(tally.slowest_class()).min(span.end);
+                    let settled = summary::settled(&all_processes, started..span.end, fresh);
+                    let cost = summary::cost(&all_processes, started, fresh, settled);
                     groups.push(("cost".into(), cost));
-                }
+                    let start_unix = played.start_unix + clock::seconds(started - played.start);
+                    let counts = tally.since_restart.clone();
+                    Restart::new(start_unix, fresh - started, settled - started, counts)
+                });
                 let usage: Vec<_> = processes
                     .iter()
                     .map(|process| (process, process.consumption.during(&span)))
@@ -348,12 +371,14 @@ impl<'a> Measurer<'a> {
                 groups.extend(
                     usage
                         .iter()
+                        .filter(|(process, _)| process.sort != Sort::Balancer)
                         .map(|(process, figures)| (process.name.clone(), figures.clone())),
                 );
                 for (name, sort) in [
                     ("stores", Sort::Store),
                     ("caches", Sort::Cache),
                     ("edges", Sort::Edge),
+                    ("balancers", Sort::Balancer),
                 ] {
                     let members = usage.iter().filter(|(process, _)| process.sort == sort);
                     groups.push((
@@ -376,6 +401,7 @@ impl<'a> Measurer<'a> {
                     start_unix: played.start_unix,
                     seconds,
                     groups,
+                    restart,
                 }
             });
         let mut run = Figures::default();

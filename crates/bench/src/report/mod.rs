@@ -4,6 +4,7 @@ mod consumption;
 mod figures;
 mod follower;
 mod measure;
+mod restart;
 mod summary;
 mod tally;
 
@@ -40,6 +41,8 @@ pub struct PhaseOutcome {
     /// The writes, each class of readers and each process.
     #[serde(serialize_with = "as_map")]
     groups: Vec<(String, Figures)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restart: Option<restart::Restart>,
 }
 
 fn as_map<S: Serializer>(groups: &[(String, Figures)], serializer: S) -> Result<S::Ok, S::Error> {

@@ -89,25 +89,62 @@ pub fn processes(each: impl Iterator<Item = Figures>) -> Figures {
     figures
 }
 
-/// What a restart of the caches cost. It lasts from `started` until the followers are `fresh` and
-/// every cache is ready, so that work which a cache puts off until after the storm counts too.
-pub fn cost(processes: &[&Process], started: Micros, fresh: Micros, phase_end: Micros) -> Figures {
-    let ready = processes
-        .iter()
-        .flat_map(|process| &process.became_ready)
-        .filter(|at| (started..phase_end).contains(at));
-    let span = started..ready.fold(fresh, |end, at| end.max(*at)).min(phase_end);
+/// When the followers were `fresh` and every cache was ready too, within `phase`.
+pub fn settled(processes: &[&Process], phase: Range<Micros>, fresh: Micros) -> Micros {
+    let ready = processes.iter().flat_map(|process| &process.became_ready);
+    let ready = ready.filter(|at| phase.contains(at));
+    ready.fold(fresh, |end, at| end.max(*at))
+}
+
+/// What a restart of the caches cost until the followers were `fresh`, and until it had `settled`.
+/// The second includes the work that a cache puts off until after the storm.
+pub fn cost(processes: &[&Process], started: Micros, fresh: Micros, settled: Micros) -> Figures {
     let mut figures = Figures::default();
-    figures.set("seconds", clock::seconds(span.end - span.start));
-    for (name, sort) in [
-        ("caches_core_s", Sort::Cache),
-        ("edges_core_s", Sort::Edge),
-        ("stores_core_s", Sort::Store),
-        ("simulator_core_s", Sort::Simulator),
-    ] {
-        let members = processes.iter().filter(|process| process.sort == sort);
-        let used = members.map(|process| process.consumption.core_seconds(&span));
-        figures.set_unless_zero(name, used.sum());
+    for (until, end) in [("", settled), ("until_fresh_", fresh)] {
+        figures.set(&format!("{until}seconds"), clock::seconds(end - started));
+        for (name, sort) in [
+            ("caches", Sort::Cache),
+            ("edges", Sort::Edge),
+            ("stores", Sort::Store),
+            ("balancers", Sort::Balancer),
+            ("simulator", Sort::Simulator),
+        ] {
+            let members = processes.iter().filter(|process| process.sort == sort);
+            let used = members.map(|process| process.consumption.core_seconds(&(started..end)));
+            figures.set_unless_zero(&format!("{name}_{until}core_s"), used.sum());
+        }
     }
     figures
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::SECOND;
+    use crate::report::Consumption;
+    use crate::usage::Usage;
+
+    #[test]
+    fn the_cost_until_fresh_leaves_out_what_a_cache_does_to_get_ready() {
+        let mut consumption = Consumption::default();
+        for (at, cpu_seconds) in [(0, 0.0), (2, 3.0), (5, 10.0), (9, 11.0)] {
+            let usage = Usage {
+                cpu_seconds,
+                resident_bytes: 0.0,
+                peak_resident_bytes: 0.0,
+            };
+            consumption.record(at * SECOND, usage);
+        }
+        let mut cache = Process::new("cache-1".into(), Sort::Cache, consumption);
+        cache.became_ready.push(5 * SECOND);
+        let settled = settled(&[&cache], 0..9 * SECOND, 2 * SECOND);
+        let cost = cost(&[&cache], 0, 2 * SECOND, settled);
+        let expected = [
+            ("seconds", 5.0),
+            ("caches_core_s", 10.0),
+            ("until_fresh_seconds", 2.0),
+            ("caches_until_fresh_core_s", 3.0),
+        ];
+        assert_eq!(Vec::from_iter(cost.iter()), expected);
+    }
 }

@@ -20,6 +20,10 @@ fn synced() -> Observation {
 /// The figures of a phase from 10 s to 20 s, in which caches start at 12 s and 13 s.
 fn figures(stories: &[&[(Micros, Observation)]]) -> Figures {
     let workload = crate::workload::load("tidewater", &[], 1.0).unwrap();
+    tally(&workload, stories).classes[0].figures(&workload.phases[0].readers["agents"], 10.0)
+}
+
+fn tally(workload: &Workload, stories: &[&[(Micros, Observation)]]) -> PhaseTally {
     let phase = |start, end| Played {
         start: start * SECOND,
         start_unix: 0.0,
@@ -27,7 +31,7 @@ fn figures(stories: &[&[(Micros, Observation)]]) -> Figures {
         faults: Figures::default(),
     };
     let mut measurer = Measurer::new(
-        &workload,
+        workload,
         vec![phase(0, 10), phase(10, 20)],
         vec![13 * SECOND, 12 * SECOND],
     );
@@ -55,7 +59,30 @@ fn figures(stories: &[&[(Micros, Observation)]]) -> Figures {
             );
         }
     }
-    measurer.tallies[1].classes[0].figures(&workload.phases[0].readers["agents"], 10.0)
+    measurer.tallies.remove(1)
+}
+
+#[test]
+fn a_restarts_timeline_counts_from_the_first_cache_start() {
+    let workload = crate::workload::load("tidewater", &[], 1.0).unwrap();
+    let refused = || Observation::Interrupted(Interruption::Unreachable);
+    let story = [
+        (11, refused()),
+        (12, refused()),
+        (13, Observation::Connected),
+        (14, synced()),
+    ];
+    let counts = tally(&workload, &[&story, &story]).since_restart;
+    let twice_in = |interval| [vec![0; interval], vec![2]].concat();
+    assert_eq!(
+        serde_json::to_value(counts).unwrap(),
+        serde_json::json!({
+            "failed_dials": twice_in(0),
+            "connections": twice_in(20),
+            "watches": twice_in(40),
+            "fresh": twice_in(40),
+        })
+    );
 }
 
 #[test]
