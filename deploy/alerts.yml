@@ -34,6 +34,10 @@ groups:
         expr: increase(tidemark_raft_state_mismatches_total[15m]) > 0 or increase(tidemark_store_wrong_states_total[15m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has found that the members' states differ"}
+      - alert: TidemarkOutdatedMember
+        expr: tidemark_raft_outdated_members > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses a member of a release before 0.5.0, which `tidemark status` names; restart that one with this release"}
       - alert: TidemarkNearQuota
         expr: tidemark_store_live_bytes / tidemark_store_quota_bytes > 0.8
         for: 5m

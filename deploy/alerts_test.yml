@@ -59,6 +59,18 @@ tests:
           - exp_labels: {severity: page, instance: told}
             exp_annotations: {summary: told has found that the members' states differ}
 
+  - name: OutdatedMember fires where a member is refused
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_raft_outdated_members{instance="upgraded"}', values: "0 1 1"}
+      - {series: 'tidemark_raft_outdated_members{instance="healthy"}', values: "0x2"}
+    alert_rule_test:
+      - alertname: TidemarkOutdatedMember
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: upgraded}
+            exp_annotations: {summary: "upgraded refuses a member of a release before 0.5.0, which `tidemark status` names; restart that one with this release"}
+
   - name: StrayMember ignores the moment in which a restore is voted on
     interval: 30s
     input_series:

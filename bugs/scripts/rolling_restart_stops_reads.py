@@ -1,12 +1,11 @@
 """A rolling restart of three members, each after the last one is ready, does not stop a cache's consistent reads.
 
 docs/guarantees.md: "A cache goes on with a server process ... that ran beside one" that it has followed. The store has 24 MB, and each
-link to the cache carries 4 MB a second. CONTROL=1: the cache is of 0.4.0 ($RELEASED).
+link to the cache carries 4 MB a second. It has no control.
 """
 
 import itertools
 import threading
-import alone
 from alone import *
 from etcdrig import Kv
 
@@ -46,10 +45,8 @@ def check(rig):
     members, ports = rig.three_stores(), rig.stores
     Kv(STORE).put_all([(f"/registry/pods/a/p{i}", pod(f"p{i}", "n1", 5000)) for i in range(4800)])
     rig.stores = [link(BASE + 12 + at, port) for at, port in enumerate(ports)]
-    if os.environ.get("CONTROL") == "1":
-        alone.TIDEMARK = Path(os.environ["RELEASED"]).resolve()
     rig.cache(FULL)
-    alone.TIDEMARK, RATE[0] = TIDEMARK, 4e6
+    RATE[0] = 4e6
     served, refused = [time.monotonic()], []
 
     def read():

@@ -149,7 +149,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, a watch resumes across a change of `--etcd-prefix`](gateway_resumes_across_new_prefix.md) (**open**)
 - [A watch from a get's revision crossed a change of `--prefix`](get_then_watch_crosses_prefix.md)
 - [After a restore, a cache served under a definition that the others no longer knew](restore_hides_second_definition.md)
-- [A watch resumes across the upgrade although the same file now selects otherwise](upgrade_resumes_across_new_selection.md) (**open**)
+- [A watch resumes across the upgrade although the same file now selects otherwise](upgrade_resumes_across_new_selection.md)
 - [Suspicions about declared kinds](suspicions_about_declared_kinds.md)
 - [What can give a member a wrong state](faults_leave_states_equal.md)
 - [`overrule --revision` took a revision that the survivor had confirmed](overrule_takes_confirmed_revision.md)
@@ -270,7 +270,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [SIGTERM to an etcd member with TLS ended passed-on watches for good](etcd_restart_ends_watches.md)
 - [A cache behind two caches stays down after both start over](cache_behind_two_caches_stays_down.md)
 - [A Lock call waited at a cut-off member, and blocked the lock](lock_waits_at_cut_off_member.md)
-- [A cancelled retry of a Lock call keeps its place while a member's release is old or unknown](cancelled_retry_keeps_its_place.md) (**open**)
+- [A cancelled retry of a Lock call keeps its place while a member's release is old or unknown](cancelled_retry_keeps_its_place.md)
 - [After an overrule, `member replace` left the store with one voter](replace_after_overrule_gives_no_vote.md)
 - [A failed import left etcd read-only when its member died](failed_import_leaves_etcd_read_only.md)
 - [A move that failed could leave its source read-only](failed_move_leaves_source_read_only.md)
@@ -321,8 +321,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Adding an authority of the same name refused the old one's clients](added_authority_locks_out_all.md)
 - [A slow admission webhook kept WebSockets from opening](slow_webhook_fails_upgrades.md)
 - [New members made a starting cache of 0.4.0 fail every node](old_cache_fails_all_nodes.md)
-- [With new members, a starting cache of 0.4.0 fails every node after two bad writes to a pod](old_cache_fails_nodes_after_two_damages.md) (**open**)
-- [Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec](edge_never_lists_specless_pods.md) (**open**)
+- [With new members, a starting cache of 0.4.0 fails every node after two bad writes to a pod](old_cache_fails_nodes_after_two_damages.md)
+- [Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec](edge_never_lists_specless_pods.md)
 - [An edge serves at most 16 kinds by owner](seventeenth_owned_kind_is_too_wide.md) (**open**)
 - [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
 - [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
@@ -372,7 +372,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore, a cache passed no later page on to kube-apiserver](gateway_pages_expire_after_restore.md)
 - [One client's wide list expired another's small token](wide_list_expires_small_token.md)
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
-- [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md) (**open**)
+- [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md)
 - [Two tenants whose names differ only in `/` and `_` shared a record](tenants_share_a_key.md)
 - [In front of kube-apiserver, two prefixes that differ only in `/` and `_` share a record](prefixes_share_a_key.md) (**open**)
 - [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md) (**open**)

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** A slice stream that meets an updated pod without a `spec` opens one more connection, and makes one call. Behind a member of 0.4.0 it waits for a search for each such pod.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

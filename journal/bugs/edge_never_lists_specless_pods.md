@@ -1,6 +1,6 @@
 # Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec
 
-Status: open.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
 
 Upgrade the members before the edges, as the runbook says.
 
@@ -13,3 +13,5 @@ Upgrade the members before the edges, as the runbook says.
 **Tried and failed.** No fix was built. Any earlier version may have had a node, so none can be skipped. Reading them side by side would only divide the time. The fix that brought this (fe515cbe) stays, because its bug was a wrong answer.
 
 **Test.** `bugs/scripts/edge_never_lists_specless_pods.py`, with 200 versions of each pod. Without a build of 0.4.0 in `$RELEASED`, a proxy hides the call in which a new member answers that question, so it shows in CI too.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** While its members run 0.3.0, a cache's restart makes its watchers list again. Upgrading the members first, as the changelog says, avoids that.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

@@ -12,6 +12,8 @@ Status: fixed.
 
 **Test** `the_note_beside_a_pods_first_damage_is_the_plain_version_that_older_caches_read` in `crates/kube/tests/protocol/damage.rs`.
 
-**Cost** A pod that is overwritten twice in a row with such values still gets the new form, which is [an open bug](old_cache_fails_nodes_after_two_damages.md).
+**Cost** A pod that is overwritten twice in a row with such values still gets the new form, which is [a fault of that upgrade](old_cache_fails_nodes_after_two_damages.md).
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

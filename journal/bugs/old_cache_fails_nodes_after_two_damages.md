@@ -1,6 +1,6 @@
 # With new members, a starting cache of 0.4.0 fails every node after two bad writes to a pod
 
-Status: open.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
 
 Upgrade that cache, or rewrite or delete the key that its error names.
 
@@ -11,3 +11,5 @@ Upgrade that cache, or rewrite or delete the key that its error names.
 **Cause.** The pod's last good version is then not the one that another kind would have, so the member keeps [both in one note](../agreeing-on-damage.md). 0.4.0 cannot decode that, and takes the good version for lost.
 
 **Tried and failed.** I built nothing, because each note that 0.4.0 can read turns this error into a wrong answer. With the version that a member of 0.4.0 would keep, the pod's node gets a list without the pod. With the pod's version, a kind that [only resembles pods](kind_named_pods_loses_damaged_object.md) loses its object. A member cannot tell which collection an old cache takes the key for, and that cache does not ask again once it has a note.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

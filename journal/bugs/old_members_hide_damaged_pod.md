@@ -16,3 +16,5 @@ script runs an old release.
 **Cost** While members and edges run different releases, the full caches carry the reads by owner.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

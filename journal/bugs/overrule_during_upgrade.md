@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** It works only if that member has not been restarted between the loss of its majority and the overrule. Otherwise the cache has to be restarted with that member as its `--upstream`. That is no open bug, because it needs a member of 0.3.0, and a release runs only with the one before it. The overrule of a member of 0.4.0 was followed, with and without such a restart.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

@@ -17,3 +17,5 @@ The script is `bugs/scripts/overrule_of_old_release_drops_later_writes.py`, whic
 A majority that has removed the founder stops too while others of that overrule run, since it cannot tell who the founder was.
 
 **Tried and failed.** Nothing else was built. Stopping only a process that has served would lose the write at its next restart.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

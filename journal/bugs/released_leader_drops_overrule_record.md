@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

@@ -18,3 +18,5 @@ A member of 0.4.0 itself joins every overrule, as its own manual says, and its l
 also makes it join, and without that report it would go on serving the ended history.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

@@ -20,7 +20,7 @@ s, so that the others know of it.
 
 **Cost** Each cache reads one key a second. The first list or watch at a cache waits for one read. While definitions differ, the watchers concerned
 list again instead of resuming. The gaps of [a frozen cache](woken_cache_crosses_definition.md), [another `--prefix`](resume_across_new_prefix.md) and
-[a record that cannot be written](unrecorded_definition_resumes.md) were closed later. Caches of 0.4.0 record nothing, which is [an open bug](upgrade_resumes_across_new_selection.md).
+[a record that cannot be written](unrecorded_definition_resumes.md) were closed later. Caches of 0.4.0 record nothing, which is [a fault of that upgrade](upgrade_resumes_across_new_selection.md).
 
 **Tried and failed** I set two designs aside without building them. If superseded caches stopped serving, one cache that was started without the file
 would stop all others. A lease for each cache would make every cluster write.

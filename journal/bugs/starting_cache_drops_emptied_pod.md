@@ -15,3 +15,5 @@ Status: fixed.
 **Cost** One more call for each part of a refill that meets an updated pod without a `spec`. Slices got [the same search](edge_drops_emptied_pod.md) later.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

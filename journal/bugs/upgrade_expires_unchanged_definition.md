@@ -1,6 +1,6 @@
 # An upgrade expires the watches of an unchanged definition
 
-Status: open.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
 
 If your `--collections` file moves one of Kubernetes' own kinds or fields, that kind's watchers list again once when you upgrade from 0.4.0, although nothing changed.
 
@@ -13,3 +13,5 @@ If your `--collections` file moves one of Kubernetes' own kinds or fields, that 
 **Tried and failed** I built nothing. Caches of 0.4.0 with the file and caches of this release without it both leave no record, and after the second a resume would be wrong.
 Telling them apart takes a write by every cache, also in clusters that declare nothing. Even that would not do: caches of 0.4.0 leave the same store with the file and without it.
 To let the first resume would let the second resume too, which is a wrong answer in place of one list. So no safe fix exists.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

@@ -1,6 +1,6 @@
 # A watch resumes across the upgrade although the same file now selects otherwise
 
-Status: open.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
 
 Once all caches are upgraded from 0.4.0, restart the clients that select by a field of your own whose reading has changed. The changelog lists those.
 
@@ -24,3 +24,5 @@ Once all caches are upgraded from 0.4.0, restart the clients that select by a fi
 B writes nothing in either run, so A gets the same request on the same store. If B of this release left a mark, a third run would have both kinds of B, and the same request from a client of each. The member that B follows sees its release, but etcd keeps no such thing. So A would have to refuse the lawful resume too, for good.
 
 The other corrections cannot be told even before the first record. Whether a field held a list or an object, or a pod did not convert, depends on versions that may be compacted. Refusing all of them would make every client of a declared field list again at the upgrade. A field that is declared by its alias now has Kubernetes' own meaning, which no cache records.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

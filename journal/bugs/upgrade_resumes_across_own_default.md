@@ -16,3 +16,5 @@ The script is `bugs/scripts/upgrade_resumes_across_own_default.py`.
 **Cost.** Watchers that select by such a field list again once.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.

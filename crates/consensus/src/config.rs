@@ -46,7 +46,7 @@ pub struct Config {
     /// If this member is the first leader of a new cluster, it commits this command before any
     /// member serves. It is applied before the history has an identity.
     pub first_command: Option<Bytes>,
-    /// Rises whenever the state machine learns a new command. See
+    /// The protocol number that this member gives as its own. See
     /// [`Status::lowest_version`](crate::Status::lowest_version).
     pub version: u32,
 }
@@ -64,7 +64,7 @@ impl Config {
             commit_delay: Duration::ZERO,
             snapshot_log_bytes: 256 << 20,
             first_command: None,
-            version: 0,
+            version: tidemark_proto::PROTOCOL,
         }
     }
 

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub has_leader: Gauge,
     pub is_leader: Gauge,
     pub recovering: Gauge,
+    pub outdated_members: Gauge,
 }
 
 impl Default for Metrics {
@@ -45,6 +46,7 @@ impl Default for Metrics {
             has_leader: Gauge::default(),
             is_leader: Gauge::default(),
             recovering,
+            outdated_members: Gauge::default(),
         }
     }
 }
@@ -106,6 +108,11 @@ impl Metrics {
             "state_mismatches",
             "Comparisons in which a voter's state differed from this member's",
             self.state_mismatches,
+        );
+        raft.register(
+            "outdated_members",
+            "Members that this one refuses, because their release is too old",
+            self.outdated_members,
         );
         raft.register("term", "The current term", self.term);
         raft.register(

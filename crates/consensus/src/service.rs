@@ -57,6 +57,16 @@ impl<R: Send + 'static> PeerHandler<R> {
     }
 }
 
+/// Releases before 0.5.0 name no protocol when they call.
+fn check_release(protocol: u32) -> Result<(), Status> {
+    match protocol {
+        0 => Err(Status::failed_precondition(
+            "it refuses members of releases before 0.5.0; restart this one with its release",
+        )),
+        _ => Ok(()),
+    }
+}
+
 type Stream<T> = BoxStream<'static, Result<T, Status>>;
 
 /// Sends each message as it is, unless `large` gives bytes to send in parts in its place.
@@ -104,14 +114,14 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
         request: Request<Subscription>,
     ) -> Result<Response<Stream<Frame>>, Status> {
         let subscription = self.admit(request)?;
-        let takes_parts = subscription.takes_parts;
+        check_release(subscription.protocol)?;
         let frames = self.stream(OUTBOX_FRAMES, |sender| {
             node::Request::Subscribe(subscription, sender)
         })?;
         Ok(in_parts(
             frames,
-            move |frame| {
-                let is_large = takes_parts && frame.encoded_len() > PART_BYTES;
+            |frame| {
+                let is_large = frame.encoded_len() > PART_BYTES;
                 is_large.then(|| frame.encode_to_vec().into())
             },
             |part| Frame {
@@ -124,14 +134,12 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
         &self,
         request: Request<SnapshotRequest>,
     ) -> Result<Response<Stream<SnapshotPiece>>, Status> {
-        let takes_parts = self.admit(request)?.takes_parts;
+        check_release(self.admit(request)?.protocol)?;
         let pieces = self.stream(SNAPSHOT_PIECES, node::Request::SendSnapshot)?;
         Ok(in_parts(
             pieces,
-            move |piece| match &piece.body {
-                Some(snapshot_piece::Body::Chunk(chunk))
-                    if takes_parts && chunk.len() > PART_BYTES =>
-                {
+            |piece| match &piece.body {
+                Some(snapshot_piece::Body::Chunk(chunk)) if chunk.len() > PART_BYTES => {
                     Some(chunk.clone())
                 }
                 _ => None,

@@ -1,5 +1,6 @@
 //! What a member knows of itself and its cluster.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 /// Identifies a member for as long as it belongs to the cluster. Never zero.
@@ -69,9 +70,12 @@ pub struct Status {
     /// All members, in order of id.
     pub members: Vec<Member>,
     /// The lowest [`Config::version`](crate::Config::version) among all members, learners included.
-    /// One whose version no member in reach knows counts as zero. Propose a new kind of
+    /// One whose version no member in reach knows counts as 0.5.0. Propose a new kind of
     /// command only once this shows that every member can read it.
     pub lowest_version: u32,
+    /// The members that run a release before 0.5.0, each with a sentence for the operator. This
+    /// member takes them for being down.
+    pub outdated_members: BTreeMap<MemberId, String>,
 }
 
 impl Status {

@@ -257,9 +257,6 @@ pub trait Store: Send + Sync + 'static {
     async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
     /// The same, but once it may be in the log, it waits for minutes to learn the outcome.
     async fn patient_txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
-    /// Whether every member is known to write a lock's key when a client takes it over. Until then,
-    /// a key that looks abandoned may be a holder's.
-    fn do_all_members_write_takeovers(&self) -> bool;
     /// For a call that has something to write before this member stops.
     fn delay_stop(&self) -> StopDelay;
     async fn compact(

@@ -6,7 +6,7 @@ use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tidemark_proto::etcdserverpb::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use tonic::Status;
 
-use crate::member::{Member, READ_ONLY_VERSION};
+use crate::member::Member;
 
 /// Lists the alarm if it is active, or was until this request.
 pub(crate) async fn answer(
@@ -22,11 +22,6 @@ pub(crate) async fn answer(
         }
         (Ok(AlarmAction::Get | AlarmAction::Deactivate), _) => is_listed = false,
         (Ok(AlarmAction::Activate), AlarmType::Corrupt) => {
-            if member.status.borrow().lowest_version < READ_ONLY_VERSION {
-                return Err(Status::failed_precondition(
-                    "tidemark: a member is older than 0.5.0, or has not been heard from; upgrade, start or remove it",
-                ));
-            }
             member.propose(Command::ReadOnly(true)).await??;
             is_listed = true;
         }

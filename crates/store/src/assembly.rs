@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::interceptor::InterceptedService;
 use tonic::service::{Interceptor, Routes};
 
-use crate::member::{Member, VERSION};
+use crate::member::Member;
 use crate::replica::Replica;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
@@ -39,13 +39,12 @@ pub struct Limits {
 /// The routes expect a [`tidemark_net::Peer`] in each request. Keep serving them until the future
 /// completes: after `shutdown` a leader first hands over to another member.
 pub fn assemble(
-    mut config: Config,
+    config: Config,
     limits: Limits,
     disk: Arc<dyn Disk>,
     dialer: Dialer,
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
-    config.version = VERSION;
     let replica = Replica::default();
     let published = replica.machine.published();
     let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());

@@ -13,14 +13,6 @@ use tonic::Status;
 
 use crate::replica::Reply;
 
-/// Members tell each other this, so that none proposes a command that another cannot read.
-pub(crate) const VERSION: u32 = 2;
-/// The first versions that can read [`Command::GuardedRevoke`] and [`Command::ReadOnly`].
-pub(crate) const GUARDED_REVOKE_VERSION: u32 = 1;
-pub(crate) const READ_ONLY_VERSION: u32 = 2;
-/// The first version that writes a lock's key when a client takes it over.
-pub(crate) const TAKEOVER_VERSION: u32 = 2;
-
 /// Under the one second that a Kubernetes probe waits by default, so that it sees the reason.
 const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
 const QUORUM_RETRY_PAUSE: Duration = Duration::from_millis(50);

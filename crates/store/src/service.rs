@@ -34,7 +34,7 @@ use tonic::{Request, Response, Status};
 
 use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
 use crate::expiry::Countdowns;
-use crate::member::{GUARDED_REVOKE_VERSION, Member, TAKEOVER_VERSION};
+use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 use crate::{alarm, backup, wrong_state};
@@ -174,10 +174,6 @@ impl Store for Requests {
         self.transact(Patience::Long, request).await
     }
 
-    fn do_all_members_write_takeovers(&self) -> bool {
-        self.member.status.borrow().lowest_version >= TAKEOVER_VERSION
-    }
-
     fn delay_stop(&self) -> StopDelay {
         StopDelay {
             stopping: self.stopping.clone(),
@@ -220,20 +216,12 @@ impl Store for Requests {
         spares_secrets: bool,
     ) -> Result<pb::LeaseRevokeResponse, Status> {
         let id = request.id;
-        let all_can_guard = self.member.status.borrow().lowest_version >= GUARDED_REVOKE_VERSION;
-        let command = if !spares_secrets {
-            Command::Revoke(id)
-        } else if all_can_guard {
-            Command::GuardedRevoke(GuardedRevoke {
+        let command = match spares_secrets {
+            true => Command::GuardedRevoke(GuardedRevoke {
                 id,
                 protected_prefix: SECRETS_PREFIX.into(),
-            })
-        } else {
-            // An older member would stop at the guarded command. Checking the keys first would not
-            // do, because a secret could be attached between the check and the revocation.
-            return Err(Status::unavailable(
-                "tidemark: revoking a lease needs the right to secrets while a member is older than 0.2.0, or has not been heard from",
-            ));
+            }),
+            false => Command::Revoke(id),
         };
         let outcome = self.propose(command).await??;
         Ok(pb::LeaseRevokeResponse {
@@ -404,6 +392,7 @@ impl Store for Requests {
         if state.is_read_only {
             errors.push(Error::ReadOnly.to_string());
         }
+        errors.extend(status.outdated_members.into_values());
         let memory_bytes = (live_bytes(&state) + state.view.window_bytes) as i64;
         Ok(pb::StatusResponse {
             db_size: memory_bytes,

@@ -306,7 +306,9 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
     ];
     let mut warnings = status.errors;
     // Its other errors are in its state already.
-    warnings.retain(|error| *error == tidemark_kv::Error::ReadOnly.to_string());
+    warnings.retain(|error| {
+        *error == tidemark_kv::Error::ReadOnly.to_string() || error.starts_with("tidemark: ")
+    });
     Row {
         cells,
         health,
@@ -396,13 +398,8 @@ async fn health(security: &Security, url: &str) -> Health {
 }
 
 fn version_in(metrics: &str) -> Option<&str> {
-    match metrics.split_once("tidemark_build_info{version=\"") {
-        Some((_, rest)) => rest.split('"').next(),
-        // Only the first release has no such metric.
-        None => metrics
-            .contains("tidemark_uptime_seconds")
-            .then_some("0.1.0"),
-    }
+    let (_, rest) = metrics.split_once("tidemark_build_info{version=\"")?;
+    rest.split('"').next()
 }
 
 fn unreachable_row(known: impl IntoIterator<Item = String>, error: &anyhow::Error) -> Row {

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use prost::Message;
+use tidemark_proto::OLDEST_PROTOCOL;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::{Code, Status};
@@ -15,6 +16,9 @@ use crate::parts::Joiner;
 use crate::wire::frame::Body;
 use crate::wire::{Frame, Subscription};
 
+/// How a stream ends whose peer is of too old a release. No member answers with this code.
+const OUTDATED: Code = Code::AlreadyExists;
+
 pub struct Link {
     pub shared: Arc<Shared>,
     pub events: mpsc::UnboundedSender<Event>,
@@ -25,6 +29,12 @@ pub struct Link {
     pub number: u64,
 }
 
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.publish_refusal(None);
+    }
+}
+
 impl Link {
     /// Keeps one stream open, for ever.
     pub async fn run(self) {
@@ -32,6 +42,8 @@ impl Link {
         loop {
             let mut heard = false;
             let Err(failure) = self.listen(&mut heard).await;
+            let is_outdated = failure.code() == OUTDATED;
+            self.publish_refusal(is_outdated.then(|| failure.message().to_owned()));
             if heard || last_failure != Some(failure.code()) {
                 let cause =
                     std::iter::successors(Some(&failure as &dyn std::error::Error), |error| {
@@ -51,6 +63,25 @@ impl Link {
                 tokio::time::sleep(self.shared.config.tick()).await;
             }
         }
+    }
+
+    /// Tells the operator why the peer is refused, or that it no longer is.
+    fn publish_refusal(&self, refusal: Option<String>) {
+        self.shared.status.send_if_modified(|status| {
+            let outdated = &mut status.outdated_members;
+            if outdated.get(&self.peer) == refusal.as_ref() {
+                return false;
+            }
+            match refusal {
+                Some(refusal) => {
+                    tracing::error!("{refusal}");
+                    outdated.insert(self.peer, refusal)
+                }
+                None => outdated.remove(&self.peer),
+            };
+            (self.shared.metrics.outdated_members).set(outdated.len() as i64);
+            true
+        });
     }
 
     async fn listen(&self, heard: &mut bool) -> Result<Infallible, Status> {
@@ -76,7 +107,19 @@ impl Link {
                     "another member answers at its address",
                 ));
             }
-            *heard = true;
+            if let Body::Report(report) = &body
+                && report.version < OLDEST_PROTOCOL
+            {
+                let refusal = format!(
+                    "tidemark: member {} runs a release before 0.5.0, and is refused; restart it \
+                     with this release",
+                    report.name
+                );
+                return Err(Status::new(OUTDATED, refusal));
+            }
+            if !std::mem::replace(heard, true) {
+                self.publish_refusal(None);
+            }
             drop(self.events.send(Event::Frame {
                 from: self.peer,
                 link: self.number,

@@ -131,11 +131,7 @@ impl<R: Send + 'static> Engine<R> {
         self.proposed_memberships().iter().any(is_smaller)
     }
 
-    pub(super) fn adopt_membership(&mut self, mut membership: Membership) {
-        // A leader of 0.4.0 drops these, and members of the ended histories still need them.
-        if membership.endings.is_empty() && membership.history == self.membership.history {
-            membership.endings = self.membership.endings.clone();
-        }
+    pub(super) fn adopt_membership(&mut self, membership: Membership) {
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
         // Voters are added first, because the library insists on having one at every step.
         let voters = membership.voters().map(|id| (AddNode, id));

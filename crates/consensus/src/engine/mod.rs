@@ -12,8 +12,6 @@ mod lagging;
 mod lifecycle;
 mod link;
 mod members;
-#[cfg(test)]
-mod mixed_releases;
 mod overrule;
 mod pacing;
 mod peers;

@@ -5,6 +5,7 @@
 //! reaches another, and a message from one is never taken for another's.
 
 use rand::RngExt;
+use tidemark_proto::OLDEST_PROTOCOL;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -127,7 +128,7 @@ impl<R: Send + 'static> Engine<R> {
                 id: self.id,
                 incarnation: self.incarnation,
                 url: own_url,
-                takes_parts: true,
+                protocol: self.shared.config.version,
             },
             peer: id,
             url: url.clone(),
@@ -154,7 +155,7 @@ impl<R: Send + 'static> Engine<R> {
                 seen_empty_at: 0,
                 part_heard_at: None,
                 large_probe: None,
-                version_by_hearsay: 0,
+                version_by_hearsay: OLDEST_PROTOCOL,
                 is_compatible: true,
                 objection: None,
                 shutdown_notice: None,
@@ -314,7 +315,11 @@ impl<R: Send + 'static> Engine<R> {
             .iter()
             .filter(|member| member.id != self.id);
         others
-            .map(|member| self.peers.get(&member.id).map_or(0, Peer::version))
+            .map(|member| {
+                self.peers
+                    .get(&member.id)
+                    .map_or(OLDEST_PROTOCOL, Peer::version)
+            })
             .fold(self.shared.config.version, u32::min)
     }
 

@@ -379,7 +379,9 @@ pub(super) async fn fetch<'a>(
     let mut client = shared.dial(url).map_err(io::Error::other)?;
     let opened = timeout(
         TRANSFER_PATIENCE,
-        client.fetch_snapshot(SnapshotRequest { takes_parts: true }),
+        client.fetch_snapshot(SnapshotRequest {
+            protocol: tidemark_proto::PROTOCOL,
+        }),
     )
     .await?;
     let mut pieces = opened.map_err(io::Error::other)?.into_inner();

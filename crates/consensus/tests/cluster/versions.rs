@@ -1,5 +1,6 @@
 //! What members know of each other's versions.
 
+use tidemark_proto::{OLDEST_PROTOCOL, PROTOCOL};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
@@ -7,11 +8,9 @@ use crate::harness::{Cluster, seconds};
 
 #[tokio::test(start_paused = true)]
 async fn a_member_that_restarts_learns_the_version_of_one_that_is_down() {
-    for version_of_absent in [0, 1] {
+    for version_of_absent in [OLDEST_PROTOCOL, PROTOCOL] {
         let mut cluster = Cluster::stopped(3, 1);
-        for (member, version) in cluster.members.iter_mut().zip([1, 1, version_of_absent]) {
-            member.version = version;
-        }
+        cluster.members[2].version = version_of_absent;
         cluster.start_all();
         cluster.settle().await;
         cluster.kill(2).await;
@@ -25,21 +24,19 @@ async fn a_member_that_restarts_learns_the_version_of_one_that_is_down() {
         }
 
         // What a member says of itself outweighs what the others remember.
-        cluster.members[2].version = 0;
+        cluster.members[2].version = OLDEST_PROTOCOL;
         cluster.boot(2);
         cluster.settle().await;
         sleep(seconds(1)).await;
-        assert!((0..3).all(|member| cluster.status(member).lowest_version == 0));
+        assert!((0..3).all(|member| cluster.status(member).lowest_version == OLDEST_PROTOCOL));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_overruled_member_still_knows_the_versions_of_the_lost_ones() {
-    for version_of_absent in [0, 1] {
+    for version_of_absent in [OLDEST_PROTOCOL, PROTOCOL] {
         let mut cluster = Cluster::stopped(3, 1);
-        for (member, version) in cluster.members.iter_mut().zip([1, 1, version_of_absent]) {
-            member.version = version;
-        }
+        cluster.members[2].version = version_of_absent;
         cluster.start_all();
         cluster.settle().await;
         cluster.kill(1).await;
@@ -49,4 +46,35 @@ async fn an_overruled_member_still_knows_the_versions_of_the_lost_ones() {
         sleep(seconds(5)).await;
         assert_eq!(cluster.status(0).lowest_version, version_of_absent);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_of_too_old_a_release_is_refused_by_name_until_it_is_upgraded() {
+    let mut cluster = Cluster::stopped(3, 1);
+    cluster.start_all();
+    cluster.settle().await;
+    cluster.terminate(2).await.unwrap();
+    cluster.members[2].version = OLDEST_PROTOCOL - 1;
+    cluster.boot(2);
+    sleep(seconds(10)).await;
+    cluster.node(0).propose(command(9, 8)).await.unwrap();
+    assert!(cluster.node(2).read_barrier().await.is_err());
+    let name = &cluster
+        .status(2)
+        .members
+        .into_iter()
+        .find(|it| it.id == cluster.status(2).id)
+        .unwrap()
+        .name;
+    for member in [0, 1] {
+        let refusals = Vec::from_iter(cluster.status(member).outdated_members.into_values());
+        assert_eq!(refusals.len(), 1);
+        assert!(refusals[0].contains(&format!("member {name} runs a release before 0.5.0")));
+    }
+
+    cluster.kill(2).await;
+    cluster.members[2].version = PROTOCOL;
+    cluster.boot(2);
+    cluster.settle().await;
+    assert!((0..3).all(|member| cluster.status(member).outdated_members.is_empty()));
 }

@@ -56,7 +56,7 @@ pub async fn acquire<B: Backend>(
     }
     let key = Bytes::from([&line.start[..], key_suffix(lease).as_bytes()].concat());
     let waiter = Waiter {
-        mark: mark_of(&key).filter(|_| store.do_all_members_write_takeovers()),
+        mark: mark_of(&key),
         key,
         front,
         store,

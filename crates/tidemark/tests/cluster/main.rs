@@ -24,7 +24,6 @@ mod limits;
 mod moving_members;
 mod needless_relists;
 mod odd_upstreams;
-mod old_members;
 mod others_objects;
 mod overtaken;
 mod reissued_revisions;

@@ -118,7 +118,7 @@ impl Cluster {
             .collect();
         self.members.push(Member {
             disk,
-            version: 0,
+            version: tidemark_proto::PROTOCOL,
             clock_lead: Duration::ZERO,
             name: name(self.members.len()),
             listed,

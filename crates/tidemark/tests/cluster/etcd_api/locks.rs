@@ -568,10 +568,9 @@ async fn only_a_transaction_with_the_reads_of_go_writes_the_key_that_it_finds() 
     }
 }
 
-/// A member of 0.4.0 would let Go take the key over without writing it.
 #[tokio::test(flavor = "multi_thread")]
-async fn no_key_is_marked_for_eviction_while_a_member_may_be_old() {
-    let cluster = Cluster::start(1, 0).await;
+async fn keys_are_marked_for_eviction_while_a_member_is_of_unknown_release() {
+    let cluster = Cluster::start(3, 0).await;
     let (member, etcd) = (&cluster.stores[0], cluster.stores[0].etcd());
     let unheard = MemberAddRequest {
         peer_ur_ls: vec![format!("http://{}:1", member.ip)],
@@ -580,5 +579,5 @@ async fn no_key_is_marked_for_eviction_while_a_member_may_be_old() {
     let mut members = ClusterClient::new(etcd.channel.clone());
     members.member_add(unheard).await.unwrap();
     let _line = line_of_three(&etcd, member).await;
-    assert_eq!(etcd.list("tidemark_waiting_").await.0, []);
+    assert_ne!(etcd.list("tidemark_waiting_").await.0, []);
 }

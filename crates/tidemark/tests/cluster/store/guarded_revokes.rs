@@ -47,21 +47,13 @@ async fn in_front_of_etcd_a_revoke_needs_the_right_to_secrets() {
 }
 
 #[tokio::test]
-async fn while_the_version_of_a_member_is_unknown_a_revoke_needs_the_right_to_secrets() {
-    let cluster = Cluster::builder().tls().start().await;
+async fn a_member_of_unknown_release_holds_no_revoke_up() {
+    let cluster = Cluster::builder().tls().stores(3).start().await;
     let absent = format!("https://{}:1", cluster.stores[0].ip);
     cluster
         .cli(&["member", "add", "absent", &absent, "--learner"])
         .await
         .success();
-    for node in cluster.nodes() {
-        let refusal = revoke(&cluster, node, &[Role::Writer]).await.unwrap_err();
-        assert!(refusal.message().contains("right to secrets"), "{refusal}");
-        revoke(&cluster, node, &[Role::Writer, Role::Secrets])
-            .await
-            .unwrap();
-    }
-    cluster.cli(&["member", "remove", &absent]).await.success();
     for node in cluster.nodes() {
         revoke(&cluster, node, &[Role::Writer]).await.unwrap();
     }

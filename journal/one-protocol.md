@@ -1,0 +1,34 @@
+# One protocol number
+
+**Result.** Every process names one number, `tidemark_proto::PROTOCOL`. It runs beside its own release and 0.5.0, and refuses older processes by name. Their data and backups still open.
+A member whose release nobody knows counts as 0.5.0. The decision stands.
+
+## The problem
+
+0.5.0 ran beside every earlier release. The store had four version constants, and each guarded a feature. A member that had been added and not started might be of any release, so it switched all of them off:
+no guarded revoke, no export, and [no eviction of a dead waiter](bugs/cancelled_retry_keeps_its_place.md). Six known issues concerned mixed releases, and for three of them no safe fix existed.
+The runbook only ever promised "a release and the one before it".
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep the guards | About 500 lines and 400 of tests, in all processes together, and the six issues |
+| Refuse every other number | Ends rolling upgrades |
+| Refuse all before the last release | Chosen. One guard remains, `lowest_version`: a new kind of command is proposed only once every member is known to read it |
+| Stop the upgraded member when it meets an old one | One forgotten machine could then stop a healthy cluster. So the old one only counts as down |
+
+## How members refuse
+
+A member hears a peer on a stream that starts with a report, and every report has carried a number since 0.2.0. If it is too low, the stream is dropped before the engine sees any of it.
+So the old member's votes and acknowledgements count for nothing. The refusal goes to the log, to `tidemark status` and to a metric.
+
+The other direction needed a trick, because 0.5.0's subscription has no number. It has a flag, `takes_parts`, which 0.4.0 lacks and without which 0.5.0 sends large frames whole.
+Deleting the flag would have brought [a fault of slow links](bugs/large_entry_on_slow_link.md) back for the time of the upgrade. A flag and a number are the same on the wire, so that field now holds the protocol: 0 is refused, and 0.5.0 reads 3 as true.
+
+Two things look like code for old programs, and stay. Two fields of the report are `optional`, because 0.5.0 takes their absence for 0.4.0. And a path that starts with `~/` is still taken literally if it exists, because a member's data may lie there.
+
+## What went
+
+The tests and scripts that needed a process of 0.3.0 or 0.4.0 are deleted. Four faults of the step to 0.5.0 moved from the known issues to that release's changelog: they still happen there, and no later release can mend them.
+`bugs/scripts/old_member_is_refused.py` shows the refusal with a build of 0.4.0, and that its data opens.
