@@ -323,7 +323,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New members made a starting cache of 0.4.0 fail every node](old_cache_fails_all_nodes.md)
 - [With new members, a starting cache of 0.4.0 fails every node after two bad writes to a pod](old_cache_fails_nodes_after_two_damages.md)
 - [Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec](edge_never_lists_specless_pods.md)
-- [An edge serves at most 16 kinds by owner](seventeenth_owned_kind_is_too_wide.md) (**open**)
+- [An edge serves at most 16 kinds by owner](seventeenth_owned_kind_is_too_wide.md)
 - [Another, frozen kube-apiserver silenced a custom kind for 14 s](frozen_apiserver_holds_custom_kind.md)
 - [A quick rolling restart makes a cache compare its whole state](rolling_restart_stops_reads.md)
 - [A busy cache still compared its state after a rolling restart](busy_cache_misses_rolling_restart.md)

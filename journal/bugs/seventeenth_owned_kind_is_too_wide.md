@@ -1,8 +1,6 @@
 # An edge serves at most 16 kinds by owner
 
-Status: open.
-
-Give edges `--full-caches`, or declare an `owner` for at most 15 kinds beside pods.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes.
 
@@ -10,4 +8,8 @@ Give edges `--full-caches`, or declare an `owner` for at most 15 kinds beside po
 
 **Cause.** A member keeps at most 16 indexes by owner, and gives up an unused one for a new one, even that of pods. The manual names that limit only for the slice stream, and calls a read wide only for its size.
 
-**Tried and failed.** Nothing was built. Each index decodes every write to its keys, so the number needs a bound, and a higher one would only move the failure.
+**Fix.** A seventeenth such kind is refused when it is declared, with the limit in the message. Tenants still share a member's 16 indexes, which the manual now says.
+
+**Test.** `no_more_kinds_may_have_an_owner_than_a_source_can_index` in `crates/kube/tests/protocol/records.rs`.
+
+**Tried and failed.** Each index decodes every write to its keys, so the number needs a bound, and a higher one would only move the failure.

@@ -3,7 +3,12 @@
 use std::sync::Arc;
 
 use crate::collection::{Collection, CollectionId};
+use crate::declaration::Declaration;
 use crate::definition::Definition;
+
+/// The most collections whose objects name their owner, pods included. A source of slices keeps an
+/// index of each, which refers to every object twice and decodes every write to its keys.
+pub const MAX_OWNED_KINDS: usize = 16;
 
 /// The built-in resources that are served with no configuration.
 const DEFAULT_PLURALS: [&str; 6] = [
@@ -36,26 +41,36 @@ pub enum CatalogError {
 pub struct Catalog {
     /// Sorted by prefix. No prefix starts with another, so a key has at most one collection.
     collections: Vec<Arc<Collection>>,
+    declaration: Option<Declaration>,
 }
 
 impl Catalog {
     /// The default collections plus those in the TOML text `declared`, which may be empty, with
     /// their keys under `root`. A declaration replaces a default of the same group and plural.
     pub fn new(root: &str, declared: &str) -> Result<Self, CatalogError> {
-        let built_in = Definition::all_built_in().iter();
-        let defaults = built_in.filter(|it| DEFAULT_PLURALS.contains(&it.plural.as_str()));
-        Self::with_defaults(root, Definition::parse_all(declared)?, defaults)
+        Self::declared(root, Declaration::parse(declared)?)
     }
 
-    /// The collections `declared`, plus each of `defaults` that none of them replaces.
-    pub fn with_defaults<'a>(
-        root: &str,
-        declared: Vec<Definition>,
-        defaults: impl IntoIterator<Item = &'a Definition>,
-    ) -> Result<Self, CatalogError> {
-        let is_kept = |it: &&Definition| declared.iter().all(|own| own.resource() != it.resource());
-        let kept: Vec<_> = defaults.into_iter().filter(is_kept).cloned().collect();
-        Self::of(root, kept.into_iter().chain(declared))
+    /// The same for a declaration that has been read already.
+    pub fn declared(root: &str, declaration: Declaration) -> Result<Self, CatalogError> {
+        let declared = declaration.definitions();
+        let is_kept = |it: &&Definition| {
+            DEFAULT_PLURALS.contains(&it.plural.as_str())
+                && declared.iter().all(|own| own.resource() != it.resource())
+        };
+        let kept = Vec::from_iter(Definition::all_built_in().iter().filter(is_kept).cloned());
+        let mut catalog = Self::of(root, kept.into_iter().chain(declared))?;
+        let owned = catalog.collections.iter();
+        if let Some(extra) = (owned.filter(|it| it.has_owner_in_value())).nth(MAX_OWNED_KINDS) {
+            return Err(CatalogError::Invalid {
+                plural: extra.plural.clone(),
+                problem: format!(
+                    "at most {MAX_OWNED_KINDS} collections, pods included, may have an owner other than metadata.name"
+                ),
+            });
+        }
+        catalog.declaration = Some(declaration);
+        Ok(catalog)
     }
 
     /// Exactly these collections, with their keys under `root`.
@@ -88,17 +103,23 @@ impl Catalog {
             }
         }
 
-        let is_free = |former: &String| all.iter().all(|(prefix, _)| !prefix.starts_with(former));
         let build = |(_, definition): &(String, Definition)| {
-            let former_prefix = definition.former_prefix().filter(is_free);
             (definition
                 .check_prefix(root)
-                .and_then(|()| definition.build(root, former_prefix)))
+                .and_then(|()| definition.build(root)))
             .map(Arc::new)
             .map_err(|problem| invalid(definition, problem))
         };
         let collections = all.iter().map(build).collect::<Result<_, _>>()?;
-        Ok(Self { collections })
+        Ok(Self {
+            collections,
+            declaration: None,
+        })
+    }
+
+    /// What it has beside the default collections. `None` if it was not made from those.
+    pub fn declaration(&self) -> Option<&Declaration> {
+        self.declaration.as_ref()
     }
 
     /// The collection with this id. Another catalog has it too if it decodes values the same way.

@@ -3,13 +3,10 @@
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
-use tidemark_history::KeyRange;
-
 use crate::convert::Converter;
 use crate::json::PathTree;
 use crate::protobuf::envelope::Type;
 use crate::protobuf::{MessageId, Routes};
-use crate::status::Status;
 use crate::table::Column;
 
 /// Names a collection by everything that [`decode`](crate::decode) depends on. It is the same in every process
@@ -55,8 +52,9 @@ pub struct Collection {
     pub(crate) api_version: String,
     /// Objects stored under these are served as `api_version`.
     pub(crate) equivalent_api_versions: Vec<String>,
-    /// Where version 0.1 looked for it by default, below the root and in full, if that was wrong.
-    pub(crate) former_prefix: Option<(String, String)>,
+    /// A key of its declaration in the store that only a later release knows. That key may change
+    /// anything, so the collection must be neither served nor judged.
+    pub unknown_key: Option<String>,
     pub(crate) short_names: Vec<String>,
     pub(crate) categories: Vec<String>,
     pub(crate) owner: Option<FieldId>,
@@ -213,24 +211,6 @@ impl Collection {
         {
             Some(rest) => [b"{", rest].concat().into(),
             None => object.into(),
-        }
-    }
-
-    /// The keys that [`rule_out_misplaced`](Self::rule_out_misplaced) can fail for, if any.
-    pub fn former_keys(&self) -> Option<KeyRange> {
-        let (_, former) = self.former_prefix.as_ref()?;
-        Some(KeyRange::prefix(former.as_bytes()))
-    }
-
-    /// Fails if the collection has no keys, while there are some where version 0.1 looked for it.
-    /// An empty answer would then only mean that we look in the wrong place.
-    pub fn rule_out_misplaced(&self, has_keys: impl Fn(&KeyRange) -> bool) -> Result<(), Status> {
-        let under = |prefix: &str| has_keys(&KeyRange::prefix(prefix.as_bytes()));
-        match &self.former_prefix {
-            Some((setting, former)) if !under(&self.prefix) && under(former) => {
-                Err(Status::misplaced(self, former, setting))
-            }
-            _ => Ok(()),
         }
     }
 

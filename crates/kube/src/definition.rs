@@ -78,6 +78,9 @@ pub struct Definition {
     /// The minor release of that kube-apiserver, for a kind whose [JSON depends on it](Self::differs_by_release).
     #[serde(skip)]
     pub minor_release: Option<u32>,
+    /// See [`Collection::unknown_key`].
+    #[serde(skip)]
+    pub unknown_key: Option<String>,
 }
 
 impl Definition {
@@ -177,19 +180,6 @@ impl Definition {
         }
     }
 
-    /// The default prefix of version 0.1, unless it is today's or holds another of Kubernetes' kinds.
-    pub(crate) fn former_prefix(&self) -> Option<String> {
-        let former = format!("{}/", self.plural);
-        let was_default = !self.group.contains('.') || self.group.ends_with(".k8s.io");
-        let is_taken =
-            |known: &Self| known.plural == self.plural && known.full_prefix().starts_with(&former);
-        (was_default
-            && self.prefix.is_none()
-            && self.full_prefix() != former
-            && !BUILT_IN.iter().any(is_taken))
-        .then_some(former)
-    }
-
     /// Refuses a prefix that is mistyped, or that would leave secrets unguarded.
     pub(crate) fn check_prefix(&self, root: &str) -> Result<(), String> {
         let prefix = self.full_prefix();
@@ -217,12 +207,7 @@ impl Definition {
         Ok(())
     }
 
-    /// `former_prefix` is left out by the catalog if another of its collections lies there.
-    pub(crate) fn build(
-        &self,
-        root: &str,
-        former_prefix: Option<String>,
-    ) -> Result<Collection, String> {
+    pub(crate) fn build(&self, root: &str) -> Result<Collection, String> {
         self.check_names()?;
         let prefix = under(root, &self.full_prefix());
         let api_version = self.api_version(&self.version);
@@ -263,8 +248,7 @@ impl Definition {
             // Decided by the keys alone, so that no other name or root lifts the guard.
             secret: prefix.starts_with(SECRETS) || SECRETS.starts_with(&prefix),
             prefix,
-            former_prefix: former_prefix
-                .map(|it| (it.trim_end_matches('/').into(), under(root, &it))),
+            unknown_key: self.unknown_key.clone(),
             knows_prefix: true,
             namespaced,
             shared: self.shared,

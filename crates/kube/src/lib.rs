@@ -31,6 +31,7 @@
 mod catalog;
 mod collection;
 mod convert;
+mod declaration;
 mod decoded;
 mod definition;
 mod discovery;
@@ -38,8 +39,10 @@ mod format;
 mod json;
 mod meaning;
 mod member_path;
+pub mod own_keys;
 mod owner;
 mod protobuf;
+mod record;
 mod render;
 mod request;
 mod selector;
@@ -47,8 +50,9 @@ mod status;
 mod table;
 mod token;
 
-pub use catalog::{Catalog, CatalogError};
+pub use catalog::{Catalog, CatalogError, MAX_OWNED_KINDS};
 pub use collection::{Collection, CollectionId, ObjectName};
+pub use declaration::Declaration;
 pub use decoded::{
     Decoded, Defect, ForeignEncoding, Malformed, Object, OtherObject, Term, TermKind, decode,
     decode_stored, note_for, note_of, outline,
@@ -57,6 +61,7 @@ pub use definition::Definition;
 pub use format::{Encoding, Format, IncludeObject, Shape};
 pub use json::MAX_NESTING;
 pub use meaning::Meaning;
+pub use record::{CollectionsRecord, RecordError};
 pub use render::{EventType, ListMeta, Renderer, Stored};
 pub use request::{Freshness, Read, Request, Verb, WatchStart};
 pub use selector::{MAX_NAME_BYTES, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};

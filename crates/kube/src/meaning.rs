@@ -17,8 +17,6 @@ pub struct Meaning {
     pub text: String,
     /// The text that it has unless a declaration or another root says otherwise, if Kubernetes has this name.
     pub built_in: Option<String>,
-    /// Whether 0.4.0, which recorded no meanings, is known to have read the same declaration otherwise.
-    pub was_misread: bool,
     collection: CollectionId,
     field: Option<FieldId>,
 }
@@ -42,7 +40,7 @@ impl Catalog {
         let mut all = Vec::new();
         for collection in self.collections().iter().filter(|it| !it.is_behind_gateway) {
             let known = Definition::built_in(&collection.group, &collection.plural);
-            let known = known.and_then(|it| it.build(root, None).ok());
+            let known = known.and_then(|it| it.build(root).ok());
             let built_in = known.map(|it| it.meanings()).unwrap_or_default();
             all.extend(collection.meanings().into_iter().map(|own| {
                 let same = built_in.iter().find(|it| it.name == own.name);
@@ -68,7 +66,6 @@ impl Collection {
             name,
             text,
             built_in: None,
-            was_misread: false,
             collection: self.id,
             field,
         };
@@ -80,17 +77,11 @@ impl Collection {
             };
             let sources = self.with_fallbacks(position).map(|it| &self.fields[it]);
             let text = json!(Vec::from_iter(sources.map(|it| [&it.path, &it.default])));
-            let was_misread = match self.fields[position].fallbacks[..] {
-                [] => false,
-                [only] => [position, only]
-                    .iter()
-                    .any(|&it| !self.fields[it].default.is_empty()),
-                _ => true,
-            };
-            Some(Meaning {
-                was_misread,
-                ..meaning(format!("{resource} {name}"), text.to_string(), Some(field))
-            })
+            Some(meaning(
+                format!("{resource} {name}"),
+                text.to_string(),
+                Some(field),
+            ))
         });
         fields
             .chain([meaning(resource.clone(), self.meaning(), None)])

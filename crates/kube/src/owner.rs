@@ -78,7 +78,7 @@ impl Collection {
                 .collect(),
             ..Definition::new(&group, &version, &kind, "objects", namespaced)
         };
-        let collection = definition.build(root, None).ok()?;
+        let collection = definition.build(root).ok()?;
         (collection.has_owner_in_value() && *collection.owner_definition() == *text)
             .then_some(collection)
     }

@@ -225,16 +225,6 @@ impl Status {
         Self::new(500, "InternalError", message)
     }
 
-    /// 500: the collection's keys seem to lie under `found`, which `setting` would select.
-    pub(crate) fn misplaced(collection: &Collection, found: &str, setting: &str) -> Self {
-        let (resource, prefix) = (collection.resource(), &collection.prefix);
-        let message = format!(
-            "{resource} has no keys under {prefix}, where Kubernetes keeps them, but there are keys under \
-             {found}; to serve those, set prefix = {setting:?} in the collection's declaration"
-        );
-        Self::new(500, "InternalError", message)
-    }
-
     /// 504: the store has not reached `requested`.
     pub fn too_large_revision(requested: Revision, current: Revision) -> Self {
         let cause = Cause {

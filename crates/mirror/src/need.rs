@@ -1,6 +1,5 @@
 //! How much of the state a request needs. A starting mirror can meet some needs before others.
 
-use tidemark_history::KeyRange;
 use tidemark_kube::Read;
 
 /// The part of the state that a view must hold to answer a request.
@@ -12,8 +11,6 @@ pub enum Need<'a> {
     EventsOf(&'a Read),
     /// Those changes, and every object that it could select. The view may lack all others.
     ObjectsOf(&'a Read),
-    /// Every key of a range that this read has to look at beside its own.
-    KeysIn(&'a Read, &'a KeyRange),
     /// Every key, also at the past revisions of the window.
     Everything,
 }
@@ -21,16 +18,13 @@ pub enum Need<'a> {
 impl<'a> Need<'a> {
     /// Whether a view must have a state to meet it.
     pub fn has_state(self) -> bool {
-        matches!(
-            self,
-            Self::ObjectsOf(_) | Self::KeysIn(..) | Self::Everything
-        )
+        matches!(self, Self::ObjectsOf(_) | Self::Everything)
     }
 
     /// The read whose slice would meet it.
     pub(crate) fn read(self) -> Option<&'a Read> {
         match self {
-            Self::EventsOf(read) | Self::ObjectsOf(read) | Self::KeysIn(read, _) => Some(read),
+            Self::EventsOf(read) | Self::ObjectsOf(read) => Some(read),
             Self::Changes | Self::Everything => None,
         }
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::{FutureExt, TryFutureExt};
 use tidemark_history::Revision;
 use tidemark_kube::Read;
-use tidemark_slices::Slice;
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
@@ -175,9 +174,7 @@ impl Mirror {
             Need::Changes => self.own_view(Wants::Window, age).await,
             _ if self.is_edge() => Err(on_edge(refusal)),
             Need::EventsOf(_) => self.own_view(Wants::Window, age).await,
-            Need::ObjectsOf(_) | Need::KeysIn(..) | Need::Everything => {
-                self.own_view(Wants::State, age).await
-            }
+            Need::ObjectsOf(_) | Need::Everything => self.own_view(Wants::State, age).await,
         }
     }
 
@@ -246,13 +243,7 @@ impl Mirror {
             (want.after.is_some_and(|after| after < oldest)).then_some(Refusal::TooOld(oldest))
         };
         Box::pin(self.while_in_touch(async move {
-            let slice = Arc::new(match need {
-                Need::KeysIn(_, keys) => Slice {
-                    keys: keys.clone(),
-                    filter: None,
-                },
-                _ => slice_of(read),
-            });
+            let slice = Arc::new(slice_of(read));
             loop {
                 if let Some(refusal) = too_old() {
                     return Ok(Err(refusal));

@@ -9,7 +9,7 @@ use std::task::Poll;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_gateway::Withdrawn;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::Revision;
 use tidemark_kube::{Decoded, Defect, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::{Need, Record, Snapshot, View};
@@ -205,27 +205,6 @@ impl Call {
             // It was abandoned meanwhile, and its empty window would pass for a quiet one.
             _ => Err(self.retry_later("the cache is listing this kind again")),
         }
-    }
-
-    /// Fails if the collection is empty only because its keys lie under an earlier default prefix.
-    pub async fn rule_out_misplaced(&self) -> Result<(), Status> {
-        let collection = self.read.collection();
-        let Some(former) = collection.former_keys().filter(|_| self.shown.is_none()) else {
-            return Ok(());
-        };
-        let has_keys = |view: &View, range: &KeyRange| !view.head.positions(range).is_empty();
-        // Nearly always there are none, which an edge or a starting cache can tell from a slice.
-        let need = Need::KeysIn(&self.read, &former);
-        let first = match self.read.verb.is_consistent() {
-            true => self.fresh_view(need).await?,
-            false => self.any_view(need).await?,
-        };
-        if !has_keys(&first, &former) {
-            return Ok(());
-        }
-        drop(first);
-        let view = self.any_view(Need::Everything).await?;
-        collection.rule_out_misplaced(|range| has_keys(&view, range))
     }
 
     /// The state that a get or a list is answered from, and the view that it belongs to.

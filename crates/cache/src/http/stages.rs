@@ -252,7 +252,6 @@ async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, S
     if call.shown.is_none() {
         call.wait_for_definitions().await?;
     }
-    call.rule_out_misplaced().await?;
     match call.read.verb {
         // Each verb is boxed apart, so that a resume does not carry the size of a list.
         Verb::Get(freshness) => Box::pin(list::get(call, freshness)).await,

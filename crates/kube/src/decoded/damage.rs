@@ -34,7 +34,7 @@ static PODS: LazyLock<Collection> = LazyLock::new(|| {
     let definition = Definition::built_in("", "pods").expect("it is built in");
     Collection {
         knows_prefix: false,
-        ..definition.build("/", None).expect("it is valid")
+        ..definition.build("/").expect("it is valid")
     }
 });
 

@@ -1,7 +1,6 @@
 //! Declaring collections, finding them by key, and discovering them.
 
 use serde_json::{Value, json};
-use tidemark_history::KeyRange;
 use tidemark_kube::{Catalog, Definition, Request, TermKind, decode};
 
 use crate::tables::row_from;
@@ -122,27 +121,7 @@ fn the_default_prefix_is_where_kube_apiserver_keeps_the_keys() {
         let catalog = catalog(&declare(group, plural, ""));
         let collection = catalog.find(group, "v1", plural).unwrap();
         assert_eq!(collection.prefix, format!("/registry/{prefix}/"));
-
-        let (right, former) = (
-            format!("/registry/{prefix}/a"),
-            format!("/registry/{plural}/a"),
-        );
-        let check = |keys: &[&String]| {
-            collection
-                .rule_out_misplaced(|range| keys.iter().any(|key| range.contains(key.as_bytes())))
-        };
-        assert_eq!((check(&[]), check(&[&right, &former])), (Ok(()), Ok(())));
-        let hint = check(&[&former]).unwrap_err().message;
-        assert!(hint.contains(&format!("set prefix = {plural:?}")), "{hint}");
     }
-}
-
-#[test]
-fn keys_of_another_kind_are_not_taken_for_misplaced_ones() {
-    let catalog = catalog(&declare("policy.networking.k8s.io", "networkpolicies", ""));
-    let collection = catalog.find("policy.networking.k8s.io", "v1", "networkpolicies");
-    let has_keys = |range: &KeyRange| range.contains(b"/registry/networkpolicies/a/b");
-    assert_eq!(collection.unwrap().rule_out_misplaced(has_keys), Ok(()));
 }
 
 #[test]

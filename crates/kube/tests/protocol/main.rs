@@ -10,6 +10,7 @@ mod objects;
 mod outlines;
 mod protobuf;
 mod protobuf_model;
+mod records;
 mod requests;
 mod responses;
 mod selector_model;

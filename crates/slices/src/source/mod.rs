@@ -26,8 +26,7 @@ pub use self::mailbox::{Delivery, Ended, Mailbox};
 const EVENTS_PER_RUN: usize = 1024;
 /// A smaller delivery is cheaper to compress again than to send as a message of its own.
 const MIN_SHARED_BYTES: usize = 16 << 10;
-/// Each refers to every object twice, and decodes every write to its keys.
-const MAX_INDEXES: usize = 16;
+const MAX_INDEXES: usize = tidemark_kube::MAX_OWNED_KINDS;
 
 /// What a history knows about its values, so that a source need not decode them again.
 pub trait Cataloged: Indexes {

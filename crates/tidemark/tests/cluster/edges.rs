@@ -368,16 +368,18 @@ async fn a_revision_too_large_for_an_edge_moves_only_its_own_watchers_and_loses_
     assert_eq!(summary(&event), ("ADDED", "b".into(), written));
 }
 
-/// Lays out an edge on `upstream` that knows 17 kinds with an owner, one more than a member indexes.
-fn add_edge_of_many_kinds(cluster: &mut Cluster, upstream: &str) {
+/// Lays out an edge of `tenant` on `upstream`. With pods, its kinds take all of a member's indexes.
+fn add_edge_of_many_kinds(cluster: &mut Cluster, upstream: &str, tenant: &str) {
     let kind = |nth| {
         format!(
             "[[collection]]\ngroup='e.com'\nversion='v1'\nkind='K{nth}'\nplural='k{nth}s'\nowner='host'\n"
         )
     };
     let file = cluster.path().join("kinds.toml");
-    std::fs::write(&file, String::from_iter((0..17).map(kind))).unwrap();
-    let edge = cluster.add_edge(0, &["--collections", file.to_str().unwrap()]);
+    std::fs::write(&file, String::from_iter((0..15).map(kind))).unwrap();
+    let file = format!("--collections={}", file.display());
+    let arguments = [&file, "--prefix", tenant, "--tenant", tenant];
+    let edge = cluster.add_edge(0, &[&arguments[..], &["--allow-empty-prefix"]].concat());
     let mut arguments = edge.arguments.lock();
     let flag = arguments.iter().position(|it| it == "--upstream").unwrap();
     arguments[flag + 1] = upstream.into();
@@ -391,14 +393,14 @@ fn own_of_kind(nth: usize) -> String {
 async fn neither_a_new_index_nor_a_refused_slice_disturbs_an_edges_other_readers() {
     let mut cluster = Cluster::builder().stores(3).caches(0).start().await;
     let [first, second] = [0, 1].map(|nth| cluster.stores[nth].proxied_url.clone());
-    add_edge_of_many_kinds(&mut cluster, &second);
-    add_edge_of_many_kinds(&mut cluster, &format!("{first},{second}"));
+    add_edge_of_many_kinds(&mut cluster, &second, "/other/");
+    add_edge_of_many_kinds(&mut cluster, &format!("{first},{second}"), "/registry/");
     let (other, edge) = (&cluster.caches[0], &cluster.caches[1]);
     other.start();
     other.ready().await;
     let mut using_all_indexes = Vec::new();
-    for nth in 1..17 {
-        let path = own_of_kind(nth) + "&watch=true";
+    for path in (0..15).map(own_of_kind).chain([ON_N1.into()]) {
+        let path = path + "&watch=true";
         using_all_indexes.push(other.http().watch(&path).await);
     }
     assert_eq!(other.metric("tidemark_cache_feed_moves_total").await, 0.0);
@@ -482,22 +484,6 @@ async fn a_resume_by_owner_alone_does_not_mislead_one_that_also_selects_by_label
             assert_eq!(watch.next_change().await["type"], kind, "{labels}");
         }
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_edge_rules_out_misplaced_keys_without_a_full_cache() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let file = cluster.path().join("kinds.toml");
-    let kind = "[[collection]]\ngroup='e.k8s.io'\nversion='v1'\nkind='Task'\nplural='tasks'";
-    std::fs::write(&file, kind).unwrap();
-    let edge = cluster.add_edge(0, &["--collections", file.to_str().unwrap()]);
-    edge.start();
-    edge.ready().await;
-    let (edge, tasks) = (edge.http(), "/apis/e.k8s.io/v1/tasks");
-    assert_eq!(edge.get(tasks).await.status, 200);
-    let store = cluster.stores[0].etcd();
-    store.put("/registry/tasks/default/a", "{}").await;
-    assert_eq!(edge.get(tasks).await.status, 421);
 }
 
 #[tokio::test(flavor = "multi_thread")]

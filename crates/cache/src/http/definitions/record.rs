@@ -86,7 +86,7 @@ impl Record {
         }
         let entry = self.0.entry(own.name.clone()).or_insert_with(|| Entry {
             meanings: own.built_in.iter().map(|text| (text.clone(), 0)).collect(),
-            since: if own.was_misread { revision.0 + 1 } else { 0 },
+            since: 0,
         });
         entry.meanings.entry(own.text.clone()).or_default();
         if entry.meanings.len() == 1 {

@@ -86,29 +86,6 @@ async fn a_resume_or_a_page_expires_only_if_what_it_selects_by_has_changed() {
     }
 }
 
-/// A cache of 0.4.0 leaves nothing in the store, so a revision from before any cache stands for its list.
-#[tokio::test]
-async fn a_resume_from_before_the_first_record_expires_only_if_0_4_0_read_its_field_otherwise() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
-    let before = store.put("/registry/example.com/tasks/a/one", "{}").await;
-    let fields = "selectable = ['wish', 'first', 'last', 'class', 'plain']
-        fallbacks = { first = 'wish', wish = 'host', last = 'class', plain = 'host' }
-        defaults = { class = 'batch', wish = 'none' }";
-    let file = declare(&cluster, "own", fields);
-    cluster.add_cache(&url, &[&file]).start();
-    cluster.ready().await;
-    let cache = &cluster.caches[0];
-    let listed = revision_of(&cache.http().json(TASKS).await);
-    for field in ["host", "plain", "class", "wish", "first", "last"] {
-        let query = format!("fieldSelector={field}!=other");
-        let expires = ["wish", "first", "last"].contains(&field);
-        let has_expired = async |from| has_expired(&cluster, cache, &query, from).await;
-        assert_eq!(has_expired(before).await, expires, "{field}");
-        assert!(!has_expired(listed).await, "{field}");
-    }
-}
-
 #[tokio::test]
 async fn while_two_definitions_are_in_use_no_client_crosses_between_them() {
     let mut cluster = start_with_tasks().await;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde_json::{Value, json};
 
-use super::{PODS, expect_change, expect_status, pod_path, versions, watch_path};
+use super::{PODS, expect_change, pod_path, versions, watch_path};
 use crate::harness::{Cluster, Http, pod, pod_key};
 
 const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
@@ -158,22 +158,4 @@ async fn shards_divide_a_list_and_a_watch_between_them() {
     store.put(&pod_key("high"), with_uid("a")).await;
     let moved = store.put(&pod_key("low"), with_uid("a")).await;
     expect_change(&mut watch, "DELETED", "low", moved).await;
-}
-
-#[tokio::test]
-async fn keys_that_lie_only_under_the_former_default_prefix_are_not_answered_with_an_empty_list() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "[[collection]]\nplural = 'endpoints'").unwrap();
-    let arguments = ["--collections", file.path().to_str().unwrap()];
-    let cluster = Cluster::builder().cache_args(&arguments).start().await;
-    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
-    store.put("/registry/endpoints/default/old", "{}").await;
-    for path in ["/api/v1/endpoints", "/api/v1/endpoints?watch=true"] {
-        let message = expect_status(&http.get(path).await, 500);
-        assert!(message.contains(r#"prefix = "endpoints""#), "{message}");
-    }
-    store
-        .put("/registry/services/endpoints/default/new", "{}")
-        .await;
-    assert_eq!(http.names("/api/v1/endpoints").await, ["new"]);
 }

@@ -1,0 +1,85 @@
+//! The keys in which a store says what it holds. docs/collections.md lists them.
+//!
+//! Those that lie under a prefix arrive on that prefix's feed, in order with its objects. They lie
+//! directly below it, so in no collection, and no object of Kubernetes has a `%` in its name.
+
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode, utf8_percent_encode};
+
+/// What the last part of such a key starts with.
+pub const OWN_NAME: &str = "tidemark%";
+/// Each prefix that has had a record is listed by one empty key that starts with this. It has no
+/// slash, so it lies under no prefix, and outlives the deletion of one.
+pub const LISTINGS: &str = "tidemark_prefix:";
+/// Where the caches of 0.5.0 kept their definitions. The tenant follows.
+const DEFINITIONS_OF_0_5: &str = "tidemark_definitions1";
+
+const RECORD_NAME: &str = "/tidemark%collections";
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
+
+/// `prefix` with exactly one slash at its end, as records and listings name it.
+pub fn normal_prefix(prefix: &str) -> String {
+    format!("{}/", prefix.trim_end_matches('/'))
+}
+
+/// The key of the [`CollectionsRecord`](crate::CollectionsRecord) of the objects under `prefix`.
+pub fn record_key(prefix: &str) -> String {
+    [prefix.trim_end_matches('/'), RECORD_NAME].concat()
+}
+
+/// The prefix whose record `key` is, if it is one.
+pub fn prefix_of_record(key: &[u8]) -> Option<String> {
+    let stem = key.strip_suffix(RECORD_NAME.as_bytes())?;
+    str::from_utf8(stem).ok().map(normal_prefix)
+}
+
+/// The key that lists `prefix`. It is written together with the prefix's record.
+pub fn listing_key(prefix: &str) -> String {
+    let prefix = normal_prefix(prefix);
+    format!("{LISTINGS}{}", utf8_percent_encode(&prefix, ESCAPED))
+}
+
+/// The prefix that `key` lists, if it is a listing.
+pub fn prefix_of_listing(key: &[u8]) -> Option<String> {
+    let escaped = key.strip_prefix(LISTINGS.as_bytes())?;
+    Some(percent_decode(escaped).decode_utf8().ok()?.into())
+}
+
+/// Where the caches of 0.5.0 kept the definitions of `tenant`.
+pub fn definitions_key_of_0_5(tenant: &str) -> String {
+    let tenant = tenant.trim_end_matches('/');
+    let name = match tenant.contains('_') {
+        true => tenant.replace('%', "%25").replace('_', "%5F") + "_",
+        false => tenant.to_owned(),
+    };
+    format!("{DEFINITIONS_OF_0_5}{}", name.replace('/', "_"))
+}
+
+/// Whether `key` is one of those above, or another of Tidemark's own under a prefix.
+pub fn is_own(key: &[u8]) -> bool {
+    let starts_with = |text: &str| key.starts_with(text.as_bytes());
+    match memchr::memrchr(b'/', key) {
+        Some(slash) => key[slash + 1..].starts_with(OWN_NAME.as_bytes()),
+        None => starts_with(LISTINGS) || starts_with(DEFINITIONS_OF_0_5),
+    }
+}
+
+#[test]
+fn a_prefix_is_found_again_from_its_keys() {
+    assert_eq!(record_key("/registry//"), "/registry/tidemark%collections");
+    assert_eq!(listing_key("/registry"), "tidemark_prefix:%2Fregistry%2F");
+    for prefix in ["/", "k8s/", "/team/a/", "/team_a/", "/team%2Fa/", "/größe/"] {
+        let (record, listing) = (record_key(prefix), listing_key(prefix));
+        assert_eq!(prefix_of_record(record.as_bytes()).unwrap(), prefix);
+        assert_eq!(prefix_of_listing(listing.as_bytes()).unwrap(), prefix);
+        assert!(is_own(record.as_bytes()) && is_own(listing.as_bytes()));
+    }
+    assert!(!is_own(b"/registry/clusterroles/tidemark_collections"));
+}
+
+#[test]
+fn the_keys_of_0_5_keep_their_names() {
+    let key = definitions_key_of_0_5;
+    assert_eq!(key("/registry/"), "tidemark_definitions1_registry");
+    assert_eq!(key("/team/a%"), "tidemark_definitions1_team_a%");
+    assert_eq!(key("/team_a/"), "tidemark_definitions1_team%5Fa_");
+}
