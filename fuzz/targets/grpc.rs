@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderValue, Request};
+use axum::http::{HeaderValue, Request, Version};
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
@@ -61,6 +61,9 @@ async fn answer(routes: Router, call: &Call<'_>, frame_bytes: usize) -> Answer {
     let frames = futures::stream::iter(frames.into_iter().map(Ok::<_, Infallible>));
     let method = METHODS[usize::from(call.method) % METHODS.len()];
     let request = Request::post(format!("/{method}"))
+        .version(Version::HTTP_2)
+        .header("content-type", "application/grpc")
+        .header("grpc-encoding", "gzip")
         .extension(Peer::detached(Caller::anonymous()))
         .body(Body::from_stream(frames));
     let (head, mut body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();

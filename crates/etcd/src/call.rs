@@ -17,7 +17,7 @@ use crate::access::Footprint;
 use crate::acknowledged::Write;
 use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
-use crate::grpc::{self, Reply, RequestReader, ResponseWriter};
+use crate::grpc::{self, Head, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
 use crate::route::{Route, allowed_runs};
 use crate::tally::Tally;
@@ -53,12 +53,17 @@ impl<B: Backend> Call<B> {
         front: Arc<Front<B>>,
         method: Arc<Method>,
         tally: Arc<Tally>,
+        grpc: Head,
         request: Request<Body>,
     ) -> Result<Self, Status> {
         let (mut head, body) = request.into_parts();
         let mut peer: Peer = head.extensions.remove().ok_or(Error::PermissionDenied)?;
         access::require(method.kind == Kind::Health || peer.caller.may_read())?;
-        let route = Route::of(&head.headers)?;
+        let mut route = Route::of(&head.headers)?;
+        route.deadline = grpc.deadline;
+        if let Some(deadline) = route.deadline {
+            peer.connection.cancel_answer_at(deadline);
+        }
         peer.caller.act_for(route.client);
         let is_own =
             |run| [front.backend.cluster_uptime_id(), front.backend.run_id()].contains(&run);
@@ -72,8 +77,9 @@ impl<B: Backend> Call<B> {
         {
             return Err(Error::NoLeader.into());
         }
+        let budget = front.request_budget.clone();
         let reader =
-            Some(RequestReader::new(body, front.request_budget.clone(), peer.clone()).into());
+            Some(RequestReader::new(body, grpc.announces_gzip, budget, peer.clone()).into());
         Ok(Self {
             front,
             method,

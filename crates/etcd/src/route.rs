@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
+use tokio::time::Instant;
 use tonic::Status;
 
 const HOPS: &str = "tidemark-hops";
@@ -41,6 +42,8 @@ pub struct Route {
     pub connection: Option<u64>,
     /// How many servers have passed it on.
     pub hops: u32,
+    /// When the client stops waiting.
+    pub deadline: Option<Instant>,
 }
 
 impl Route {
@@ -66,12 +69,16 @@ impl Route {
                 .contains_key(CONNECTION)
                 .then(|| number(headers, CONNECTION)),
             hops,
+            deadline: None,
         })
     }
 
     /// Adds this route to a request for the next server.
     pub fn write_to(self, headers: &mut HeaderMap) {
         headers.insert(HOPS, self.hops.into());
+        if let Some(deadline) = self.deadline {
+            crate::grpc::write_timeout(headers, deadline);
+        }
         headers.extend(
             self.client
                 .map(|client| (HeaderName::from_static(CLIENT), client.into())),

@@ -13,7 +13,7 @@ use tonic::Status;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::Reply;
+use crate::grpc::{Head, Reply, shortened};
 use crate::metrics::Kind::{self, Health, Other, Write};
 use crate::{admin, election, health, kv, lease, lock, refill, slices, waiting_line, watch};
 
@@ -120,11 +120,20 @@ impl<B: Backend> Front<B> {
         let serve = move |request: Request<Body>| async move {
             let (front, method, handler) = &*shared;
             let tally = Arc::new(method.begin());
+            let head = match Head::of(&request) {
+                Ok(head) => head,
+                Err(malformed) => {
+                    method.refusals.inc();
+                    tally.ends_with(malformed.1.code());
+                    return malformed.into_http();
+                }
+            };
             let reply = async {
                 handler(Call::admit(
                     front.clone(),
                     method.clone(),
                     tally.clone(),
+                    head,
                     request,
                 )?)
                 .await
@@ -132,7 +141,7 @@ impl<B: Backend> Front<B> {
             reply.await.unwrap_or_else(|status| {
                 method.refusals.inc();
                 tally.ends_with(status.code());
-                status.into_http()
+                shortened(status).into_http()
             })
         };
         (path, post(serve))

@@ -47,6 +47,8 @@ pub(crate) struct Wishes {
     pub deadline: Option<Instant>,
     /// The bits of the classes whose next turn it waits for.
     pub classes: u8,
+    /// When its stream is to be reset. Unlike the others, this is asked for only once.
+    pub cancel_at: Option<Instant>,
 }
 
 /// Wakes one row of an HTTP/2 connection.
@@ -102,6 +104,13 @@ impl Connection {
     /// each time that it returns `Pending`. All answers of a connection share one timer this way.
     pub fn wake_at(&self, deadline: Instant) {
         self.shared.mailbox.lock().wishes.wake_at(deadline);
+    }
+
+    /// Has the HTTP/2 answer that is being polled dropped at `deadline`, even if it is waiting for its
+    /// client to read. Its stream is reset with CANCEL, as gRPC asks. That does not say whether the
+    /// request had an effect.
+    pub fn cancel_answer_at(&self, deadline: Instant) {
+        self.shared.mailbox.lock().wishes.cancel_at = Some(deadline);
     }
 
     /// Ends this one answer at once, and frees what it holds. That takes the connection on HTTP/1.1, and

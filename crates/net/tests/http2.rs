@@ -59,6 +59,10 @@ impl tidemark_net::Service for Recorder {
 
 async fn respond(request: Request<Body>) -> Result<Response<Body>, Infallible> {
     let (head, body) = request.into_parts();
+    if head.uri.query() == Some("for-a-second") {
+        let peer: &Peer = head.extensions.get().unwrap();
+        (peer.connection).cancel_answer_at(tokio::time::Instant::now() + Duration::from_secs(1));
+    }
     Ok(Response::new(match head.uri.path() {
         "/endless" => Body::from_stream(stream::repeat(Ok::<_, Infallible>(Bytes::from(vec![
             0;
@@ -183,6 +187,23 @@ async fn an_unread_answer_goes_on_when_it_is_read_and_can_be_ended_by_itself() {
     assert_eq!(client.frames().await, [reset(1, 2)]);
     client.request(3, "/next?a=<b>", END_STREAM, &[]).await;
     assert_eq!(client.body_of(3).await, "/next?a=%3Cb%3E");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_is_cancelled_at_its_deadline_whatever_it_waits_for() {
+    let mut client = Client::connect().await;
+    let paths = [
+        "/ignore?for-a-second",
+        "/endless?for-a-second",
+        "/done?for-a-second",
+        "/ignore",
+    ];
+    for (stream, path) in (1..).step_by(2).zip(paths) {
+        client.request(stream, path, END_STREAM, &[]).await;
+    }
+    assert!(client.frames().await.iter().all(|it| it.0 != RST_STREAM));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.frames().await, [reset(1, 8), reset(3, 8)]);
 }
 
 #[tokio::test(start_paused = true)]

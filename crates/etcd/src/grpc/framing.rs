@@ -21,6 +21,9 @@ pub const PREFIX_BYTES: usize = 5;
 /// The largest message that gRPC's clients can receive.
 const MAX_RESPONSE_BYTES: usize = i32::MAX as usize;
 
+/// Clients may refuse trailers of over 8 KiB, and one byte of a message can take three there.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2 << 10;
+
 const GRPC: HeaderValue = HeaderValue::from_static("application/grpc");
 
 /// Begins a message of `length` bytes.
@@ -84,11 +87,21 @@ pub fn response(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> ht
 /// The frame that ends a response.
 pub fn trailers(outcome: Result<(), Status>) -> Frame<Bytes> {
     let mut trailers = HeaderMap::new();
-    let status = outcome.err().unwrap_or_else(|| Status::ok(""));
+    let status = outcome.map_or_else(shortened, |()| Status::ok(""));
     status
         .add_header(&mut trailers)
         .expect("a status message is percent-encoded");
     Frame::trailers(trailers)
+}
+
+/// A message may name a key, which can be far longer than clients allow for.
+pub fn shortened(status: Status) -> Status {
+    let message = status.message();
+    if message.len() <= MAX_STATUS_MESSAGE_BYTES {
+        return status;
+    }
+    let start = &message[..message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES)];
+    Status::new(status.code(), format!("{start}..."))
 }
 
 /// Bytes that keep `_claim` alive until the connection has written or discarded them.
@@ -106,4 +119,13 @@ pub fn claimed(bytes: impl Into<Bytes>, claim: impl Send + 'static) -> Bytes {
         bytes: bytes.into(),
         _claim: claim,
     })
+}
+
+#[test]
+fn trailers_fit_what_clients_allow_however_long_the_message() {
+    let frame = trailers(Err(Status::data_loss("€".repeat(20_000))));
+    let trailers = frame.trailers_ref().unwrap();
+    assert!(trailers["grpc-message"].len() < 7 << 10);
+    let status = Status::from_header_map(trailers).unwrap();
+    assert!(status.code() == tonic::Code::DataLoss && status.message().starts_with("€€"));
 }

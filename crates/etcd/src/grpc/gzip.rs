@@ -13,9 +13,7 @@ pub fn stated_length(message: &[u8]) -> Result<usize, Status> {
         .and_then(<[u8]>::last_chunk)
     {
         Some(&length) => Ok(u32::from_le_bytes(length) as usize),
-        None => Err(Status::unimplemented(
-            "tidemark: a request may be compressed only with gzip",
-        )),
+        None => Err(damaged()),
     }
 }
 
@@ -26,8 +24,10 @@ pub fn inflate(message: &[u8], length: usize) -> Result<Bytes, Status> {
     let rest = (decoder.read_exact(&mut plain)).and_then(|()| decoder.read(&mut [0]));
     match rest {
         Ok(0) if decoder.get_ref().is_empty() => Ok(plain.into()),
-        _ => Err(Status::invalid_argument(
-            "tidemark: the request is not one whole gzip member",
-        )),
+        _ => Err(damaged()),
     }
+}
+
+fn damaged() -> Status {
+    Status::internal("tidemark: the request is not one whole gzip member")
 }

@@ -5,12 +5,14 @@
 
 mod framing;
 mod gzip;
+mod head;
 mod reader;
 mod writer;
 
 pub use framing::{
     PREFIX_BYTES, Reply, accepts_zstd, announce_zstd, claimed, complete, put_compressed,
-    put_message, put_prefix,
+    put_message, put_prefix, shortened,
 };
+pub use head::{Head, write_timeout};
 pub use reader::{RequestReader, decode};
 pub use writer::{ResponseWriter, Stalls};

@@ -30,6 +30,7 @@ pub struct RequestReader {
     partial: Vec<u8>,
     /// Known once the prefix is complete.
     length: Option<usize>,
+    announces_gzip: bool,
     is_compressed: bool,
     /// A whole message that is yet to be inflated.
     compressed: Option<Bytes>,
@@ -40,12 +41,13 @@ pub struct RequestReader {
 
 impl RequestReader {
     /// Large messages count against `budget`, in bytes, for as long as any part of them lives.
-    pub fn new(body: Body, budget: Arc<Budget>, peer: Peer) -> Self {
+    pub fn new(body: Body, announces_gzip: bool, budget: Arc<Budget>, peer: Peer) -> Self {
         Self {
             body,
             unread: Bytes::new(),
             partial: Vec::new(),
             length: None,
+            announces_gzip,
             is_compressed: false,
             compressed: None,
             budget,
@@ -61,7 +63,7 @@ impl RequestReader {
             .map_err(|_| {
                 Status::deadline_exceeded("tidemark: the request did not arrive in time")
             })??
-            .ok_or_else(|| Status::invalid_argument("tidemark: the call carried no request"))
+            .ok_or_else(|| Status::internal("tidemark: the call carried no request"))
     }
 
     /// The next message, or `None` once the client has finished sending. Safe to cancel.
@@ -114,7 +116,7 @@ impl RequestReader {
             Some(length) => length,
             None => match self.take(PREFIX_BYTES).await? {
                 Some(mut prefix) => {
-                    self.is_compressed = prefix.get_u8() != 0;
+                    self.is_compressed = self.is_compression_flag(prefix.get_u8())?;
                     *self
                         .length
                         .insert(within(prefix.get_u32() as usize, max_bytes)?)
@@ -134,6 +136,19 @@ impl RequestReader {
             message = claimed(message, claim);
         }
         Ok(Some(message))
+    }
+
+    fn is_compression_flag(&self, flag: u8) -> Result<bool, Status> {
+        match flag {
+            0 => Ok(false),
+            1 if self.announces_gzip => Ok(true),
+            1 => Err(Status::internal(
+                "tidemark: a message is compressed, but the call has no grpc-encoding",
+            )),
+            _ => Err(Status::internal(format!(
+                "tidemark: a message begins with the unknown flag {flag}"
+            ))),
+        }
     }
 
     /// Exactly `length` bytes, or `None` if the body ends before the first of them.
@@ -163,7 +178,7 @@ impl RequestReader {
 
 /// Decodes a request.
 pub fn decode<M: Message + Default>(encoded: Bytes) -> Result<M, Status> {
-    M::decode(encoded).map_err(|error| Status::invalid_argument(format!("tidemark: {error}")))
+    M::decode(encoded).map_err(|error| Status::internal(format!("tidemark: {error}")))
 }
 
 fn within(length: usize, max_bytes: usize) -> Result<usize, Status> {
@@ -175,7 +190,7 @@ fn within(length: usize, max_bytes: usize) -> Result<usize, Status> {
 }
 
 fn cut_short() -> Status {
-    Status::invalid_argument("tidemark: the request ends inside a message")
+    Status::internal("tidemark: the request ends inside a message")
 }
 
 #[cfg(test)]
@@ -197,6 +212,7 @@ mod tests {
         let body = Body::from_stream(futures::stream::iter(frames));
         let mut reader = RequestReader::new(
             body,
+            true,
             Arc::new(Budget::new(0)),
             Peer::detached(tidemark_net::Caller::anonymous()),
         );
@@ -223,11 +239,8 @@ mod tests {
         assert_eq!(read(&bomb, 7), Err(tonic::Code::InvalidArgument));
         let end = bomb.len();
         bomb[end - 4..].copy_from_slice(&10_u32.to_le_bytes());
-        assert_eq!(read(&bomb, 7), Err(tonic::Code::InvalidArgument));
-        assert_eq!(
-            read(&[1, 0, 0, 0, 1, 0], 7),
-            Err(tonic::Code::Unimplemented)
-        );
+        assert_eq!(read(&bomb, 7), Err(tonic::Code::Internal));
+        assert_eq!(read(&[1, 0, 0, 0, 1, 0], 7), Err(tonic::Code::Internal));
     }
 
     #[tokio::test]
@@ -245,7 +258,7 @@ mod tests {
                 Ok::<_, Infallible>(piece)
             });
             let body = Body::from_stream(pieces);
-            let mut reader = RequestReader::new(body, budget.clone(), peer.clone());
+            let mut reader = RequestReader::new(body, true, budget.clone(), peer.clone());
             async move { reader.only(300_000).await.map(drop).map_err(|it| it.code()) }
         });
         assert_eq!(futures::future::join_all(reads).await, [Ok(()); 8]);
@@ -260,7 +273,7 @@ mod tests {
             }
             prop_assert_eq!(read(&bytes, step).unwrap(), messages);
             if let [cut @ .., _] = &bytes[..] {
-                prop_assert_eq!(read(cut, step), Err(tonic::Code::InvalidArgument));
+                prop_assert_eq!(read(cut, step), Err(tonic::Code::Internal));
             }
         }
 

@@ -225,10 +225,15 @@ fn every_key_from(start_revision: i64) -> WatchCreateRequest {
 fn framed(method: &str, request: &impl Message) -> http::Request<tonic::body::Body> {
     let message = request.encode_to_vec();
     let framed = [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat();
-    let request = http::Request::post(format!("/etcdserverpb.{method}"));
-    request
+    call_of(method)
         .body(tonic::body::Body::new(Body::from(framed)))
         .unwrap()
+}
+
+fn call_of(method: &str) -> http::request::Builder {
+    http::Request::post(format!("/etcdserverpb.{method}"))
+        .version(http::Version::HTTP_2)
+        .header("content-type", "application/grpc")
 }
 
 fn everything() -> RangeRequest {

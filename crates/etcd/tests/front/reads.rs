@@ -45,14 +45,13 @@ async fn requests_that_cannot_be_served_are_refused_by_name() {
     for (path, bytes, code) in [
         ("KV/Range", &[0, 0, 0, 0, 9, 1][..], Code::DeadlineExceeded),
         ("KV/Range", &[0, 255, 255, 255, 255], Code::InvalidArgument),
-        ("KV/Range", &[0, 0, 0, 0, 1, 255], Code::InvalidArgument),
-        ("KV/Range", &[1, 0, 0, 0, 0], Code::Unimplemented),
+        ("KV/Range", &[0, 0, 0, 0, 1, 255], Code::Internal),
+        ("KV/Range", &[1, 0, 0, 0, 0], Code::Internal),
         ("Auth/UserList", &[0, 0, 0, 0, 0], Code::Unimplemented),
     ] {
         let never_finished = futures::stream::iter([Ok::<_, Infallible>(Bytes::from(bytes))])
             .chain(futures::stream::pending());
-        let request = http::Request::post(format!("/etcdserverpb.{path}"))
-            .body(tonic::body::Body::new(Body::from_stream(never_finished)));
+        let request = call_of(path).body(tonic::body::Body::new(Body::from_stream(never_finished)));
         let response = server
             .connect("client")
             .oneshot(request.unwrap())

@@ -194,8 +194,7 @@ async fn a_watch_sends_large_values_from_where_they_lie() {
     }
     .encode_to_vec();
     let framed = [&[0, 0, 0, 0, create.len() as u8], &create[..]].concat();
-    let request = http::Request::post("/etcdserverpb.Watch/Watch")
-        .body(tonic::body::Body::new(Body::from(framed)));
+    let request = call_of("Watch/Watch").body(tonic::body::Body::new(Body::from(framed)));
     let response = server.connect("watcher").oneshot(request.unwrap()).await;
     let mut chunks = response.unwrap().into_body().into_data_stream();
 

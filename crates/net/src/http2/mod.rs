@@ -182,7 +182,8 @@ impl Driver {
                 // A reset of the stream would queue behind what the client is not reading.
                 session.peer.connection.abort();
             } else if session.streams.contains_key(&id) {
-                // gRPC clients try again after this code, and give up after CANCEL.
+                // etcd's client resumes a watch after this code, and gives it up after CANCEL. A read
+                // fails either way. Only REFUSED_STREAM is retried, and that would deny any effect.
                 session.reset(id, Reason::INTERNAL_ERROR);
             }
         }
@@ -216,12 +217,21 @@ impl Driver {
             Stage::Warned(until) => later.wake_at(until),
             Stage::Open | Stage::Closing(_) => {}
         }
+        let mut expired = Vec::new();
         for (&id, stream) in &mut session.streams {
+            match stream.wishes.cancel_at {
+                Some(deadline) if deadline <= now => expired.push(id),
+                Some(deadline) => later.wake_at(deadline),
+                None => {}
+            }
             match stream.wishes.deadline {
                 Some(deadline) if deadline <= now => stream.wake(id, &mut session.woken),
                 Some(deadline) => later.wake_at(deadline),
                 None => {}
             }
+        }
+        for id in expired {
+            session.reset(id, Reason::CANCEL);
         }
         self.earliest = later.deadline;
     }
@@ -312,8 +322,12 @@ impl Driver {
         };
         stream.is_waiting &= !has_waited;
         let pause = stream.send(id, sender);
-        stream.wishes = peer.connection.take_wishes();
-        if let Some(deadline) = stream.wishes.deadline {
+        let wishes = peer.connection.take_wishes();
+        stream.wishes = Wishes {
+            cancel_at: stream.wishes.cancel_at.or(wishes.cancel_at),
+            ..wishes
+        };
+        for deadline in [wishes.deadline, wishes.cancel_at].into_iter().flatten() {
             self.earliest = Some(
                 self.earliest
                     .map_or(deadline, |earliest| earliest.min(deadline)),

@@ -2,6 +2,7 @@
 
 mod access;
 mod chain;
+mod grpc;
 mod heavy_calls;
 mod leases;
 mod locks;
