@@ -88,9 +88,8 @@ async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
     assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
 }
 
-#[tokio::test]
-async fn the_balancer_holds_a_dial_that_comes_before_it_has_noticed_an_outage() {
-    let cluster = Cluster::start(1, 1).await;
+/// Runs the file that we ship before the cluster's one cache. Returns its address, and a client of it.
+async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
     let (cache, listen) = (&cluster.caches[0], format!("{}:7690", cluster.stores[0].ip));
     let config = Command::new(format!("{DEPLOY}/../scripts/haproxy-config"))
         .arg(&listen)
@@ -100,17 +99,47 @@ async fn the_balancer_holds_a_dial_that_comes_before_it_has_noticed_an_outage() 
     std::fs::write(&file, config.unwrap().stdout).unwrap();
     let mut haproxy = Command::new("setpriv");
     haproxy.args(["--pdeathsig", "KILL", "haproxy", "-db", "-n", "100", "-f"]);
-    let _haproxy = Process::spawn(haproxy.arg(file), &cluster.path().join("haproxy.log"));
+    let haproxy = Process::spawn(haproxy.arg(file), &cluster.path().join("haproxy.log"));
     let security = cluster.administrator.load().unwrap();
     let client = Http::new(&security, &format!("http://{listen}"));
     until("the balancer", async || {
         client.try_get("/livez").await.is_ok()
     })
     .await;
+    (haproxy, listen, client)
+}
+
+#[tokio::test]
+async fn the_balancer_holds_a_dial_that_comes_before_it_has_noticed_an_outage() {
+    let cluster = Cluster::start(1, 1).await;
+    let (_haproxy, _, client) = start_balancer(&cluster).await;
+    let cache = &cluster.caches[0];
     cache.kill();
     let mut dial = std::pin::pin!(client.try_get("/livez"));
     let early = tokio::time::timeout(Duration::from_secs(1), &mut dial).await;
     assert!(early.is_err(), "the connection was closed");
     cache.start();
     assert_eq!(dial.await.unwrap().status, 200);
+}
+
+/// The kernel's default would leave a watcher of a lost cache without events for two hours.
+#[tokio::test]
+async fn the_balancer_probes_both_sides_of_a_quiet_connection_within_seconds() {
+    let cluster = Cluster::start(1, 1).await;
+    let (_haproxy, listen, client) = start_balancer(&cluster).await;
+    let _watch = client.watch("/api/v1/pods?watch=1").await;
+    let cache = cluster.caches[0].url.replace("http://", "");
+    for side in [["src", &listen], ["dst", &cache]] {
+        until("a keepalive that is due in seconds", async || {
+            let mut ss = Command::new("ss");
+            let sockets = ss
+                .args(["-Htnop", "state", "established"])
+                .args(side)
+                .output();
+            let sockets = String::from_utf8(sockets.unwrap().stdout).unwrap();
+            (sockets.lines().filter(|it| it.contains("haproxy")))
+                .any(|it| it.contains("timer:(keepalive,") && !it.contains("min"))
+        })
+        .await;
+    }
 }
