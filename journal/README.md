@@ -63,6 +63,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time (partly superseded by scheduler and own-http2) |
 | [own-http2](own-http2.md) | A watch as a row of its connection, in an HTTP/2 server of our own |
+| [grpc-by-its-specification](grpc-by-its-specification.md) | Deadlines, and the status of a malformed call |
 | [scheduler](scheduler.md) | One place that shares the cores, the link and the memory |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
@@ -86,6 +87,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [restarts-and-writes](restarts-and-writes.md) | Failing no write that was never sent |
 | [moving-in-and-out](moving-in-and-out.md) | Founding a store from etcd, and going back |
 | [leases](leases.md) | Why renewals go through the log |
+| [locks-in-front-of-etcd](locks-in-front-of-etcd.md) | Why a cache runs Lock and Campaign itself |
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |
 | [checker](checker.md) | Checking every byte of a fleet's answers with no clock |

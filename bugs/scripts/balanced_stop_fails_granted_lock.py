@@ -1,6 +1,6 @@
 """Right: a Lock that an etcd member of the cluster grants is granted to its caller at the cache (etcd-api.md: Writes during a restart).
 
-A Lock waits at a cache that names a TCP balancer over three etcd members (DIRECT=1: the members). The member that has the call is sent
+A Lock waits at a cache that names a TCP balancer over three etcd members (DIRECT=1: the members). The member that the call watches is sent
 SIGTERM, on which etcd lets running calls finish, and the holder unlocks. CONTROL=1 leaves the signal out.
 """
 
@@ -12,9 +12,9 @@ from etcdrig import SIDE, Kv, etcd, launch
 PROXY, LOCK = BASE + 3, "/v3lockpb.Lock/Lock"
 
 
-def has_lock_call(port):
+def watch_streams(port):
     lines = get(port, "/metrics")[1].decode().splitlines()
-    return any(it.startswith('grpc_server_started_total{grpc_method="Lock"') and not it.endswith(" 0") for it in lines)
+    return sum(float(it.split()[-1]) for it in lines if it.startswith('grpc_server_started_total{grpc_method="Watch"'))
 
 
 def check(rig):
@@ -31,10 +31,13 @@ def check(rig):
     first = Kv(ports[0])
     holder, waiter = (first.call("Lease/LeaseGrant", f1=600)[2] for _ in range(2))
     first.put(f"/l/{holder:x}", "", holder)
+    before = {it: watch_streams(it) for it in ports}
     waiting = ThreadPoolExecutor().submit(Kv(SIDE).call, LOCK, f1="/l", f2=waiter)
     keys = lambda kv: kv.call("KV/Range", f1="/l/", f2="/l0")[4]
     need(until(lambda: keys(first) == 2, 10), "the call does not wait")
-    busy = next(it for it in ports if has_lock_call(it))
+    watched = lambda: [it for it in ports if watch_streams(it) > before[it]]
+    need(until(watched, 10), "the call watches no member")
+    busy = watched()[0]
     other = Kv(next(it for it in ports if it != busy))
     if not os.environ.get("CONTROL"):
         members[ports.index(busy)].terminate()

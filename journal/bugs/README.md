@@ -70,7 +70,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [A passed-on watch resumes past the rest of a revision](passed_on_resume_skips_rest_of_revision.md) (**open**)
-- [In front of etcd, a cancelled Lock call can give a lock two holders](cancelled_lock_at_etcd_frees_holder.md) (**open**)
+- [In front of etcd, a cancelled Lock call could give a lock two holders](cancelled_lock_at_etcd_frees_holder.md)
 - [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md) (**open**)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
@@ -210,6 +210,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Outage or memory
 
 - [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md) (**open**)
+- [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
+- [In front of etcd, a cancelled Lock call left its key](cancelled_lock_leaves_key.md)
 - [Behind a balancer, a Lock call failed that a stopping etcd member had granted](balanced_stop_fails_granted_lock.md)
 - [Lock calls that had waited at a cache left their connections open](lock_waiters_leak_connections.md)
 - [When a proxy went back to its first etcd member, a granted Lock call failed](failback_fails_granted_lock.md)
@@ -394,6 +396,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md) (**open**)
 - [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md)
 - [A second export of a read-only store could fail, and blame its writers](second_export_blames_writers.md)
+- [A gRPC call outlived its deadline](grpc_deadline_is_ignored.md)
 - [Replacing the authority failed the Lock calls that waited at a cache](rotation_fails_lock_waiters.md)
 - [Seventeen statements of the manual contradicted others](pages_that_contradicted_each_other.md)
 - [The manual's restore failed as the service's user](restore_cannot_make_directory.md)

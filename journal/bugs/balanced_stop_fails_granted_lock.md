@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below is superseded: in front of etcd a cache now [runs the call itself](../locks-in-front-of-etcd.md). The tests remain.
+
 **Found by** a model tester of [the fix for a proxy that fails back](failback_fails_granted_lock.md), which left it. No release has it.
 
 **How it showed.** A TCP balancer stood before three etcd members. The one with a waiting Lock got SIGTERM, and granted it 1.5 s later. The call failed, and its key held the lock.

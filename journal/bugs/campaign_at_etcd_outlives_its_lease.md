@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below is superseded: in front of etcd a cache now [runs the call itself](../locks-in-front-of-etcd.md). The tests remain.
+
 **Found by** a model tester of the etcd API, by reading.
 
 **How it showed.** A second candidate waited at a cache. Its lease was revoked, and then the leader's. Its Campaign succeeded, with a key that did not exist.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below is superseded: in front of etcd a cache now [runs the call itself](../locks-in-front-of-etcd.md). The tests remain.
+
 **Found by** a model tester of [the check of who has answered](balancer_leads_writes_to_stray_etcd.md), which caused it. No release has it.
 
 **How it showed.** A Lock waited at a backup member behind HAProxy in `mode http`, and the first member came back healthy. The call failed when its turn came, and its key held the lock until its lease ended.

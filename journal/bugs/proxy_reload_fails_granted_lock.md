@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below is superseded: in front of etcd a cache now [runs the call itself](../locks-in-front-of-etcd.md). The tests remain.
+
 **Found by** a model tester of the latest fixes.
 
 **How it showed.** A Lock waited at a cache that reached etcd through HAProxy in `mode http`. HAProxy was reloaded with `-sf`, and etcd ran throughout. When etcd granted the lock, the cache answered with an error. The key stayed, and held the lock on the caller's lease. It showed in 5 of 5 runs. Campaign takes the same path, and was not run.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below is superseded: in front of etcd a cache now [runs the call itself](../locks-in-front-of-etcd.md). The tests remain.
+
 **Found by** a model tester of [the fix that asks for a granted lock again](proxy_reload_fails_granted_lock.md), which caused it.
 
 **How it showed.** A Lock with lease 0 waited at a cache while the HTTP/2 proxy before etcd was reloaded. 15 s after its turn it still waited, and the line had two keys.

@@ -3,8 +3,8 @@
 use prost::Message;
 use tidemark_history::{KeyRange, Record, Revision};
 use tidemark_kv::query::{header, key_value};
+use tidemark_proto::etcdserverpb::Compare;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
-use tidemark_proto::etcdserverpb::{Compare, RangeRequest, RangeResponse};
 use tidemark_proto::v3electionpb::{
     CampaignRequest, CampaignResponse, LeaderKey, LeaderRequest, LeaderResponse, ProclaimRequest,
     ProclaimResponse, ResignRequest, ResignResponse,
@@ -16,59 +16,32 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Reply, ResponseWriter};
-use crate::lock::lease_to_pass_on;
 use crate::pass_on::{ended, ended_by};
-use crate::waiting_line::{self, Changes};
+use crate::waiting_line::{self, Candidate, Changes};
 
 /// The piece in which an Observe stream leaves.
 const CHUNK_BYTES: usize = 4 << 10;
-const RANGE: &str = "/etcdserverpb.KV/Range";
 
 pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
-    let mut request: CampaignRequest = call.request().await?;
+    let request: CampaignRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
-    let line = waiting_line::authorize(&call, &request.name)?;
-    let memory = waiting_line::admit(&call, request.encoded_len()).await?;
-    request.lease = lease_to_pass_on(&call, request.lease).await?;
-    let front = call.front.clone();
-    let campaigning = call.ask_until_interrupted(request, async move |store, request| {
-        let place =
-            waiting_line::acquire(front, store, memory, line, request.lease, request.value).await?;
-        let leader = LeaderKey {
-            name: request.name,
+    let candidate = Candidate {
+        line: waiting_line::authorize(&call, &request.name)?,
+        lease: request.lease,
+        value: request.value.clone(),
+        memory: waiting_line::admit(&call, request.encoded_len()).await?,
+    };
+    let name = request.name.clone();
+    waiting_line::serve(call, request, candidate, |place| CampaignResponse {
+        header: Some(place.header),
+        leader: Some(LeaderKey {
+            name,
             key: place.key,
             rev: place.created.0,
             lease: place.lease,
-        };
-        Ok(CampaignResponse {
-            header: None,
-            leader: Some(leader),
-        })
-    });
-    let elected = campaigning.await?;
-    if let Authority::Upstream(upstream) = &call.front.authority
-        && !call.front.backend.names_history()
-        && let Some(leader) = &elected.leader
-    {
-        confirm(&call, &**upstream, leader).await?;
-    }
-    call.reply(elected).await
-}
-
-/// etcd elects a candidate once the keys ahead of it are gone, even if its own has gone too.
-async fn confirm<B: Backend>(
-    call: &Call<B>,
-    upstream: &dyn Upstream,
-    leader: &LeaderKey,
-) -> Result<(), Status> {
-    let request = RangeRequest {
-        key: leader.key.clone(),
-        keys_only: true,
-        ..RangeRequest::default()
-    };
-    let found: RangeResponse = call.ask_upstream(upstream, RANGE, request).await?;
-    let is_there = found.kvs.iter().any(|it| it.create_revision == leader.rev);
-    is_there.then_some(()).ok_or_else(waiting_line::expired)
+        }),
+    })
+    .await
 }
 
 pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
@@ -165,12 +138,18 @@ async fn announce_leaders<B: Backend>(
         front.backend.barrier().await?;
         let view = front.view();
         let Some(mut leader) = waiting_line::holder(&view, line).await else {
-            let mut candidates = Changes::after(front, &view, line.clone());
+            let mut candidates =
+                Changes::after(front, view.identity, view.revision(), line.clone());
             drop(view);
             writer.unless_abandoned(candidates.next()).await?;
             continue;
         };
-        let mut changes = Changes::after(front, &view, KeyRange::key(&leader.key));
+        let mut changes = Changes::after(
+            front,
+            view.identity,
+            view.revision(),
+            KeyRange::key(&leader.key),
+        );
         let mut revision = view.revision();
         drop(view);
         loop {

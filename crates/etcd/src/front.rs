@@ -111,6 +111,16 @@ impl<B: Backend> Front<B> {
         matches!(self.authority, Authority::Upstream(_))
     }
 
+    /// A cache's upstream, unless the store behind it is known to be one of ours.
+    pub fn upstream_if_etcd(&self) -> Option<Arc<dyn Upstream>> {
+        match &self.authority {
+            Authority::Upstream(upstream) if !self.backend.names_history() => {
+                Some(upstream.clone())
+            }
+            _ => None,
+        }
+    }
+
     /// Who takes a call of this `kind` in place of this member, if it cannot now.
     pub fn substitutes(&self, kind: Kind) -> Option<Arc<dyn Upstream>> {
         match &self.authority {

@@ -3,6 +3,9 @@
 //! A key alone does not show whether its caller holds the lock or has failed. So a call that has to
 //! wait writes a *mark* in the revision of its key, and deletes the mark before it reports success.
 //! Nobody relies on a key that still has its mark, so any member may delete the two.
+//!
+//! In front of etcd nothing sweeps, because a client at etcd itself can take a key over without
+//! writing it. There a mark only lets a retry that is cancelled give up the place.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -2,8 +2,12 @@
 //!
 //! Each caller puts the key `NAME/LEASE` on its own lease, and the key that was created first is
 //! the holder's. etcd's Go client does the same for itself, so the two kinds of caller exclude each
-//! other. Only members run this code; a cache passes the calls on.
+//! other. A cache passes the calls on to a member of ours, which notices if the cache fails. In front
+//! of etcd it runs them itself, since etcd deletes a key whenever a call on its lease is cancelled.
 
+mod at_etcd;
+mod at_member;
+mod line_store;
 mod marks;
 mod takeover;
 mod waiter;
@@ -11,24 +15,30 @@ mod waiter;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_history::{Cursor, Flow, Indexes, KeyRange, Record, Revision, View};
+use prost::Message;
+use tidemark_history::{Cursor, Flow, HistoryId, Indexes, KeyRange, Record, Revision, View};
 use tidemark_kv::{Error, TxnOutcome, validate};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest,
+    Compare, DeleteRangeRequest, PutRequest, RequestOp, ResponseHeader, TxnRequest,
 };
-use tonic::Status;
+use tonic::{Code, Status};
 
+use self::at_etcd::AtEtcd;
+use self::at_member::AtMember;
 pub use self::marks::start_sweeping;
-pub use self::takeover::write_key_if_taken_over;
-pub use self::waiter::acquire;
+pub use self::takeover::{pass_on_with_added_write, write_key_if_taken_over};
+pub use self::waiter::Candidate;
+use self::waiter::acquire;
 use crate::backend::{Backend, Store};
 use crate::budget::Claim;
-use crate::call::Call;
+use crate::call::{Call, Headed};
 use crate::front::Front;
+use crate::grpc::Reply;
 
+const TXN: &str = "/etcdserverpb.KV/Txn";
 /// What a waiting call is charged among the watches, beyond its request.
 const WAITING_BYTES: usize = 4 << 10;
 /// At a cache it also holds a stream upstream. This lets 4,096 wait.
@@ -41,6 +51,44 @@ pub struct Place {
     pub key: Bytes,
     pub lease: i64,
     pub created: Revision,
+    /// Of a revision at which the key was first. Each holder's is higher than the last one's.
+    pub header: ResponseHeader,
+}
+
+/// Answers a Lock or Campaign once its `candidate` is first in line.
+pub async fn serve<B: Backend, A: Headed>(
+    mut call: Call<B>,
+    request: impl Message + 'static,
+    candidate: Candidate,
+    answer: impl FnOnce(Place) -> A,
+) -> Reply {
+    if let Some(upstream) = call.front.upstream_if_etcd() {
+        // The place has to be given up after the deadline too.
+        call.route.deadline = None;
+        let call = Arc::new(call);
+        let store = AtEtcd {
+            call: call.clone(),
+            upstream,
+        };
+        return call.reply(answer(acquire(store, candidate).await?)).await;
+    }
+    let front = call.front.clone();
+    let waiting = call.ask_until_interrupted(request, async move |store, _| {
+        acquire(AtMember::new(front, store), candidate)
+            .await
+            .map(answer)
+    });
+    let answer = waiting.await?;
+    call.reply(answer).await
+}
+
+/// Whether a write that ended in `failure` may have been committed, or may be yet.
+fn may_have_been_committed(failure: &Status) -> bool {
+    use Code::{Cancelled, DeadlineExceeded, Internal, Unavailable, Unknown};
+    matches!(
+        failure.code(),
+        Unavailable | Cancelled | DeadlineExceeded | Unknown | Internal
+    ) && !Error::NoLeader.is(failure)
 }
 
 /// What follows `NAME/` in the key of a caller with this lease.
@@ -50,7 +98,7 @@ fn key_suffix(lease: i64) -> String {
 }
 
 /// What a caller is told whose lease ended while it waited.
-pub fn expired() -> Status {
+fn expired() -> Status {
     Status::unknown("mutex: session is expired")
 }
 
@@ -118,7 +166,7 @@ async fn highest<I: Indexes>(
     }
 }
 
-/// The changes to some keys, after a view.
+/// The changes to some keys, after a revision.
 pub struct Changes<I: Indexes> {
     cursor: Cursor<I>,
     keys: KeyRange,
@@ -127,11 +175,12 @@ pub struct Changes<I: Indexes> {
 impl<I: Indexes> Changes<I> {
     pub fn after<B: Backend<Indexes = I>>(
         front: &Front<B>,
-        view: &View<I>,
+        identity: HistoryId,
+        revision: Revision,
         keys: KeyRange,
     ) -> Self {
-        let is_same = |latest: &View<I>| latest.identity == view.identity;
-        let cursor = (front.backend.history()).watch_keys(&keys, view.revision(), is_same);
+        let is_same = |latest: &View<I>| latest.identity == identity;
+        let cursor = (front.backend.history()).watch_keys(&keys, revision, is_same);
         Self { cursor, keys }
     }
 

@@ -2,15 +2,19 @@
 //!
 //! Go's `concurrency` package creates `NAME/LEASE`, or only reads it if it exists. A failed call may
 //! have left that key, and is then yet to delete it, or its [mark](super::marks) has it evicted. Neither
-//! happens to a key that has been written since, so the member adds that write.
+//! happens to a key that has been written since, so that write is added: by the member, or by a cache
+//! in front of etcd.
 
 use bytes::Bytes;
 use tidemark_history::Revision;
 use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, RequestOp, TxnRequest, TxnResponse};
 
-use super::{created_at, key_suffix};
+use super::{TXN, created_at, key_suffix};
+use crate::backend::{Backend, Upstream};
+use crate::call::Call;
+use crate::grpc::Reply;
 
 /// If `request` joins a line, puts a write of its key first in its failure branch, and returns true.
 pub fn write_key_if_taken_over(request: &mut TxnRequest) -> bool {
@@ -25,6 +29,20 @@ pub fn write_key_if_taken_over(request: &mut TxnRequest) -> bool {
     }));
     request.failure.insert(0, RequestOp { request: rewrite });
     true
+}
+
+/// Passes on a request to which [`write_key_if_taken_over`] has added, and leaves that out of the answer.
+pub async fn pass_on_with_added_write<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    request: TxnRequest,
+) -> Reply {
+    let _turn = call.front.reading_writes.take(&call.peer, 1).await?;
+    let mut answer: TxnResponse = call.ask_upstream(upstream, TXN, request).await?;
+    if !answer.succeeded && !answer.responses.is_empty() {
+        answer.responses.remove(0);
+    }
+    call.reply(answer).await
 }
 
 /// Only Go's very requests count. Any other read could select or sort by what the added write changes.

@@ -1,13 +1,12 @@
 //! One call's way through a line, and out of it if its caller is not told that it is first.
 //!
 //! Several calls can share a lease, and so a key: a retry, or a holder that asks again. They may run
-//! on different members, so they agree through the key alone. The call that created it deletes it
+//! on different servers, so they agree through the key alone. The call that created it deletes it
 //! only if nobody has written it since. Any other call writes it just before it reports success, and
-//! deletes it only while it has its [mark](super::marks). A client that [takes it over](super::takeover)
-//! writes it too. So a key that a caller relies on is never deleted. If the member fails, the mark lets
-//! the others delete the key.
+//! deletes it only while it has its [mark](super::marks) and is not first. A client that
+//! [takes it over](super::takeover) writes it too. So a key that a caller relies on is never deleted.
 
-use std::sync::Arc;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,51 +15,58 @@ use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest};
+use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest, TxnRequest};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use tonic::{Code, Status};
+use tonic::Status;
 
+use super::line_store::{Keys, LineStore, Position};
 use super::marks::mark_of;
 use super::{
-    Changes, Place, branch, created_at, delete, expired, just_ahead, key_suffix, put, run,
+    Place, branch, created_at, delete, expired, key_suffix, may_have_been_committed, put,
     transaction, written_at,
 };
-use crate::backend::{Backend, Store};
 use crate::budget::Claim;
-use crate::front::Front;
 
 /// As in etcd, a caller that brings no lease gets one of this length, which nobody renews.
 const DEFAULT_TTL_SECONDS: i64 = 60;
-/// The caller hears of a timeout as for any write. The call itself goes on waiting for the outcome.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Between attempts while the store has no leader.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A server that is stopping ends with its last call, so an interrupted call first has so long to
+/// give up its place.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
-/// Joins `line`, or keeps the place that `lease` has there, and returns once it is first. If this
+/// What a Lock or Campaign asks for.
+pub struct Candidate {
+    pub line: KeyRange,
+    /// Zero asks for a new one.
+    pub lease: i64,
+    pub value: Bytes,
+    /// Held until the call has left the line.
+    pub memory: Claim,
+}
+
+/// Joins the line, or keeps the place that the lease has there, and returns once it is first. If this
 /// future fails or is dropped, the place is given up.
-pub async fn acquire<B: Backend>(
-    front: Arc<Front<B>>,
-    store: Arc<dyn Store>,
-    memory: Claim,
-    line: KeyRange,
-    mut lease: i64,
-    value: Bytes,
-) -> Result<Place, Status> {
+pub async fn acquire(store: impl LineStore, candidate: Candidate) -> Result<Place, Status> {
+    let Candidate {
+        line,
+        mut lease,
+        value,
+        memory,
+    } = candidate;
     if lease == 0 {
         let request = LeaseGrantRequest {
             ttl: DEFAULT_TTL_SECONDS,
             id: 0,
         };
-        lease = store.lease_grant(request).await?.id;
+        lease = store.grant(request).await?;
     }
-    let key = Bytes::from([&line.start[..], key_suffix(lease).as_bytes()].concat());
+    let own = Bytes::from([&line.start[..], key_suffix(lease).as_bytes()].concat());
+    let mark = mark_of(&own);
     let waiter = Waiter {
-        mark: mark_of(&key),
-        key,
-        front,
         store,
-        line,
+        keys: Keys { line, own, mark },
         lease,
         value,
     };
@@ -76,47 +82,47 @@ pub async fn acquire<B: Backend>(
     Ok(place)
 }
 
-struct Waiter<B> {
-    front: Arc<Front<B>>,
-    store: Arc<dyn Store>,
-    line: KeyRange,
-    key: Bytes,
-    mark: Option<Bytes>,
+struct Waiter<S> {
+    store: S,
+    keys: Keys,
     lease: i64,
     value: Bytes,
 }
 
 #[derive(Clone, Copy)]
 struct Joined {
-    /// The key was in line at this revision, which this member has published.
+    /// The key was in line at this revision.
     revision: Revision,
     is_creator: bool,
 }
 
+/// What to assume of a write whose outcome is unknown.
+const PERHAPS_JOINED: Joined = Joined {
+    revision: Revision(i64::MAX),
+    is_creator: false,
+};
+
 /// A write that goes on when the wait for it is given up.
 type Joining<'a> = Shared<BoxFuture<'a, Result<Joined, Status>>>;
 
-impl<B: Backend> Waiter<B> {
+impl<S: LineStore> Waiter<S> {
     async fn run(
         &self,
         mut tell: oneshot::Sender<Result<Place, Status>>,
         acknowledged: oneshot::Receiver<()>,
     ) {
-        let delay = self.store.delay_stop();
         let mut joining = None;
-        let outcome = tokio::select! {
+        let (outcome, is_interrupted) = tokio::select! {
             biased;
-            () = tell.closed() => Err(Status::cancelled("tidemark: the caller stopped waiting")),
-            () = delay.stopping.cancelled() => Err(Error::Stopped.into()),
-            outcome = self.get_to_the_front(&mut joining) => outcome,
+            () = tell.closed() => (Err(Status::cancelled("tidemark: the caller stopped waiting")), false),
+            status = self.store.interruption() => (Err(status), true),
+            outcome = self.get_to_the_front(&mut joining) => (outcome, false),
         };
+        let mut leaving = pin!(self.leave_after(joining));
+        let has_left = is_interrupted && timeout(TIME_TO_LEAVE, &mut leaving).await.is_ok();
         _ = tell.send(outcome);
-        if acknowledged.await.is_err()
-            && let Some(joining) = joining
-            && let Ok(joined) = joining.await
-        {
-            let shutdown = &self.front.shutdown;
-            shutdown.run_until_cancelled(self.leave(joined)).await;
+        if !has_left && acknowledged.await.is_err() {
+            leaving.await;
         }
     }
 
@@ -127,21 +133,26 @@ impl<B: Backend> Waiter<B> {
         loop {
             let was_in_line = latest.is_some();
             let joining = latest.insert(self.join().boxed().shared()).clone();
-            let joined = timeout(JOIN_TIMEOUT, joining).await;
+            let joined = timeout(S::JOIN_TIMEOUT, joining).await;
             let joined = match joined.or(Err(Error::Timeout))? {
                 Err(status) if was_in_line && Error::LeaseNotFound.is(&status) => Err(expired()),
                 joined => joined,
             }?;
-            match self.wait_until_first(joined).await {
-                Some(created) if self.claim(joined, created).await? => {
+            let position = self.wait_until_first_or_deleted(joined).await;
+            let is_marked = position.mark.is_some();
+            match position.own.filter(|own| own.created <= joined.revision) {
+                Some(own) if self.claim(joined, own.created, is_marked).await? => {
                     return Ok(Place {
-                        key: self.key.clone(),
+                        key: self.keys.own.clone(),
                         lease: self.lease,
-                        created,
+                        created: own.created,
+                        header: position.header,
                     });
                 }
                 // A client has deleted the key.
-                None if joined.is_creator && self.is_marked() => return Err(expired()),
+                None if joined.is_creator && is_marked && position.own.is_none() => {
+                    return Err(expired());
+                }
                 // The call that created the key may have given up, or this one was taken for gone.
                 _ => {}
             }
@@ -149,122 +160,136 @@ impl<B: Backend> Waiter<B> {
     }
 
     async fn join(&self) -> Result<Joined, Status> {
-        let is_absent = created_at(self.key.clone(), Revision(0));
-        let marking = self.mark.clone().map(|mark| {
+        let Keys { line, own, mark } = &self.keys;
+        let is_absent = created_at(own.clone(), Revision(0));
+        let marking = mark.clone().map(|mark| {
             let line_is_empty = Compare {
-                range_end: self.line.end.clone().unwrap_or_default(),
-                ..created_at(self.line.start.clone(), Revision(0))
+                range_end: line.end.clone().unwrap_or_default(),
+                ..created_at(line.start.clone(), Revision(0))
             };
-            let put = put(mark, self.key.clone(), self.lease);
+            let value = S::MARKS_ARE_SWEPT.then(|| own.clone());
+            let put = put(mark, value.unwrap_or_default(), self.lease);
             Request::RequestTxn(branch([line_is_empty], self.unmarking(), [put]))
         });
         let request = transaction([is_absent], [self.writing()].into_iter().chain(marking))?;
         let outcome = self.store.patient_txn(request).await?;
-        let (history, revision) = (self.front.backend.history(), outcome.revision);
-        history.wait_until(|view| view.revision() >= revision).await;
         Ok(Joined {
-            revision,
+            revision: outcome.revision,
             is_creator: outcome.succeeded,
         })
     }
 
-    /// Returns the revision that created the key, or `None` if it has been deleted.
-    async fn wait_until_first(&self, joined: Joined) -> Option<Revision> {
-        let front = &*self.front;
-        // Whether a barrier has passed since this member last saw a key ahead.
-        let mut is_proven = false;
+    async fn wait_until_first_or_deleted(&self, joined: Joined) -> Position {
+        let mut seems_first = false;
         loop {
-            let view = front.view();
-            let created = view.head.get(&self.key)?.create_revision;
-            if created > joined.revision {
-                return None;
+            let position = self.position(joined, seems_first).await;
+            let is_deleted = position.own.is_none_or(|it| it.created > joined.revision);
+            seems_first = position.ahead.is_none();
+            // A member that lags could find a key first although its lease has ended since.
+            if is_deleted || seems_first && position.is_current {
+                return position;
             }
-            let Some(ahead) = just_ahead(&view, &self.line, created).await else {
-                if is_proven {
-                    return Some(created);
-                }
-                drop(view);
-                // A member that lags could find a key first although its lease has ended since.
-                is_proven = front.backend.barrier().await.is_ok();
-                if !is_proven {
-                    sleep(RETRY_PAUSE).await;
-                }
-                continue;
-            };
-            is_proven = false;
-            let mut of_ahead = Changes::after(front, &view, KeyRange::key(&ahead.key));
-            let mut of_own = Changes::after(front, &view, KeyRange::key(&self.key));
-            drop((view, ahead));
-            tokio::select! {
-                biased;
-                _ = of_ahead.next() => {}
-                _ = of_own.next() => {}
+            if !seems_first {
+                self.store.changed(&self.keys, &position).await;
+            }
+        }
+    }
+
+    /// Asks until the store answers, so that a call keeps its place through an outage.
+    async fn position(&self, joined: Joined, must_be_current: bool) -> Position {
+        loop {
+            let reading = (self.store).position(&self.keys, joined.revision, must_be_current);
+            match reading.await {
+                Ok(position) => return position,
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
     }
 
     fn writing(&self) -> Request {
-        put(self.key.clone(), self.value.clone(), self.lease)
+        put(self.keys.own.clone(), self.value.clone(), self.lease)
     }
 
     fn unmarking(&self) -> Option<Request> {
-        self.mark.clone().map(delete)
+        self.keys.mark.clone().map(delete)
     }
 
-    fn is_marked(&self) -> bool {
-        let view = self.front.view();
-        (self.mark.as_ref()).is_some_and(|mark| view.head.get(mark).is_some())
-    }
-
-    /// Keeps the key's creator and the other members from deleting it. Returns false if the key is
-    /// gone already.
-    async fn claim(&self, joined: Joined, created: Revision) -> Result<bool, Status> {
-        if joined.is_creator && !self.is_marked() {
-            // Key and mark are evicted together, so the key must be looked at second.
-            let view = self.front.view();
-            return Ok((view.head.get(&self.key)).is_some_and(|it| it.create_revision == created));
+    /// Keeps the key's creator and the members from deleting it. Returns false if the key is gone already.
+    async fn claim(
+        &self,
+        joined: Joined,
+        created: Revision,
+        is_marked: bool,
+    ) -> Result<bool, Status> {
+        if joined.is_creator && !is_marked {
+            return Ok(true);
         }
+        let is_there = created_at(self.keys.own.clone(), created);
+        let writing = (!joined.is_creator).then(|| self.writing());
+        let operations = writing.into_iter().chain(self.unmarking());
+        self.insist_on(transaction([is_there], operations)?).await
+    }
+
+    /// Repeats `request` until it is committed or refused for good, and returns whether its conditions
+    /// held. To give up sooner could leave a key that nobody deletes.
+    async fn insist_on(&self, request: TxnRequest) -> Result<bool, Status> {
         loop {
-            let is_there = created_at(self.key.clone(), created);
-            let writing = (!joined.is_creator).then(|| self.writing());
-            let operations = writing.into_iter().chain(self.unmarking());
-            match run(&*self.store, [is_there], operations).await {
-                // Had the write taken effect, a failure here would leave a key that nobody deletes.
-                Err(status) if status.code() == Code::Unavailable => sleep(RETRY_PAUSE).await,
+            match self.store.txn(request.clone()).await {
+                Err(status)
+                    if may_have_been_committed(&status)
+                        || Error::NoLeader.is(&status)
+                        || Error::TooManyRequests.is(&status) =>
+                {
+                    sleep(RETRY_PAUSE).await
+                }
                 outcome => return Ok(outcome?.succeeded),
             }
         }
     }
 
-    /// Deletes the key unless a caller may rely on it, however long the store has no leader.
-    async fn leave(&self, joined: Joined) {
-        while let Some(conditions) = self.conditions_to_leave(joined) {
-            let operations = [delete(self.key.clone())]
-                .into_iter()
-                .chain(self.unmarking());
-            let outcome = run(&*self.store, conditions, operations).await;
-            if outcome.is_ok_and(|outcome| outcome.succeeded) {
-                return;
+    /// Waits for the outcome of the last write that joined the line, and undoes it.
+    async fn leave_after(&self, joining: Option<Joining<'_>>) {
+        let Some(joining) = joining else {
+            return;
+        };
+        let joined = match joining.await {
+            Ok(joined) => joined,
+            Err(status) if may_have_been_committed(&status) => PERHAPS_JOINED,
+            Err(_) => return,
+        };
+        let leaving = async {
+            if let Some(request) = self.leaving(joined).await
+                && let Err(status) = self.insist_on(request).await
+            {
+                tracing::warn!(%status, "a call could not give up its place in the line for a lock");
             }
-            sleep(RETRY_PAUSE).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.store.stopped() => {}
+            () = leaving => {}
         }
     }
 
-    /// `None` if the key is gone, or has to stay.
-    fn conditions_to_leave(&self, joined: Joined) -> Option<Vec<Compare>> {
-        let view = self.front.view();
-        let own = view.head.get(&self.key)?;
-        if own.mod_revision > joined.revision {
-            return None;
+    /// The transaction that deletes the key unless a caller may rely on it. `None` if it is sure to stay.
+    async fn leaving(&self, joined: Joined) -> Option<TxnRequest> {
+        let Keys { own, mark, .. } = &self.keys;
+        let deleting = [delete(own.clone())].into_iter().chain(self.unmarking());
+        if joined.is_creator {
+            let own_mark = mark.clone().map(|mark| written_at(mark, joined.revision));
+            let tidying =
+                own_mark.map(|it| Request::RequestTxn(branch([it], self.unmarking(), [])));
+            return Some(branch(
+                [written_at(own.clone(), joined.revision)],
+                deleting,
+                tidying,
+            ));
         }
-        let mut conditions = vec![written_at(self.key.clone(), own.mod_revision)];
-        if !joined.is_creator {
-            let mark = self.mark.clone()?;
-            if view.head.get(&mark)?.mod_revision != own.mod_revision {
-                return None;
-            }
-            conditions.push(written_at(mark, own.mod_revision));
-        }
-        Some(conditions)
+        let position = self.position(joined, false).await;
+        let written = position.own?.written;
+        // A client at etcd itself may have taken over a marked key, and hold the lock.
+        let is_unused = position.mark?.written == written && position.ahead.is_some();
+        let unchanged = [own.clone(), mark.clone()?].map(|key| written_at(key, written));
+        (is_unused && written <= joined.revision).then(|| branch(unchanged, deleting, []))
     }
 }

@@ -14,7 +14,8 @@ use tower::ServiceExt;
 
 use crate::harness::*;
 
-/// Makes a `call` at a cache that takes the store for etcd. The proxy holds `method` until `fault` is over.
+/// Makes a `call` at a cache that takes the store for etcd. The proxy holds what the cache sends for it
+/// by `method` until `fault` is over.
 async fn held_during<T>(
     cluster: &mut Cluster,
     method: &'static str,
@@ -26,6 +27,8 @@ async fn held_during<T>(
     let behind = cluster.stores[0].patient_etcd().channel;
     start_cache_behind(cluster, &[], move |request| match request.uri().path() {
         path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        // The cache makes transactions of its own too.
+        _ if !request.headers().contains_key("tidemark-client") => Continue(request),
         path if path.ends_with(method) && !over.is_cancelled() => {
             held.notify_one();
             let (over, behind) = (over.clone().cancelled_owned(), behind.clone());
@@ -73,7 +76,7 @@ async fn a_lock_that_was_granted_meanwhile_reaches_its_caller() {
         lease: cluster.stores[0].etcd().grant(600).await,
     };
     let lock = async |cache: Etcd| LockClient::new(cache.channel).lock(request).await;
-    let locked = held_during(&mut cluster, "/Lock", lock, Node::restart).await;
+    let locked = held_during(&mut cluster, "/Txn", lock, Node::restart).await;
     let key = locked.unwrap().into_inner().key;
     let (line, _) = cluster.stores[0].etcd().list("/mutex/").await;
     assert_eq!(Vec::from_iter(line.into_iter().map(|it| it.key)), [key]);
@@ -102,6 +105,6 @@ async fn a_lock_without_a_lease_does_not_wait_behind_its_own_key() {
             () = until("the lock", has_two_keys) => panic!("the call has two keys"),
         }
     };
-    let locked = held_during(&mut cluster, "/Lock", lock, Node::restart).await;
+    let locked = held_during(&mut cluster, "/Txn", lock, Node::restart).await;
     assert!(locked.is_ok(), "{locked:?}");
 }

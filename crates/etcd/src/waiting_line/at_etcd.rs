@@ -1,0 +1,216 @@
+//! A line as a cache in front of etcd sees it. Its keys may lie outside the cache's prefix.
+//!
+//! Only linearizable transactions decide anything. A watch merely says when to look again, so one
+//! that breaks or falls silent costs time and nothing else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidemark_history::Revision;
+use tidemark_kv::Error;
+use tidemark_net::held_open;
+use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::response_op::Response;
+use tidemark_proto::etcdserverpb::watch_client::WatchClient;
+use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
+use tidemark_proto::etcdserverpb::{
+    LeaseGrantRequest, LeaseGrantResponse, RangeRequest, TxnRequest, TxnResponse,
+    WatchCreateRequest, WatchRequest,
+};
+use tokio::time::sleep;
+use tonic::Status;
+use tonic::transport::Channel;
+
+use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
+use super::{TXN, branch, may_have_been_committed, written_at};
+use crate::backend::{Backend, Upstream};
+use crate::call::Call;
+use crate::route::Route;
+
+const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
+/// Enough to outlast the loss of one member, and of the connection to the next.
+const JOIN_ATTEMPTS: usize = 3;
+/// A watch that has failed may fail again at once. The call then looks at its line this often.
+const PAUSE_AFTER_WATCH: Duration = Duration::from_millis(500);
+/// A watch stays silent if a proxy has led it to a frozen member. The 4,096 calls that a cache admits
+/// make 820 reads of two keys a second.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct AtEtcd<B> {
+    pub call: Arc<Call<B>>,
+    pub upstream: Arc<dyn Upstream>,
+}
+
+impl<B: Backend> AtEtcd<B> {
+    async fn ask(&self, request: TxnRequest) -> Result<TxnResponse, Status> {
+        self.call.ask_upstream(&*self.upstream, TXN, request).await
+    }
+
+    /// The position, provided that the call's own key was created at `created`.
+    async fn read(&self, keys: &Keys, created: Revision) -> Result<Position, Status> {
+        let one = |key: &Bytes| RangeRequest {
+            key: key.clone(),
+            keys_only: true,
+            ..RangeRequest::default()
+        };
+        let ahead = RangeRequest {
+            range_end: keys.line.end.clone().unwrap_or_default(),
+            // No key is created at revision 1, so this is never the 0 that means no limit.
+            max_create_revision: created.0 - 1,
+            sort_target: SortTarget::Create.into(),
+            sort_order: SortOrder::Descend.into(),
+            limit: 1,
+            ..one(&keys.line.start)
+        };
+        let reads = [
+            Some(one(&keys.own)),
+            keys.mark.as_ref().map(one),
+            Some(ahead),
+        ];
+        let operations = reads.iter().flatten().cloned().map(Request::RequestRange);
+        let answer = self.ask(branch([], operations, [])).await?;
+        let mut responses = answer.responses.into_iter();
+        let [own, mark, ahead] = reads.map(|read| {
+            let Some(Response::ResponseRange(found)) =
+                read.and_then(|_| responses.next())?.response
+            else {
+                return None;
+            };
+            let record = found.kvs.into_iter().next()?;
+            let revisions = Revisions {
+                created: Revision(record.create_revision),
+                written: Revision(record.mod_revision),
+            };
+            Some((record.key, revisions))
+        });
+        Ok(Position {
+            header: answer.header.unwrap_or_default(),
+            is_current: true,
+            own: own.map(|(_, revisions)| revisions),
+            mark: mark.map(|(_, revisions)| revisions),
+            ahead,
+        })
+    }
+
+    /// Completes at the first event of `keys` after `revision`, or a while after the watch has failed.
+    async fn watch(&self, keys: Vec<Bytes>, revision: i64) {
+        let connection = self.upstream.waiting_connection(&self.call.peer.caller);
+        let channel =
+            (connection.as_ref()).map_or_else(|| self.upstream.channel(), |it| it.channel.clone());
+        if first_event(channel, keys, revision).await.is_err() {
+            connection.inspect(|connection| connection.retire());
+            sleep(PAUSE_AFTER_WATCH).await;
+        }
+    }
+}
+
+async fn first_event(channel: Channel, keys: Vec<Bytes>, after: i64) -> Result<(), Status> {
+    let create = move |key| WatchRequest {
+        request_union: Some(RequestUnion::CreateRequest(WatchCreateRequest {
+            key,
+            start_revision: after + 1,
+            ..WatchCreateRequest::default()
+        })),
+    };
+    let (requests, _open) = held_open(Vec::from_iter(keys.into_iter().map(create)));
+    let mut request = tonic::Request::new(requests);
+    // A member that is cut off from the others would only stay silent.
+    let route = Route {
+        needs_leader: true,
+        ..Route::default()
+    };
+    route.write_to(request.metadata_mut().as_mut());
+    let mut client = WatchClient::new(channel).max_decoding_message_size(usize::MAX);
+    let mut responses = client.watch(request).await?.into_inner();
+    loop {
+        match responses.message().await? {
+            Some(response) if !response.events.is_empty() => return Ok(()),
+            Some(response) if !response.canceled => {}
+            _ => return Err(Error::Compacted.into()),
+        }
+    }
+}
+
+#[async_trait]
+impl<B: Backend> LineStore for AtEtcd<B> {
+    /// Each attempt ends by itself, so this is only a last resort.
+    const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+    const MARKS_ARE_SWEPT: bool = false;
+
+    async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status> {
+        let granting = self.call.ask_upstream(&*self.upstream, GRANT, request);
+        granting.await.map(|granted: LeaseGrantResponse| granted.id)
+    }
+
+    async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+        let answer = self.ask(request).await?;
+        Ok(Committed {
+            succeeded: answer.succeeded,
+            revision: Revision(answer.header.unwrap_or_default().revision),
+        })
+    }
+
+    async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+        let mut outcome = self.txn(request.clone()).await;
+        for _ in 1..JOIN_ATTEMPTS {
+            if !outcome.as_ref().is_err_and(may_have_been_committed) {
+                break;
+            }
+            self.upstream.find_another().await;
+            // A refusal says nothing about the attempt before it.
+            outcome = self.txn(request.clone()).await.or(outcome);
+        }
+        outcome
+    }
+
+    async fn position(&self, keys: &Keys, joined: Revision, _: bool) -> Result<Position, Status> {
+        // That is right unless an earlier call has created the key.
+        let mut created = joined;
+        loop {
+            let position = self.read(keys, created).await?;
+            match position.own {
+                Some(own) if own.created != created => created = own.created,
+                _ => return Ok(position),
+            }
+        }
+    }
+
+    async fn changed(&self, keys: &Keys, seen: &Position) {
+        let own = seen.own.map(|own| (keys.own.clone(), own));
+        let watched = Vec::from_iter(own.into_iter().chain(seen.ahead.clone()));
+        let checking = async {
+            let unchanged = (watched.iter()).map(|(key, it)| written_at(key.clone(), it.written));
+            // etcd takes a transaction with no operation for a serializable one.
+            let read = Request::RequestRange(RangeRequest {
+                key: keys.own.clone(),
+                count_only: true,
+                ..RangeRequest::default()
+            });
+            let check = branch(unchanged, [read], []);
+            loop {
+                sleep(CHECK_INTERVAL).await;
+                if (self.ask(check.clone()).await).is_ok_and(|answer| !answer.succeeded) {
+                    return;
+                }
+            }
+        };
+        let keys = Vec::from_iter(watched.iter().map(|(key, _)| key.clone()));
+        tokio::select! {
+            biased;
+            () = self.watch(keys, seen.header.revision) => {}
+            () = checking => {}
+        }
+    }
+
+    async fn interruption(&self) -> Status {
+        self.call.interruption().await
+    }
+
+    /// A cache that is stopping passes writes on until its process ends.
+    async fn stopped(&self) {
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,122 @@
+//! A line as a member sees it, in its own history.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidemark_history::{HistoryId, KeyRange, Record, Revision};
+use tidemark_kv::{Error, TxnOutcome};
+use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
+use tonic::Status;
+
+use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
+use super::{Changes, just_ahead};
+use crate::backend::{Backend, StopDelay, Store};
+use crate::front::Front;
+
+pub struct AtMember<B> {
+    front: Arc<Front<B>>,
+    store: Arc<dyn Store>,
+    delay: StopDelay,
+}
+
+impl<B> AtMember<B> {
+    pub fn new(front: Arc<Front<B>>, store: Arc<dyn Store>) -> Self {
+        Self {
+            delay: store.delay_stop(),
+            front,
+            store,
+        }
+    }
+}
+
+#[async_trait]
+impl<B: Backend> LineStore for AtMember<B> {
+    /// As for any write.
+    const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+    const MARKS_ARE_SWEPT: bool = true;
+
+    async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status> {
+        Ok(self.store.lease_grant(request).await?.id)
+    }
+
+    async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+        self.store.txn(request).await.map(committed)
+    }
+
+    async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+        let outcome = committed(self.store.patient_txn(request).await?);
+        let (history, revision) = (self.front.backend.history(), outcome.revision);
+        history.wait_until(|view| view.revision() >= revision).await;
+        Ok(outcome)
+    }
+
+    async fn position(
+        &self,
+        keys: &Keys,
+        _joined: Revision,
+        must_be_current: bool,
+    ) -> Result<Position, Status> {
+        if must_be_current {
+            self.front.backend.barrier().await?;
+        }
+        let view = self.front.view();
+        let find = |key: &Bytes| view.head.get(key).map(|record| revisions_of(record));
+        let own = find(&keys.own);
+        let ahead = match own {
+            Some(own) => just_ahead(&view, &keys.line, own.created).await,
+            None => None,
+        };
+        let header = self.front.header(view.identity, view.revision());
+        Ok(Position {
+            header: header.unwrap_or_default(),
+            is_current: must_be_current,
+            own,
+            mark: keys.mark.as_ref().and_then(find),
+            ahead: ahead.map(|record| (Bytes::copy_from_slice(&record.key), revisions_of(&record))),
+        })
+    }
+
+    async fn changed(&self, keys: &Keys, seen: &Position) {
+        let (identity, revision) = (HistoryId(seen.header.cluster_id), seen.header.revision);
+        let of = |key| {
+            Changes::after(
+                &self.front,
+                identity,
+                Revision(revision),
+                KeyRange::key(key),
+            )
+        };
+        let mut of_own = of(&keys.own);
+        let mut of_ahead = of(seen.ahead.as_ref().map_or(&keys.own, |(key, _)| key));
+        tokio::select! {
+            biased;
+            _ = of_ahead.next() => {}
+            _ = of_own.next() => {}
+        }
+    }
+
+    async fn interruption(&self) -> Status {
+        self.delay.stopping.cancelled().await;
+        Error::Stopped.into()
+    }
+
+    async fn stopped(&self) {
+        self.front.shutdown.cancelled().await;
+    }
+}
+
+fn committed(outcome: TxnOutcome) -> Committed {
+    Committed {
+        succeeded: outcome.succeeded,
+        revision: outcome.revision,
+    }
+}
+
+fn revisions_of<N>(record: &Record<N>) -> Revisions {
+    Revisions {
+        created: record.create_revision,
+        written: record.mod_revision,
+    }
+}

@@ -1,0 +1,76 @@
+//! What a waiting call needs from the store that keeps its line.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidemark_history::{KeyRange, Revision};
+use tidemark_proto::etcdserverpb::{LeaseGrantRequest, ResponseHeader, TxnRequest};
+use tonic::Status;
+
+/// The keys that concern one call.
+pub struct Keys {
+    pub line: KeyRange,
+    pub own: Bytes,
+    /// See [`super::marks`].
+    pub mark: Option<Bytes>,
+}
+
+/// The revisions of a key that exists.
+#[derive(Clone, Copy)]
+pub struct Revisions {
+    pub created: Revision,
+    pub written: Revision,
+}
+
+/// A call's [`Keys`] at one revision.
+pub struct Position {
+    /// It has at least that revision.
+    pub header: ResponseHeader,
+    /// It includes every write that was acknowledged before it was asked for.
+    pub is_current: bool,
+    pub own: Option<Revisions>,
+    pub mark: Option<Revisions>,
+    /// The last key that was created before the call's own.
+    pub ahead: Option<(Bytes, Revisions)>,
+}
+
+/// The outcome of a transaction.
+pub struct Committed {
+    pub succeeded: bool,
+    pub revision: Revision,
+}
+
+/// A member's own store, or the etcd behind a cache.
+#[async_trait]
+pub trait LineStore: Send + Sync + 'static {
+    /// After so long without its key in line, the caller hears of a timeout.
+    const JOIN_TIMEOUT: Duration;
+    /// Whether a mark names its key. Only such a one is ever swept, wherever the data is moved.
+    const MARKS_ARE_SWEPT: bool;
+
+    /// Returns the new lease's id.
+    async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status>;
+
+    async fn txn(&self, request: TxnRequest) -> Result<Committed, Status>;
+
+    /// Tries hard to learn the outcome, if need be by running `request` again. Later positions include it.
+    async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status>;
+
+    /// Where a call stands whose key was in line at `joined`.
+    async fn position(
+        &self,
+        keys: &Keys,
+        joined: Revision,
+        must_be_current: bool,
+    ) -> Result<Position, Status>;
+
+    /// Completes when the call's own key or the one ahead may have changed since `seen`.
+    async fn changed(&self, keys: &Keys, seen: &Position);
+
+    /// Completes, with the status to end on, when the call must stop waiting.
+    async fn interruption(&self) -> Status;
+
+    /// Completes when this process can write no more.
+    async fn stopped(&self);
+}

@@ -1,0 +1,48 @@
+# Locks in front of etcd
+
+**In front of etcd a cache runs Lock and Campaign itself, with the transactions that a member uses.** It no longer passes them on. This stands. It supersedes the
+repeated calls of [proxy_reload_fails_granted_lock](bugs/proxy_reload_fails_granted_lock.md) and its three sequels, and the check of [campaign_at_etcd_outlives_its_lease](bugs/campaign_at_etcd_outlives_its_lease.md).
+
+## The problem
+
+etcd's Lock is Go's mutex, run inside the server. Reading `client/v3/concurrency` showed two faults, and its election has both too:
+
+- When a waiting call is cancelled, it deletes the lease's key, whoever else relies on that. So [two callers held one lock](bugs/cancelled_lock_at_etcd_frees_holder.md).
+- When it is cancelled during its first transaction, it deletes nothing. So [a cancelled call left its key](bugs/cancelled_lock_leaves_key.md).
+
+A cache can mend neither from outside. It also needed five fixes to pass on a grant that it could not trust.
+
+## The design
+
+`crates/etcd/src/waiting_line/waiter.rs` has the protocol once. It asks a `LineStore` for transactions, for the call's position, and for a sign of change. A member answers from its history.
+A cache reads the position with one linearizable transaction, because a lock's name need not lie under its prefix.
+
+A watch only says when to look again. If it fails, the call looks after 0.5 s, and if it is silent, the call compares two keys every 5 s. So a stray, a frozen member or a proxy can delay a grant, but cannot make one.
+
+The first cache of a chain does this, and also adds the write to [Go's takeover](bugs/go_mutex_loses_adopted_key.md). The caches behind it see only transactions, so their release does not matter.
+
+| Option | Verdict |
+|---|---|
+| Pass the call on, and keep the cancellation from etcd | A caller that has left gets the lock |
+| Run it at the cache, with no marks | Safe. But the key of a crashed cache, or of a write whose answer was lost, could not be given up by cancelling a retry. etcd allows that |
+| With marks that are swept, as on our store | A client at etcd takes a key over without writing it. A sweep would then free a held lock, where etcd does not |
+| **With marks that nobody sweeps** | Chosen. A key is deleted only when a call on its lease ends, as at etcd, and a retry deletes it only while it is not first |
+| Run it at the cache in front of our store too | It would delete `cut_off.rs` and the passing on of waiting calls. But a member notices a crashed cache at once. Without that, each of its waiters would hold its line up for 3 to 6 s. Not built |
+
+## Numbers
+
+150 Lock calls on held locks, each cancelled after 0 to 20 ms, on loopback and a busy machine. The figure is the keys that were left, by reset and by closing the connection.
+
+| Called | Keys left |
+|---|---|
+| etcd itself | 58 and 39 |
+| A cache of 0.5.0 in front of etcd | 25 and 26 |
+| This design | 0 and 0 |
+| Our store, directly or through a cache | 0 and 0 |
+
+## Cost and limits
+
+- A free lock takes two round trips to etcd instead of one. A call that has waited takes one more write, and a second key while it waits.
+- The waiters of a cache that crashes keep their places until they call again or their leases end. One that stops in order first gives them up.
+- A call at etcd itself, or through a cache of 0.5.0, still has etcd's faults, and can harm calls on the same lease.
+- If the outcome of the first write stays unknown after three attempts, and the lock was free, its key can stay. That holds at etcd too.
