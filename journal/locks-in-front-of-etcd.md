@@ -40,6 +40,9 @@ The first cache of a chain does this, and also adds the write to [Go's takeover]
 | This design | 0 and 0 |
 | Our store, directly or through a cache | 0 and 0 |
 
+In one run of 60 s, twelve callers at two caches retried on their leases and gave up 2,926 calls, while etcd's three members were killed and paused one at a time.
+Of 1,601 grants none overlapped, each holder's key was there, and each answer's revision was above the last.
+
 ## Cost and limits
 
 - A free lock takes two round trips to etcd instead of one. A call that has waited takes one more write, and a second key while it waits.
