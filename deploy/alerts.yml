@@ -17,6 +17,10 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is waiting for other members before it votes"}
+      - alert: TidemarkMemberPaused
+        expr: tidemark_raft_paused == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has met another history, and refuses clients until `tidemark resolve` has chosen one"}
       - alert: TidemarkFrequentElections
         expr: increase(tidemark_raft_leader_changes_total[15m]) > 3
         labels: {severity: ticket}

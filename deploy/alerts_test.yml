@@ -14,6 +14,18 @@ tests:
           - exp_labels: {severity: page, instance: rotating}
             exp_annotations: {summary: "rotating refuses an authority's clients until `tidemark certs --probe` has run"}
 
+  - name: MemberPaused fires at once, and ends with the pause
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_raft_paused{instance="store-2"}', values: "0 1 0"}
+    alert_rule_test:
+      - alertname: TidemarkMemberPaused
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: store-2}
+            exp_annotations: {summary: "store-2 has met another history, and refuses clients until `tidemark resolve` has chosen one"}
+      - {alertname: TidemarkMemberPaused, eval_time: 2m, exp_alerts: []}
+
   - name: RefillLoop tells a cache that keeps copying from one that copied once
     interval: 1m
     input_series:

@@ -33,12 +33,14 @@ peer as a member, or if the peer trusts its disk and so may be serving. Each mem
 3. **A member gives up its data** only for a history that is not discarded, and only in one of these cases:
    - this process has the order;
    - its log is empty, and its history was ended or discarded;
-   - an overrule ended its history on a log that reaches at least as far as its own, and as far as the last change of members that it knows.
+   - an overrule ended its history on a log that reaches at least as far as its own, and as far as the last change of members that it knows. The operator must not have
+     kept its history since that overrule.
 4. **It fetches first.** It checks rule 3 again once the other state is whole on its disk, and then moves its own files to `aside-*`. In the last case that state must reach the overrule.
    It enters the other history as an empty disk does.
-5. **An overrule ends the rivals of its member too,** since it takes whoever is silent for gone. It is refused while a member answers with data of a rival that is not discarded.
+5. **An overrule ends the rivals of its member too,** since it takes whoever is silent for gone. It is refused while a member answers with data of a rival that is not discarded,
+   and on a history that is. It records a position only for its member's own history, since positions of two logs do not compare. It cuts the records that it inherits down to its own log, which may be refilling.
 6. **A cache** moves from A to B on one member's word if B's claim against A is higher than A's against B. A claim is the round in which the other was discarded. Having ended it by an
-   overrule is the lowest claim.
+   overrule is the lowest claim. A member's word is an answer to a probe, which has passed a read barrier. Against a higher claim, a history needs every address.
 
 ## The argument
 
@@ -46,7 +48,8 @@ peer as a member, or if the peer trusts its disk and so may be serving. Each mem
 let L be the member's last position and F the founder's, with L ≤ F. By Raft's election argument, a log that reaches L holds every committed entry of the member's log, whenever that
 entry was committed: if the terms are equal, one log is a prefix of the other, and otherwise the leader of F's term was elected with every entry that an earlier leader has committed or still can.
 The new history starts from the founder's whole log, and the fetched state reaches that far. So the member holds all of these writes afterwards too. The comparison is made
-in the turn in which the member leaves Raft, so it covers whatever the member acknowledged during the fetch.
+in the turn in which the member leaves Raft, so it covers whatever the member acknowledged during the fetch. A log that was cut short by damage understates L, but
+the member then gives up nothing that it still has, and those that hold the rest pause.
 
 **An old disk destroys nothing.** All that it can replay are rivals, verdicts and the record of an overrule. The first two can only pause a member that has data, or forbid it to move. The
 third moves only logs that it contains. This is why the order is not a verdict: the operator may since have changed their mind, and B may have gone on for months.
@@ -54,6 +57,8 @@ third moves only logs that it contains. This is why the order is not a verdict: 
 **Two histories that meet do not both serve.** A member that serves trusts its disk, so each listens to the other, and they come to hold the same verdicts. If either history is
 discarded, it pauses. Otherwise each is the other's rival unless it has ended the other. An overrule ends only histories that exist already, so that holds for at most one of the two.
 The pause reaches the rest of that history with the next report. A member that starts hears those reports before it trusts its disk, so a restart or an emptied disk does not end a pause.
+
+**A pause gives no wrong answer.** A write that was sent to the leader before it ends as confirmed or unknown, and only unsent ones are refused. A paused leader counts no lease down, and starts each afresh afterwards.
 
 **The operator's last word stands.** A verdict outranks every one that a member in reach knew. Two operators on two sides of a partition can use the same round. Then both
 histories are discarded, both pause, and a third command settles it. If their rounds differ, the side with the lower one pauses and keeps its data.
@@ -78,6 +83,17 @@ A cluster whose members all keep one history has no rivals, whatever its past, a
 A member of 0.5.0 drops rivals and verdicts, and follows its own rules. It finds no time in an overrule that an upgraded member has made or passed on, takes that for the year 1970, and so stops rather than give up a
 longer log. Logs that hold the times of writes still open, as those are protobuf fields that are now skipped.
 
+## Tests
+
+`resolving.rs` in `crates/consensus/tests/cluster` has the scripted cases, and the file of that name in `crates/tidemark/tests/cluster/store` has the command, with disks that 0.5.0 wrote.
+`bugs/scripts/upgrade_after_overrule.py` runs beside 0.5.0 itself.
+
+In `random_operators.rs` the operator now also chooses at any moment, and reaches only some members. A machine must keep each write that it has confirmed and synced, across restarts and histories,
+unless the operator has emptied it or ordered it to join. A fourth kind of run overrules a minority, keeps either side, makes clocks jump, and puts back disks from any earlier history.
+
+A review of the rule by another model found two gaps before the code landed. A member that is overruled while it refills would have vouched for all of an earlier log. And a member of a kept history would have
+joined a later overrule of the discarded one, which inherits its record. Rules 3 and 5 now exclude both.
+
 ## Options
 
 | Option | Why not |
@@ -88,6 +104,7 @@ longer log. Logs that hold the times of writes still open, as those are protobuf
 | An id for each directory, as in Kafka | It tells a new disk from an old one, but would again take emptying for giving up |
 | A pause leaves Raft | Tried in a prototype. After `resolve` the members had to prove their disks again, and stayed down while the founder was off |
 | Only the processes that answered the overrule join unasked | The prototype's rule. The comparison of logs is the whole proof, so it only made members that were down wait for a command, and it needed a new field |
+| A cache moves to a rival overrule with a higher revision, once its own is silent | 0.5.0's rule. That revision comes from a clock, and the silent side may be the one that is wanted |
 | A plain set of discarded histories | The prototype's rule. An operator who changed their mind left both histories discarded for good |
 
 **The cost** is one command for a member that returns with a longer log than the founder had, even if the rest was never confirmed. An operator who gives up an overrule by emptying its

@@ -192,28 +192,18 @@ member hold different entries at the same term and index, and clients hold revis
 something else.
 
 The operator accepts one loss: writes from before the command, on members that do not answer. These rules keep it to that
-(`engine/overrule.rs` and `engine/rivals.rs`).
+(`engine/overrule.rs` and `engine/resolve.rs`).
 
 1. **It asks first:** every member, every recently removed one, and every name in `--members`. Only one that gives no answer is
    gone. One that loads, has a leader, holds a longer log or holds another overrule's data refuses it. A member marks itself as
    asking before it asks, and shows that mark, so of two that reach each other at least one is refused.
 2. **It is one record of the founder's log,** and until that record is written the disk is an ordinary disk of the old history.
    [Below](#an-overrule-is-one-record) is the argument.
-3. **Only a member ends a history.** The new membership records who was overruled, at which log position, under which membership,
-   and when. A member whose later membership lacks that founder ignores it. Once it has a leader, the founder exits, and those that joined it stop.
-4. **A member that has logged a write since the overrule never joins.** It stops when it hears of the new history, and keeps its data.
-   A peer that does not trust its disk stops it only if that peer is in its membership and reports the overrule's record,
-   and the founder has not been [seen to come back empty since](bugs/old_disk_stops_the_store.md).
-   Log positions cannot show "since", because the operator has accepted the loss of longer logs. So each record of the log carries the
-   time of day of the last write. What a process logged as leader and has not committed does not count: it confirmed none of that, and a later
-   leader commits it only with a majority that has logged an entry of that leader. Once it has lost the lead it notes that in its log, until it takes another entry.
-   A leader that wakes from a stall logs no write before it has committed an empty entry. Reports carry the sender's clock, and the comparison errs towards stopping. A member with a longer log than the
-   founder's joins only on the founder's own report, since the overrule's time is by that clock. 0.4.0 drops the record, and makes none. A member with data never joins
-   on a report that lacks it. If a restart puts [the founder's clock back](bugs/overrule_outlives_corrected_clock.md)
-   or [the member's forward](bugs/slow_clocks_hide_writes_since_overrule.md), a later write can go to `aside-*`, as an earlier one would.
+3. **The new membership records where the founder's log ended.** A member whose log reaches no further joins.
+4. **Any other member pauses until the operator has chosen.** [Its own entry](choosing-a-history.md) has the argument, and the guesses from clocks and empty disks that it replaced.
 5. **Data is set aside only once its replacement is whole on the same disk.** A peer with no data ends nothing, and an overrule
    also ends the histories of such peers.
-6. **Of two overrules that could not see each other,** the side with fewer voters stops when they meet. The history's number breaks a tie.
+6. **Two overrules that could not see each other** both pause when they meet.
 
 ### An overrule is one record
 
@@ -292,7 +282,7 @@ Its peers now give a stream only to the process that also answers at the member'
 
 ## Seeded tests of these rules
 
-`random_operators.rs` has three kinds of run, and judges each history by itself.
+`random_operators.rs` has three kinds of run, and judges each history by itself. [A fourth](choosing-a-history.md#tests) came later.
 
 1. Two machines run as one member, while each peer dials now one and now the other.
 2. The operator overrules and empties disks at any moment, also during a refill and in the middle of an overrule.

@@ -44,7 +44,7 @@ majority. A voter's *seat* is taken by a history in two ways:
 - That history answers at the address where the voter last answered, or at the one that the cluster lists for it. An address loses its seat when its member is removed or moves.
 - That history lists the voter's address as a member. It has answered a linearizable read, so most of its members are up. Those outside the old cluster are subtracted.
 
-So a stray takes at most one seat, and former addresses take none, however many of `--upstream` they are. The history must also answer at a configured address, or [under the known ids](bugs/assumed_restore_strands_moved_cache.md). One member is still enough for a history that an overrule made from the cache's, or [in its place](bugs/second_overrule_strands_caches.md).
+So a stray takes at most one seat, and former addresses take none, however many of `--upstream` they are. The history must also answer at a configured address, or [under the known ids](bugs/assumed_restore_strands_moved_cache.md). One member is still enough for a history that an overrule made from the cache's, or that [the operator has chosen](choosing-a-history.md) in its place.
 
 A cache that knows no voters counts the addresses in `--upstream`, silent ones too: at its start, behind caches, and if etcd hides its members.
 

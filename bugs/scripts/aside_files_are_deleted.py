@@ -1,16 +1,18 @@
 """Right: `aside-*` stays until the operator deletes it, because it can be the only copy of confirmed writes.
 
-s2 and s3 confirm a write that s1 lacks. After a power cut s3 is lost and s2 is late, so s1 is overruled. s2 comes back and sets its
-data aside, as the manual says. Before the operator has salvaged the write, a sector of s2's new snapshot goes bad, and s2 is restarted.
+s2 and s3 confirm a write that s1 lacks. After a power cut s3 is lost and s2 is late, so s1 is overruled. s2 comes back, is told to join, and sets its
+data aside. Before the operator has salvaged the write, a sector of s2's new snapshot goes bad, and s2 is restarted.
 With the argument `killed`, s2 is instead killed once, just after it has set its data aside. CONTROL=1 only restarts s2.
 """
 
 import os
 import shutil
 import sys
+import threading
 import time
 
 from etcdrig import BASE, Kv, main, need, until, url
+from histories import keep_other, pause_faults
 
 CONTROL, KILLED = os.environ.get("CONTROL") == "1", "killed" in sys.argv[1:]
 PORTS = S1, S2, S3 = [BASE, BASE + 1, BASE + 2]
@@ -33,16 +35,22 @@ def check(rig):
 
     if KILLED and not CONTROL:
         for _ in range(30):
-            identity, s2 = (home / "member").read_bytes(), start(S2)
+            s2 = start(S2)
+            if faults := pause_faults(rig, S2):
+                return faults
+            threading.Thread(target=keep_other, args=(S2,), daemon=True).start()
             end = time.monotonic() + 10
             while time.monotonic() < end and not any(name.startswith("aside-") for name in os.listdir(home)):
                 pass
             rig.kill(s2)
-            if (home / "member").read_bytes() == identity:
+            if not any(home.glob("snapshot-*")):
                 break
             shutil.rmtree(home), shutil.copytree(rig.dir / "before", home)
     else:
         s2 = start(S2)
+        if faults := pause_faults(rig, S2):
+            return faults
+        keep_other(S2)
         rig.ready(S2)
         time.sleep(1)
         rig.kill(s2)

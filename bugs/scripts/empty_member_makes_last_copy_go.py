@@ -1,7 +1,7 @@
 """Right: one lost disk never costs the whole store. A member gives up its data only for a history whose data somebody holds.
 
 After a power cut s3 is missing, and s1 is overruled. s1 loses its disk while s2 is still fetching its state, and is started empty.
-Then s3 comes back with an intact disk. Some member must then serve the pods, by itself or after an overrule.
+Then s3 comes back with an intact disk. Some member must then serve the pods, by itself, after `tidemark resolve` or after an overrule.
 CONTROL=1: s1 loses its disk once s2 has the state.
 """
 
@@ -12,6 +12,7 @@ import time
 
 from alone import BROKEN, TIDEMARK
 from etcdrig import BASE, Kv, get, main, need, pod, until, url
+from histories import advised, keep_own, set_aside
 
 CONTROL = os.environ.get("CONTROL") == "1"
 PORTS = S1, S2, S3 = [BASE, BASE + 1, BASE + 2]
@@ -47,6 +48,8 @@ def check(rig):
     rig.kill(s1), shutil.rmtree(rig.dir / f"s{S1}")
     start(S1), time.sleep(2), start(S3)
 
+    if until(pods, 10, 0.5) != 50 and not set_aside(rig) and advised(S3):
+        keep_own(S3)
     if until(pods, 10, 0.5) != 50:
         for port in PORTS:
             print(

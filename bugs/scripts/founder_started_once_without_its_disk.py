@@ -1,4 +1,4 @@
-"""Right: a member that "has taken no write since the overrule" joins it, and one empty start of three members loses no write (docs/storage.md).
+"""Right: one start without its volume costs an overruled member no write. Once the volume is back the others pause, and the operator can keep it.
 
 Members 2 and 3 are down. 1 is overruled and confirms a write. All three start, 1 without its volume. 1 is restarted with its volume.
 CONTROL=1: 1 stays down until it has its volume.
@@ -9,6 +9,7 @@ import shutil
 import time
 
 from etcdrig import main, need, until
+from histories import keep_other, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 
@@ -30,6 +31,10 @@ def check(rig):
     shutil.rmtree(rig.dir / "m1", ignore_errors=True)
     (rig.dir / "volume").rename(rig.dir / "m1")
     spawn(rig, 1, everyone)
+    if os.environ.get("CONTROL") != "1":
+        if faults := pause_faults(rig, real(2), real(3)):
+            return faults
+        keep_other(real(2), real(1), real(3))
     is_joined = until(lambda: "new" in (listed(2) or []), 15, 0.5)
     [print(n, state(n)) for n in everyone]
     return [] if is_joined else [f"the store serves {listed(2)}, without the write that 1 confirmed and still holds"]

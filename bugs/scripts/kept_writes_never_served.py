@@ -1,8 +1,8 @@
-"""Right: members that took writes since an overrule stop, and docs/storage.md and their own message say: "To keep them, stop the
-members of the new history, empty theirs, and start them again." The store then serves again.
+"""Right: members that took writes since an overrule pause, and serve them again after the command that they give, although the new history
+had a member that they do not list.
 
 s1 is cut off and overruled, and gets a new member s4. s2 and s3 take a write, and stop when the network heals. The operator stops
-s1 and s4, empties both, and starts them again. CONTROL=1: no s4 is added.
+s1 and s4, empties both, starts them again, and runs that command. CONTROL=1: no s4 is added.
 """
 
 import os
@@ -13,6 +13,7 @@ import time
 
 from alone import BROKEN, TIDEMARK
 from etcdrig import BASE, Kv, get, launch, main, need, pod, until, url
+from histories import keep_own, pause_faults
 
 CONTROL = os.environ.get("CONTROL") == "1"
 real, front, source = (lambda n: BASE + n), (lambda n: BASE + 10 + n), (lambda n: f"127.0.1.{n}")
@@ -130,13 +131,15 @@ def check(rig):
         rig.ready(real(4))
     need(until(lambda: put(2, "since"), 15), "the majority does not serve")
     net.split()
-    need(until(lambda: all("to keep them" in state(n) for n in (2, 3)), 10), "s2 and s3 do not stop")
+    if faults := pause_faults(rig, real(2), real(3)):
+        return faults
     time.sleep(2)
     for n in new:
         processes[n].terminate(), processes[n].wait()
     for n, listed_members in new.items():
         subprocess.run(["rm", "-r", rig.dir / f"m{n}"], check=True)
         spawn(rig, n, listed_members)
+    keep_own(real(2))
     final = until(lambda: listed(2), 20, 0.3)
     for n in sorted({*new, 2, 3}):
         print(f"s{n}: {state(n)}")

@@ -1,12 +1,13 @@
-"""Right: of two overrules "the side with fewer voters stops serving" (storage.md), and a cache "recovers by itself".
+"""Right: a cache serves the history that the operator keeps of two overrules, with no restart.
 
 All three members crash. The first is overruled, the second joins it, and the cache follows. These two are then paused for a few seconds,
-in which the third is started and overruled too. They wake, and the third stops serving. The cache must serve their history again.
+in which the third is started and overruled too. They wake, all pause, and the operator keeps theirs. The cache must serve their history again.
 Case `down`: they are killed and started again, not paused. CONTROL=1: the third is started, but not overruled.
 """
 
 from alone import *
 from etcdrig import SIDE, Kv, names
+from histories import keep_own, pause_faults, set_aside
 
 
 def check(rig):
@@ -32,6 +33,7 @@ def check(rig):
     Kv(STORE).put("/registry/pods/d/first", pod("first"))
     need(until(lambda: names(FULL, timeout=5) == ["a", "first"], 30), "the cache does not follow the first overrule")
     time.sleep(3)
+    aside = frozenset(set_aside(rig))
     is_down = sys.argv[1:] == ["down"]
     rig.kill(*pair) if is_down else [it.send_signal(signal.SIGSTOP) for it in pair]
     start(2)
@@ -40,6 +42,10 @@ def check(rig):
     time.sleep(5)
     print("meanwhile the cache lists", names(FULL, timeout=5))
     [start(0), start(1)] if is_down else [it.send_signal(signal.SIGCONT) for it in pair]
+    if os.environ.get("CONTROL") != "1":
+        if faults := pause_faults(rig, *ports, aside_before=aside):
+            return faults
+        keep_own(ports[0])
     rig.ready(ports[0]), rig.ready(ports[1])
     Kv(STORE).put("/registry/pods/d/later", pod("later"))
     if until(lambda: names(FULL, timeout=5) == ["a", "first", "later"], 40, 0.5):

@@ -1,14 +1,15 @@
 """Right: a majority that has stopped for an overrule serves again, with its writes, once the operator has done what its /readyz says.
 
 Member 1 is cut off and overruled. 2 and 3 confirm a write, and stop serving when the network heals. The operator stops 1 and empties its
-directory, and starts it again only if told to. CONTROL=1 starts it in any case.
+directory, and runs the command that they give. CONTROL=1 also starts 1 again.
 """
 
 import os
 import shutil
 import time
 
-from etcdrig import get, main, need, until
+from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 
@@ -27,8 +28,11 @@ def check(rig):
     running[1].terminate()
     running[1].wait()
     shutil.rmtree(rig.dir / "m1")
-    if os.environ.get("CONTROL") == "1" or b"start them again" in get(real(2), "/readyz")[1]:
+    if os.environ.get("CONTROL") == "1":
         spawn(rig, 1, everyone)
+    if faults := pause_faults(rig, real(2), real(3)):
+        return faults
+    keep_own(real(2))
     serves = lambda: "kept" in (listed(2) or [])
     if until(serves, 12):
         return []

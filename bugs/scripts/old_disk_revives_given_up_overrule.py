@@ -1,4 +1,4 @@
-"""Right: a member that "has seen the overruled member come back emptied" goes on, and one old disk of three loses no write (docs/storage.md).
+"""Right: one old disk of three loses no write. The others pause for it with their data, and go on after `tidemark resolve`.
 
 Member 1 is cut off, and the others confirm a write. 1 is overruled and stopped. The operator keeps the majority: 1 is emptied and rejoins.
 Later its machine is rolled back to a copy from before the emptying. Cases:
@@ -13,6 +13,7 @@ import sys
 import time
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 BEHIND = "behind" in sys.argv
@@ -46,6 +47,10 @@ def check(rig):
     time.sleep(1)
     net.split()
     time.sleep(8)
+    if os.environ.get("CONTROL") != "1":
+        if faults := pause_faults(rig, real(2), real(3)):
+            return faults
+        keep_own(real(2))
     served = until(lambda: listed(2), 8)
     for n in everyone:
         print(n, state(n), listed(n), [it.name for it in (rig.dir / f"m{n}").glob("aside-*")])

@@ -1,4 +1,4 @@
-"""Right: a member that "has seen the overruled member come back emptied" goes on (docs/storage.md: The overrule).
+"""Right: one old disk of three loses no write, however often it was overruled. The others pause for it, and go on after `tidemark resolve`.
 
 Member 1 is cut off, and the others confirm a write. 1 is overruled, restarts, waits, and is overruled again. Then it is emptied and rejoins.
 Later it starts from a copy from before the emptying. No other member restarts. CONTROL=1: 1 is overruled only once.
@@ -9,6 +9,7 @@ import shutil
 import time
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, tm
 
 
@@ -36,6 +37,9 @@ def check(rig):
     (rig.dir / "copy").rename(rig.dir / "m1")
     spawn(rig, 1, everyone)
     time.sleep(8)
+    if faults := pause_faults(rig, real(2), real(3)):
+        return faults
+    keep_own(real(2))
     served = until(lambda: listed(2), 8)
     return [] if served == ["first", "kept"] else [f"the store had confirmed first and kept, and serves {served}"]
 

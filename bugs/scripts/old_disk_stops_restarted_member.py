@@ -1,4 +1,4 @@
-"""Right: "start a member with its usual command line, whatever happened to its directory", and three serve with one down (docs/storage.md: Starting).
+"""Right: the old disk of an overrule stops the store only until `tidemark resolve`, which needs no answer from it, and never stops it again.
 
 Member 1 is cut off, overruled and stopped. The operator keeps the majority: 1 is emptied and rejoins. Later its machine is rolled back to a
 copy of its disk from before the emptying. While it is down, 2 is restarted. Then 1 starts, and is switched off. CONTROL=1: 2 is not restarted.
@@ -9,7 +9,8 @@ import shutil
 import time
 
 from etcdrig import main, need, until
-from split_network import Network, put, real, spawn, state, tm
+from histories import keep_own, pause_faults
+from split_network import Network, listed, put, real, spawn, state, tm
 
 
 def check(rig):
@@ -40,9 +41,14 @@ def check(rig):
     time.sleep(5)
     print(*(f"{n} {state(n)}" for n in everyone), sep="\n")
     rig.kill(running[1])
-    if until(lambda: put(2, "later"), 12):
-        return []
-    return [f"one old disk ran for 5 s, and the store stays down: {state(2)}"]
+    if faults := pause_faults(rig, real(2), real(3)):
+        return faults
+    keep_own(real(2))
+    if not until(lambda: put(2, "later"), 12):
+        return [f"one old disk ran for 5 s, and the two others stay down: {state(2)}"]
+    spawn(rig, 1, everyone)
+    time.sleep(5)
+    return [] if put(2, "again") and "kept" in listed(2) else [f"the same disk has stopped them again: {state(2)}"]
 
 
 main(check)

@@ -9,6 +9,7 @@ import subprocess
 import time
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -57,7 +58,12 @@ def check(rig):
         print(f"s{n}: {state(n)}, lists {shown}")
         if n != 1 and shown and "since" not in shown:
             gave_up.append(f"s{n}")
-    return [f"{', '.join(gave_up)} confirmed a write after the overrule, gave it up unasked, and serve without it"] * bool(gave_up)
+    if gave_up:
+        return [f"{', '.join(gave_up)} confirmed a write after the overrule, gave it up unasked, and serve without it"]
+    if faults := pause_faults(rig, real(2), real(3)):
+        return faults
+    keep_own(real(2))
+    return [] if until(lambda: listed(1) == ["first", "since"], 15) else [f"the write was kept, but s1 lists {listed(1)}"]
 
 
 main(check)

@@ -1,4 +1,5 @@
-"""Right: a removed member serves nothing and exits with 3, whatever its disk holds. The members keep their confirmed writes.
+"""Right: a removed member serves nothing and stops nobody, whatever its disk holds, and exits with 3 once its history is discarded.
+The members keep their confirmed writes.
 
 s2 and s3 hang, and s1 is overruled. s1 crashes before anybody has heard of that, and s2 and s3 wake up with all data. The operator
 goes on with them: s1 is replaced by s4, and the three confirm writes. Later the machine of s1 boots again. CONTROL=1 leaves the overrule out.
@@ -10,6 +11,7 @@ import time
 
 from alone import BROKEN
 from etcdrig import BASE, FULL, Kv, get, main, names, need, pod, until, url
+from histories import run_resolve
 
 CONTROL = os.environ.get("CONTROL") == "1"
 S1, S2, S3, S4 = range(BASE, BASE + 4)
@@ -33,7 +35,7 @@ def check(rig):
         process.send_signal(signal.SIGSTOP)
     time.sleep(5)
     if not CONTROL:
-        print(rig.run("overrule", "--accept-data-loss", "--endpoints", url(S1)).strip())
+        print(overruled := rig.run("overrule", "--accept-data-loss", "--endpoints", url(S1)).strip())
     rig.kill(s1)
     for process in (s2, s3):
         process.send_signal(signal.SIGCONT)
@@ -48,8 +50,12 @@ def check(rig):
     need(len(confirmed) == 20 and len(names(FULL)) == 21, "the store takes no writes")
 
     s1 = start(S1, S1, S2, S3)
-    until(lambda: s1.poll() is not None, 10)
     faults = []
+    if until(lambda: s1.poll() is None and get(S1, "/readyz", 2)[0] == 200 or not put(S2, "first"), 10, 0.2):
+        faults.append("the removed member serves, or has stopped the others")
+    if not CONTROL:
+        run_resolve(f"{put(S2, 'first')[1, 1] % 2**64:x}", overruled.split("history ")[1].split(",")[0], S1, S2)
+    until(lambda: s1.poll() is not None, 10)
     if s1.poll() != 3:
         faults.append(f"the removed member runs on, and its /readyz is {get(S1, '/readyz', 2)[0]}")
     if aside := [f"s{n + 1}" for n in (1, 2) if list((rig.dir / f"s{BASE + n}").glob("aside-*"))]:

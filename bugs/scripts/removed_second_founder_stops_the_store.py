@@ -1,4 +1,4 @@
-"""Right: members go on if the overruled members have been removed or have come back emptied (docs/storage.md: The overrule).
+"""Right: members pause for the old disk of an overrule, whoever made it and whoever has been removed, and go on with their writes after `tidemark resolve`.
 
 Members 1 and 2 of five are cut off. 1 is overruled and 2 joins. 2 is overruled and 1 joins. The operator keeps the majority:
 1 is emptied and rejoins, and 2 is removed. Later 1 starts from a copy from before the emptying. CONTROL=1: 2 is emptied too.
@@ -9,6 +9,7 @@ import shutil
 import time
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults, set_aside
 from split_network import Network, listed, put, real, spawn, state, tm
 
 
@@ -40,9 +41,14 @@ def check(rig):
     rig.kill(running[1])
     shutil.rmtree(rig.dir / "m1")
     (rig.dir / "copy").rename(rig.dir / "m1")
+    aside = frozenset(set_aside(rig))
     spawn(rig, 1, everyone)
     time.sleep(6)
-    return [] if until(lambda: listed(3), 6) else [f"the store has stopped: {state(3)}"]
+    if faults := pause_faults(rig, real(3), real(4), real(5), aside_before=aside):
+        return faults
+    keep_own(real(3))
+    served = until(lambda: listed(3) and listed(1), 6)
+    return [] if served == ["first", "later"] else [f"the store serves {served}: {state(3)}"]
 
 
 main(check)

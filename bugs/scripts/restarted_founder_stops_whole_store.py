@@ -1,4 +1,4 @@
-"""Right: the store serves by itself once all voters run (S6), and a member that has taken no write since an overrule joins it.
+"""Right: members with longer logs than an overrule had pause with their data, and join it after `tidemark resolve`, also if its founder has restarted.
 
 F is down for one write, then A and B are killed. F starts, is overruled, confirms a write, and is restarted (SIGTERM). A and B start with their disks.
 CONTROL=1: F is not restarted.
@@ -6,6 +6,7 @@ CONTROL=1: F is not restarted.
 
 from alone import *
 from etcdrig import Kv, names
+from histories import keep_other, pause_faults
 
 CONTROL = os.environ.get("CONTROL") == "1"
 F, A, B = PORTS = [STORE, STORE + 1, STORE + 2]
@@ -52,6 +53,9 @@ def check(rig):
         time.sleep(3)
         print("F after its restart:", get(F, "/readyz", 2))
     start(A), start(B)
+    if faults := pause_faults(rig, A, B):
+        return faults
+    keep_other(A)
     time.sleep(15)
     faults = []
     for name, port in zip("FAB", PORTS):

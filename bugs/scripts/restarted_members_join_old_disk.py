@@ -9,6 +9,7 @@ import shutil
 import time
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 
@@ -41,6 +42,10 @@ def check(rig):
     time.sleep(1)
     net.split()
     time.sleep(8)
+    if os.environ.get("CONTROL") != "1":
+        if faults := pause_faults(rig, real(2), real(3)):
+            return faults
+        keep_own(real(2))
     served = until(lambda: listed(2), 8)
     for n in everyone:
         print(n, state(n), listed(n), [it.name for it in (rig.dir / f"m{n}").glob("aside-*")])

@@ -1,4 +1,4 @@
-"""Right: a member that has taken no write since an overrule joins it, also if it is restarted first.
+"""Right: a leader that wakes after an overrule joins it. If it has logged more than the overrule had, it first pauses until `tidemark resolve`.
 
 The store has a lease. The leader hangs, a follower dies, and the third is overruled. The leader wakes while it cannot hear the others, and
 the operator restarts it. No client calls it, and it has no majority. CONTROL=1 leaves the restart out.
@@ -9,6 +9,7 @@ import signal
 import time
 
 from etcdrig import Kv, get, main, need, until, url
+from histories import advised, keep_other
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -35,6 +36,10 @@ def check(rig):
     time.sleep(2)
     start(dead)
     need(until(lambda: get(dead, "/readyz", 2)[0] == 200, 20), "the dead follower did not join")
+    if until(lambda: get(leader, "/readyz", 2)[0] == 200 or advised(leader), 10) and advised(leader):
+        if get(survivor, "/readyz", 2)[0] != 200:
+            return ["the former leader has stopped the new history"]
+        keep_other(leader)
     if until(lambda: get(leader, "/readyz", 2)[0] == 200, 10):
         return []
     return [f"the former leader stays out: {get(leader, '/readyz')[1].decode().strip()}"]

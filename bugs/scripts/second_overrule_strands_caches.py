@@ -1,14 +1,15 @@
-"""Right: after an overrule, "caches follow that one member" (storage.md), also if it is the second.
+"""Right: caches that follow an overrule whose member is gone follow a second one after the command that `tidemark status` gives.
 
 All three members crash. The first is overruled, a cache and an edge follow it, and it dies before another member has copied its state.
 The second is then overruled. CONTROL=1: the caches are paused during the first overrule, so they never follow it.
-Case `hung`: the first only hangs. It wakes once the third has joined the second and both are down. With fewer voters it is the side
-that gives way, so the caches must not go back to it.
-Case `tie`: the third stays down, so each side has one voter and the histories' random ids decide. It is tried until the first has the lower.
+Case `hung`: the first only hangs. It wakes once the third has joined the second and both are down. Its history has been
+discarded, so the caches must not go back to it.
+Case `tie`: the third stays down, so each side has one voter. It is tried until the first has the lower id, which once decided.
 """
 
 from alone import *
 from etcdrig import Kv, names
+from histories import run_resolve
 
 ON_N1 = "/api/v1/pods?fieldSelector=spec.nodeName=n1"
 TIES = sys.argv[1:] == ["tie"]
@@ -40,6 +41,12 @@ def attempt(rig):
     first.send_signal(signal.SIGSTOP) if HANGS else rig.kill(first)
     [it.send_signal(signal.SIGCONT) for it in paused]
     second, second_history = overrule(1, "second")
+    if not paused:
+        command = f"--keep {second_history:x} --discard {first_history:x}"
+        argv = [TIDEMARK, "status", "--endpoints", url(rig.stores[1]), "--cache-urls", url(FULL)]
+        if not until(lambda: command in subprocess.run(argv, capture_output=True, text=True, timeout=60).stdout, 30, 0.5):
+            return [f"the cache lists {listed()}, and `tidemark status` gives no command"]
+        run_resolve(f"{second_history:x}", f"{first_history:x}", rig.stores[1])
     if not until(lambda: listed() == [["a", "second"]] * 2, 30, 0.5):
         return [f"the store serves, but 30 s later the cache and the edge list {listed()}"]
     if not HANGS:

@@ -10,6 +10,7 @@ import subprocess
 import sys
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 CONTROL, RIGHT_FOUNDER = os.environ.get("CONTROL") == "1", "right_founder" in sys.argv
@@ -47,7 +48,12 @@ def check(rig):
     until(lambda: listed(2) and listed(3), 8)
     print(f"s2: {state(2)}")
     gave_up = [f"s{n}" for n in (2, 3) if (shown := listed(n)) and "since" not in shown]
-    return [f"{', '.join(gave_up)} confirmed a write after the overrule, and moved it to aside-* unasked"] * bool(gave_up)
+    if gave_up:
+        return [f"{', '.join(gave_up)} confirmed a write after the overrule, and moved it to aside-* unasked"]
+    if faults := pause_faults(rig, real(2), real(3)):
+        return faults
+    keep_own(real(2))
+    return [] if until(lambda: listed(1) == ["first", "since"], 15) else [f"the write was kept, but s1 lists {listed(1)}"]
 
 
 main(check)

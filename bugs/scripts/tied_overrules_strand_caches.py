@@ -1,14 +1,15 @@
-"""Right: when two overrules meet, one side stops serving, and a cache "recovers by itself" with the other.
+"""Right: when two overrules meet both pause, and a cache follows the one that the operator keeps, with no restart.
 
-As in second_overrule_strands_caches.py, case `hung`, but the first founder wakes while the second still serves. Each has one voter, so the
-random ids of the histories decide. The script tries until the first wins. CONTROL=1: it tries until the second wins.
+As in second_overrule_strands_caches.py, case `hung`, but the first founder wakes while the second still serves. The operator keeps
+the first, and in a second round the second.
 """
 
 from alone import *
 from etcdrig import Kv, names
+from histories import keep_own, pause_faults
 
 
-def attempt(rig):
+def attempt(rig, winner):
     members, ports = rig.three_stores(), rig.stores
     rig.cache(FULL)
     Kv(STORE).put("/registry/pods/d/a", pod("a"))
@@ -29,24 +30,23 @@ def attempt(rig):
     first.send_signal(signal.SIGSTOP)
     overrule(1, "second")
     first.send_signal(signal.SIGCONT)
-    serving = lambda: [at for at in (0, 1) if get(ports[at], "/readyz", 2)[0] == 200]
-    time.sleep(4)
-    need(until(lambda: len(serving()) == 1, 20), "both serve, or neither")
-    (winner,) = serving()
-    if winner != (os.environ.get("CONTROL") == "1"):
-        return None
+    if faults := pause_faults(rig, *ports[:2]):
+        return faults
+    keep_own(ports[winner])
+    if get(ports[winner], "/readyz", 2)[0] != 200:
+        return [f"the history that was kept does not serve: {get(ports[winner], '/readyz')[1].decode().strip()}"]
     if until(lambda: names(FULL, timeout=5) == ["a", ("first", "second")[winner]], 30, 0.5):
         return []
     return [f"member {winner + 1} serves, and 30 s later the cache says {get(FULL, '/readyz')[1].decode().strip()}"]
 
 
 def check(rig):
-    for _ in range(10):
-        if (faults := attempt(rig)) is not None:
+    for winner in (0, 1):
+        if faults := attempt(rig, winner):
             return faults
         rig.kill(*rig.processes)
         [shutil.rmtree(it) for it in rig.dir.iterdir() if it.is_dir()]
-    need(False, "that side never won")
+    return []
 
 
 main(check)

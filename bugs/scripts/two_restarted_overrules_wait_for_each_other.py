@@ -1,4 +1,4 @@
-"""Right: of two overruled members that meet, one side stops serving and keeps its data, and the other serves (docs/storage.md: The overrule).
+"""Right: two overruled members that meet both pause with their data, and the one that the operator keeps serves (docs/storage.md).
 
 Member 3 loses its disk, and 1 and 2 are cut off from each other. Each is overruled, and restarted. The network heals, and 3 starts empty.
 CONTROL=1: they are not restarted.
@@ -9,6 +9,7 @@ import shutil
 import time
 
 from etcdrig import main, need, until
+from histories import keep_own, pause_faults
 from split_network import Network, listed, put, real, spawn, state, tm
 
 
@@ -30,14 +31,13 @@ def check(rig):
         running[n] = spawn(rig, n, everyone)
     net.split()
     spawn(rig, 3, everyone)
-    if until(lambda: any(map(listed, everyone)), 20, 1):
+    if faults := pause_faults(rig, real(1), real(2)):
+        return faults
+    keep_own(real(1))
+    if until(lambda: all(listed(n) == ["at-1", "first"] for n in everyone), 20, 1):
         return []
     [print(n, state(n)) for n in everyone]
-    tm(1, "status")
-    way_out = tm(1, "overrule", "--accept-data-loss")
-    time.sleep(5)
-    [print(n, state(n), listed(n)) for n in everyone]
-    return [f"all members run and reach each other, and none serves; a third overrule {'works' if way_out else 'is refused'}"]
+    return ["all members run and reach each other, and not all serve the history that was kept"]
 
 
 main(check)

@@ -1,4 +1,4 @@
-"""Right: after an overrule, a member that "has taken no write since the overrule" fetches the new state and gets its vote back (docs/storage.md).
+"""Right: a leader that wakes after an overrule joins it. If it has logged more than the overrule had, it first pauses until `tidemark resolve`.
 
 A client holds a lease. The leader's machine hangs and a follower's dies, so the operator overrules the third member. The leader wakes. No client
 has sent it anything, and it has no majority to confirm anything. CONTROL=1: there is no lease. There are up to six rounds, since it is a race.
@@ -11,6 +11,7 @@ import time
 
 from alone import TIDEMARK
 from etcdrig import BASE, Kv, get, launch, main, need, pod, until, url
+from histories import advised, keep_other
 
 CONTROL = os.environ.get("CONTROL") == "1"
 PORTS = [BASE + 1, BASE + 2, BASE + 3]
@@ -48,6 +49,8 @@ def check(rig):
             "no write in the new history",
         )
         processes[leader].send_signal(signal.SIGCONT), start(dead), rig.ready(dead)
+        if until(lambda: state(leader).startswith("200") or advised(leader), 15) and advised(leader):
+            keep_other(leader)
         if not until(lambda: state(leader).startswith("200"), 15):
             processes[leader].terminate(), processes[leader].wait(), start(leader)
             until(lambda: state(leader).startswith("200"), 5)

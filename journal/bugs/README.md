@@ -11,7 +11,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a balancer over several etcd members, a cache confirmed a stray's writes](balancer_leads_writes_to_stray_etcd.md)
 - [Leases that were renewed through a cache ended while it compared its state](comparison_ends_leases.md)
 - [A hung member that was replaced under its name kept its vote](replaced_member_keeps_its_vote.md)
-- [A corrected clock hides writes since an overrule](overrule_outlives_corrected_clock.md) (**open**)
+- [A corrected clock hides writes since an overrule](overrule_outlives_corrected_clock.md)
 - [A founder that had restarted lost to the history that it had ended](restarted_founder_loses_to_old_history.md)
 - [An ended history went on serving beside a founder that had restarted](restarted_founder_loses_to_expiring_lease.md)
 - [The first founder's empty disk passed for giving up a second overrule](second_overrule_passes_for_given_up.md)
@@ -41,10 +41,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`--cluster` lost to endpoints from the environment](flag_loses_to_environment.md)
 - [`certs` replaced an authority in silence](certs_replaces_authority.md)
 - [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
-- [An overrule is not joined after its founder has started once without its disk](founder_started_once_without_its_disk.md) (**open**)
-- [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md) (**open**)
-- [Members that have restarted join a founder's old disk](restarted_members_join_old_disk.md) (**open**)
-- [A founder's old disk revives an overrule that was made twice and given up](old_disk_revives_repeated_overrule.md) (**open**)
+- [An overrule is not joined after its founder has started once without its disk](founder_started_once_without_its_disk.md)
+- [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md)
+- [Members that have restarted join a founder's old disk](restarted_members_join_old_disk.md)
+- [A founder's old disk revives an overrule that was made twice and given up](old_disk_revives_repeated_overrule.md)
 - [Behind an HTTP/2 proxy, a cache confirms the writes of a stray of 0.4.0](released_stray_takes_proxied_writes.md) (**open**)
 - [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
 - [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)
@@ -67,6 +67,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [The old history is served while the founder's disk is missing](founders_disk_is_missing.md) (**open**)
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [A passed-on watch resumes past the rest of a revision](passed_on_resume_skips_rest_of_revision.md) (**open**)
@@ -215,12 +216,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a balancer, a Lock call failed that a stopping etcd member had granted](balanced_stop_fails_granted_lock.md)
 - [Lock calls that had waited at a cache left their connections open](lock_waiters_leak_connections.md)
 - [When a proxy went back to its first etcd member, a granted Lock call failed](failback_fails_granted_lock.md)
-- [Two overruled members that have restarted wait for each other](two_restarted_overrules_wait_for_each_other.md) (**open**)
+- [Two overruled members that have restarted wait for each other](two_restarted_overrules_wait_for_each_other.md)
 - [A removed member that booted stopped a healthy store](removed_member_stops_the_store.md)
 - [Advice on another overrule hid whom a member waited for](advice_on_rival_hides_missing_voter.md)
 - [The old disk of a founder that had rejoined stopped the store](old_disk_stops_the_store.md)
-- [The old disk of a founder stops a member that has restarted](old_disk_stops_restarted_member.md) (**open**)
-- [A founder's old disk stops the store if a second founder was removed](removed_second_founder_stops_the_store.md) (**open**)
+- [The old disk of a founder stops a member that has restarted](old_disk_stops_restarted_member.md)
+- [A founder's old disk stops the store if a second founder was removed](removed_second_founder_stops_the_store.md)
 - [In one seed of the simulation, a store grows too slowly](simulated_cluster_grows_too_slowly.md) (**open**)
 - [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** A removed machine with the data of an abandoned overrule was left running. After a power cut, a member that needed only one other voter did not name it. It advised emptying the directories of one history instead.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** A minority was overruled, and the majority removed its founder. After the network healed, both sides confirmed writes.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** A restarted founder had [given way to the history that it ended](restarted_founder_loses_to_expiring_lease.md). The operator emptied the two others, and one of them never came back. The founder still advised emptying its own directory, and refused `tidemark member remove`.

@@ -1,8 +1,6 @@
 # An overrule is not joined after its founder has started once without its disk
 
-Status: open.
-
-If an overruled member waits with writes that you want, do not empty it. Stop the others first, overrule on it again, and start them.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes. It is a regression: commit 0ec231c8, [the fix for a founder's old disk](old_disk_revives_given_up_overrule.md), brought it. 0.4.0 passes the script.
 
@@ -10,8 +8,8 @@ If an overruled member waits with writes that you want, do not empty it. Stop th
 
 **Cause.** `is_founders_old_disk` in `crates/consensus/src/engine/rivals.rs` takes an empty start for giving up the overrule. Two runs look alike to the other members: the founder comes back empty, and later with the overrule. In one, it was emptied on purpose and an old copy came back, so joining it loses writes. In this one, its volume was missing by accident, so ignoring it loses writes.
 
-**Fix.** None. The commit trades one loss for another, and stays because the other is worse: there, healthy members set confirmed writes aside unasked. Here every member keeps its data, and `status` reports the split.
+**Fix.** [Only the operator chooses between histories](../choosing-a-history.md). An empty start no longer means anything. Once the disk is back the others pause with their data, and `tidemark resolve` keeps either side. [The time before that](founders_disk_is_missing.md) cannot be mended.
 
-**Test.** `bugs/scripts/founder_started_once_without_its_disk.py`. With `CONTROL=1` the founder stays down until it has its volume, and the others join.
+**Test.** `the_writes_of_a_founder_that_started_once_without_its_disk_can_be_kept` in `crates/consensus/tests/cluster/resolving.rs`, and `bugs/scripts/founder_started_once_without_its_disk.py`. With `CONTROL=1` the founder stays down until it has its volume, and the others join.
 
 **Tried and failed.** No fix was built, since it was found after the release's code was frozen. The tester's idea was to keep the commit, name this cost, and say "stop the others first", as [the manual](../../docs/storage.md#the-overrule) now does. Restarting only member 2 is no way out: it joined, and then nobody served in the 5 s that the tester watched.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** The operator emptied the members of the new history, as told. The others went on waiting because of one that had been added there.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** the model that made [the fix for a restart](restarted_woken_leader_claims_writes.md), which left this case. A later one wrote the script.
 
 **How it showed.** The leader hung, and another member was overruled. The leader woke, and was killed 0.7 s later. At its next start it said that it had taken writes since, and stayed out. No client had called it.

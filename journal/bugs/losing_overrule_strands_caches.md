@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of [the rule for a second overrule](second_overrule_strands_caches.md). That fix had brought the bug, and no release has it.
 
 **How it showed.** The two voters of an overrule's history were paused, the third member was overruled too, and the cache followed it. The two woke, and the third stopped serving. The cache refused all consistent reads from then on.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** A majority had stopped for an overrule. The operator stopped the overruled member and emptied it, as the manual and `/readyz` said. The majority stayed down.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. 0.4.0 has it too.
 
 **How it showed.** An overrule was given up: its founder was emptied, and rejoined. It later started from a copy that held the overrule. Members that had logged no write since set their data aside and joined it. The store then served without a write that all three had held.

@@ -1,6 +1,6 @@
 # The old disk of a founder stops a member that has restarted
 
-Status: open.
+Status: fixed.
 
 An overrule is given up, and its founder is emptied and rejoins. If it later starts from a copy of its disk that still holds the overrule, every member stops that has restarted since the emptying, or was down during it. One that has logged no write since the overrule [joins the copy instead](restarted_members_join_old_disk.md).
 
@@ -11,8 +11,8 @@ An overrule is given up, and its founder is emptied and rejoins. If it later sta
 **Cause.** A member remembers only in memory that the founder has rejoined. Without that, the copy looks like a founder that has restarted with confirmed writes, [for which it must stop](restarted_founder_loses_to_expiring_lease.md).
 It also stops if the emptying followed the overrule by less than the two clocks differ.
 
-**Fix.** None. Empty the founder's directory, not those of the members that stopped, and start it again. The earlier fix stays, since without it the store served without confirmed writes.
+**Fix.** [Only the operator chooses between histories](../choosing-a-history.md). The members pause for the copy, and one command ends that, even with the founder off. The choice is saved, so the copy never stops them again.
 
-**Test.** `bugs/scripts/old_disk_stops_restarted_member.py`.
+**Test.** `the_old_disk_of_a_discarded_history_stops_nobody_whoever_has_restarted` in `crates/consensus/tests/cluster/resolving.rs`, and `bugs/scripts/old_disk_stops_restarted_member.py`.
 
 **Tried and failed.** Nothing was built. Saving what was seen would change the `member` file. The generations in that file go by the clock alone, and a member does not always save its own, so one corrected clock would bring the earlier bug back.

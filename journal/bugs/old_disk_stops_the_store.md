@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** An overrule was given up: its founder was emptied, and rejoined the two others. Later its machine was rolled back to a copy from before the emptying, ran for 5 s, and was switched off. The two others stopped, and stayed down.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of the known issues.
 
 **How it showed.** One member was cut off and overruled. The two others confirmed a write, and set it aside when the network healed.

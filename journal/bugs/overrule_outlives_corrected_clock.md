@@ -1,6 +1,6 @@
 # A corrected clock hides writes since an overrule
 
-Status: open.
+Status: fixed.
 
 A cut-off majority moves writes that it confirmed after an overrule to `aside-*` unasked, if the overruled member's clock was ahead, and that member has restarted with the right time since.
 
@@ -24,9 +24,9 @@ If the founder's clock is wrong only while it is cut off, two runs leave the sam
 In the first the operator has accepted the loss, and the manual promises that the majority joins by itself. So no rule can stop it in the second alone.
 The faulty run, with a clock 15 s ahead, lost the write on real processes.
 
-**Fix.** None. The writes are in `aside-*`, which no member deletes.
+**Fix.** [Only the operator chooses between histories](../choosing-a-history.md). No clock is read. A member with a longer log than the founder's pauses, so the lawful run above now needs `tidemark resolve` too.
 
-**Test.** `bugs/scripts/overrule_outlives_corrected_clock.py`.
+**Test.** `no_clock_that_is_corrected_makes_a_member_give_up_a_write` in `crates/consensus/tests/cluster/resolving.rs`, and `bugs/scripts/overrule_outlives_corrected_clock.py`.
 
 **Tried and failed.** 08b58389 had one rule for each side, and made the script pass.
 

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** With the overruled member's clock a minute ahead, a majority gave up a later write on the report of another member of the new history.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of changes of members and histories.
 
 **How it showed.** A member was overruled, crashed and was replaced. When its machine booted, the store gave up everything since.

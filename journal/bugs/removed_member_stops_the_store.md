@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** One of five members was overruled, a second joined it, and both lost power. The operator kept the majority, emptied the founder, and removed the second. When that machine booted, all four members stopped, and each advised emptying its own directory.

@@ -1,8 +1,6 @@
 # A founder's old disk stops the store if a second founder was removed
 
-Status: open.
-
-Never start a member from a copy of its disk that holds an overrule which you have given up. The members that stop keep their data, so do not empty them.
+Status: fixed.
 
 **Found by** a model tester of this release's fixes. It is a regression: commit bfbc6d79, [the fix for a second overrule](second_overrule_passes_for_given_up.md), brought it. 0.4.0 fails the script in another way.
 
@@ -10,8 +8,8 @@ Never start a member from a copy of its disk that holds an overrule which you ha
 
 **Cause.** `must_stop_for_waiting` in `crates/consensus/src/engine/rivals.rs` asks of each later overrule only whether its founder has rejoined, which a removed one never does. Only of the first is it asked whether its founder was removed (`disowns`). So two runs look alike to it: a second founder that was removed, and one that is only away and holds confirmed writes.
 
-**Fix.** None. The commit stays, since without it the store served without a confirmed write. This outage is rare, and loses nothing.
+**Fix.** [Only the operator chooses between histories](../choosing-a-history.md). The members pause for the copy, and one command ends that for good. Who made the overrule no longer matters.
 
-**Test.** `bugs/scripts/removed_second_founder_stops_the_store.py`. It passes with `CONTROL=1`, which empties 2 instead of removing it.
+**Test.** `the_old_disk_of_a_discarded_history_stops_nobody_whoever_has_restarted` in `crates/consensus/tests/cluster/resolving.rs`, and `bugs/scripts/removed_second_founder_stops_the_store.py`. It passes with `CONTROL=1`, which empties 2 instead of removing it.
 
 **Tried and failed.** No fix was built, since it was found after the release's code was frozen. The tester's reading suggests asking `disowns` of the later overrules too.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** A cut-off member was overruled, confirmed a write, and was restarted. The two others had logged something since, if only a lease's expiry or a compaction. When the network healed, they went on serving without the founder's write.

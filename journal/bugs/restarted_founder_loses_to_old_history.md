@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of the latest fixes. No release had it.
 
 **How it showed.** A member was overruled, confirmed a write, and was restarted. The two others then came back with longer logs. All clocks were right, and neither had taken a write since the overrule.

@@ -1,8 +1,6 @@
 # Members that have restarted join a founder's old disk
 
-Status: open.
-
-Never start a member from a copy of its disk that holds an overrule which you have given up.
+Status: fixed.
 
 **Found by** the model that fixed [the case without a restart](old_disk_revives_given_up_overrule.md).
 
@@ -10,6 +8,8 @@ Never start a member from a copy of its disk that holds an overrule which you ha
 
 **Cause.** A member remembers only in memory that the founder has rejoined. With no write since, the copy looks like an overrule that still stands.
 
-**Test.** `bugs/scripts/restarted_members_join_old_disk.py`.
+**Fix.** [Only the operator chooses between histories](../choosing-a-history.md). Members with a write that the copy lacks pause and keep it, whatever they remember of its founder.
+
+**Test.** `the_old_disk_of_an_emptied_founder_replaces_no_idle_members_data` in `crates/consensus/tests/cluster/resolving.rs`, and `bugs/scripts/restarted_members_join_old_disk.py`.
 
 **Tried and failed.** Nothing was built. Saving what was seen would change the `member` file, as for [members that have taken writes](old_disk_stops_restarted_member.md).

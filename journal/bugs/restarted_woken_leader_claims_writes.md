@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** As in [woken_leader_claims_writes](woken_leader_claims_writes.md), but the leader was restarted before it heard of the overrule.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of the store's core.
 
 **How it showed.** A cut-off member was overruled, and an empty member heard of that. The third member was then overruled too. The first confirmed a write after both, and moved it to `aside-*` when the network healed.

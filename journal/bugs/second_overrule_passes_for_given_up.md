@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of this release's fixes. No release had it.
 
 **How it showed.** Two members of five were cut off. The first was overruled and lost its disk. The second was then overruled, confirmed a write, and restarted. If the first came back before it, the other three went on serving without that write.

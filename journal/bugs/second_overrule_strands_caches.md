@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model that read the rules of the overrule.
 
 **How it showed.** A member was overruled, the caches followed it, and it died before another had copied its state. After an overrule on the next member the store served, but caches and edges refused all consistent reads until they were restarted. 0.4.0 does the same.

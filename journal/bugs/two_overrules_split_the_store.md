@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester of earlier leads.
 
 **How it showed.** Both succeeded, and two members that heard each other confirmed writes in two histories for good.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** a model tester, by reading.
 
 **How it showed.** In a test of one engine, a member with a longer log and no time of its last write began to fetch the new history.

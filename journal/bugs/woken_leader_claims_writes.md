@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix below has been replaced: [only the operator chooses between histories](../choosing-a-history.md).
+
 **Found by** two model testers, independently.
 
 **How it showed.** The leader hung, and another member was overruled. The leader woke, said that it had taken writes since, and advised emptying one side. No client had called it.

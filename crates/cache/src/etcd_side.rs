@@ -1,5 +1,6 @@
 //! Puts the etcd front end on a cache, so that etcd's clients and further caches can read from it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -140,9 +141,12 @@ impl Backend for EtcdSide {
         self.cache.mirror.names_history()
     }
 
-    fn predecessors(&self) -> Vec<u64> {
+    fn predecessors(&self) -> BTreeMap<u64, u64> {
         let predecessors = self.cache.mirror.predecessors();
-        predecessors.into_iter().map(|it| it.0).collect()
+        predecessors
+            .into_iter()
+            .map(|(id, round)| (id.0, round))
+            .collect()
     }
 
     fn era(&self) -> u64 {

@@ -53,7 +53,12 @@ fn decide(
             .as_ref()
             .filter(|it| it.history != 0)?;
         let has_leader = description.report.as_ref().is_some_and(|it| it.has_leader);
+        let disputes = description
+            .report
+            .as_ref()
+            .and_then(|it| it.disputes.as_ref());
         Some(Account {
+            is_discarded: disputes.is_some_and(|it| it.is_discarded(membership.history)),
             name,
             membership,
             has_leader,
@@ -97,6 +102,7 @@ fn decide(
 struct Account<'a> {
     name: &'a str,
     membership: &'a Membership,
+    is_discarded: bool,
     has_leader: bool,
 }
 
@@ -114,7 +120,7 @@ fn choose<'a>(
     };
     let agreed = || accounts.iter().filter(is_agreed);
     // A history that is being served outranks an overrule that nobody has joined.
-    match agreed().max_by_key(|it| (it.has_leader, it.membership.recency())) {
+    match agreed().max_by_key(|it| (!it.is_discarded, it.has_leader, it.membership.recency())) {
         Some(best) => Ok(agreed()
             .map(|it| it.membership)
             .filter(|it| {

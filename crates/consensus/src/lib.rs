@@ -15,6 +15,7 @@ mod config;
 mod discovery;
 mod disk;
 mod dispatch;
+mod disputes;
 mod engine;
 mod error;
 mod machine;
@@ -32,6 +33,7 @@ mod workers;
 
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::{Directory, Disk, DiskFault, File, MayRest, MemoryDisk};
+pub use disputes::Resolution;
 pub use error::{ChangeError, Error, Fatal};
 pub use machine::{Chunk, Chunks, Coverage, Digester, MAX_CHUNK_BYTES, StateMachine};
 pub use node::{Node, Patience};

@@ -132,14 +132,13 @@ impl Membership {
         root(self) == root(other)
     }
 
-    pub fn ending_of(&self, history: u64) -> Option<&Ending> {
-        self.endings.iter().find(|it| it.history == history)
+    /// Whether the related `history` is another than this one, and no overrule on this side has ended it.
+    pub fn is_rivalled_by(&self, history: u64) -> bool {
+        history != self.history && !self.superseded.contains(&history)
     }
 
-    /// Whether the member that was overruled had been removed by then, or has been since, in a
-    /// change that it never heard of.
-    pub fn disowns(&self, ending: &Ending) -> bool {
-        self.member(ending.founder).is_none() && self.index > ending.membership_index
+    pub fn ending_of(&self, history: u64) -> Option<&Ending> {
+        self.endings.iter().find(|it| it.history == history)
     }
 
     /// Whether both may belong to one history.

@@ -23,6 +23,7 @@ pub struct Metrics {
     pub is_leader: Gauge,
     pub recovering: Gauge,
     pub outdated_members: Gauge,
+    pub paused: Gauge,
 }
 
 impl Default for Metrics {
@@ -47,6 +48,7 @@ impl Default for Metrics {
             is_leader: Gauge::default(),
             recovering,
             outdated_members: Gauge::default(),
+            paused: Gauge::default(),
         }
     }
 }
@@ -129,6 +131,11 @@ impl Metrics {
             "recovering",
             "Whether this member has yet to catch up after starting",
             self.recovering,
+        );
+        raft.register(
+            "paused",
+            "Whether this member waits for `tidemark resolve` to choose between two histories",
+            self.paused,
         );
     }
 }

@@ -20,8 +20,8 @@ use crate::wire::{
     change,
 };
 use crate::{
-    ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress, Runner,
-    StateMachine, Status,
+    ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress,
+    Resolution, Runner, StateMachine, Status,
 };
 
 /// The bytes of proposals, and separately of barriers, that may wait on one member.
@@ -60,8 +60,11 @@ impl Shared {
         // Every start waits briefly. A second reason means that the wait is not routine.
         match (&self.status.borrow().phase, &phase) {
             (Phase::Waiting(_), Phase::Waiting(reason)) => tracing::warn!("{reason}"),
+            (_, Phase::Paused(reason)) => tracing::error!("{reason}"),
             _ => tracing::info!("{phase}"),
         }
+        let is_paused = matches!(phase, Phase::Paused(_));
+        self.metrics.paused.set(is_paused.into());
         self.metrics
             .recovering
             .set(i64::from(phase != Phase::Serving));
@@ -117,6 +120,7 @@ pub(crate) enum Request<R> {
     Barrier(Replier<()>, OwnedSemaphorePermit),
     Change(change::Body, ChangeReplier<MemberRecord>),
     Overrule(FirstCommand, OverruleReplier),
+    Resolve(Resolution, ChangeReplier<()>),
     HandOver(MemberId, ChangeReplier<()>),
     /// Stop waiting for this learner.
     Excuse(MemberId),
@@ -216,6 +220,11 @@ impl<R: Send + 'static> Node<R> {
         Ok(())
     }
 
+    /// This member's name.
+    pub fn name(&self) -> &str {
+        &self.shared.config.name
+    }
+
     /// Follows the phase, the leader and the members.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.shared.status.subscribe()
@@ -223,7 +232,9 @@ impl<R: Send + 'static> Node<R> {
 
     /// How far the log has come.
     pub fn progress(&self) -> Progress {
+        let last = self.shared.report.lock().as_ref().and_then(|it| it.last);
         Progress {
+            logged: last.unwrap_or_default().index,
             applied: self.shared.applied.load(Ordering::Acquire),
             committed: self.shared.committed.load(Ordering::Relaxed),
             disk_bytes: self.shared.disk_bytes.load(Ordering::Relaxed),
@@ -314,7 +325,8 @@ impl<R: Send + 'static> Node<R> {
 
     /// Starts a new history from this member's whole log followed by `command`, and returns its
     /// identity once it serves. **Writes that only other members hold are lost.** Those members
-    /// fetch the new state and set their data aside, unless they have taken writes since.
+    /// fetch the new state and set their data aside, if their logs are no longer than this one.
+    /// The others pause until [`resolve`](Self::resolve).
     ///
     /// Every other member is asked first. It is refused if one that answers has a leader or a
     /// longer log, or cannot tell yet.
@@ -346,6 +358,28 @@ impl<R: Send + 'static> Node<R> {
         };
         let written = reply.await.map_err(|_| unfinished())??;
         written.await.map_err(|_| Error::Unknown.into())
+    }
+
+    /// Gives this member the operator's choice between histories, and returns once it has saved that.
+    /// **If its own history is discarded, it goes on to replace its data** with that of the kept one.
+    pub async fn resolve(&self, resolution: Resolution) -> Result<(), ChangeError> {
+        let Resolution {
+            keep,
+            discard,
+            round,
+        } = &resolution;
+        if !(1..u64::MAX).contains(round) {
+            return Err(ChangeError::Refused(format!("{round} is no round")));
+        } else if *keep == 0
+            || discard.is_empty()
+            || discard.iter().any(|it| [0, *keep].contains(it))
+        {
+            let reason = "name one history to keep, and at least one other to discard";
+            return Err(ChangeError::Refused(reason.to_owned()));
+        }
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::Resolve(resolution, replier))?;
+        reply.await.unwrap_or(Err(Error::Unknown.into()))
     }
 
     async fn change(&self, body: change::Body) -> Result<MemberRecord, ChangeError> {

@@ -43,6 +43,10 @@ impl Promises {
 }
 
 impl Report {
+    pub fn has_data(&self) -> bool {
+        self.last.is_some_and(|last| last.index > 0)
+    }
+
     /// Whether its sender believes that it is a member.
     pub fn is_member(&self) -> bool {
         let membership = self.membership.as_ref();

@@ -19,7 +19,7 @@ use crate::node::{Request, Shared};
 use crate::storage::log::Scan;
 use crate::storage::snapshot::Staged;
 use crate::storage::{self, Held, Loaded, fatal, snapshot};
-use crate::wire::{Identity, Membership, Position, SnapshotHeader};
+use crate::wire::{Disputes, Identity, Membership, Position, SnapshotHeader};
 use crate::workers::Workers;
 use crate::{Config, Disk, Error, Fatal, Phase, discovery};
 
@@ -133,6 +133,8 @@ impl<R: Send + 'static> Runner<R> {
                 exit = engine.run(&mut requests, &shutdown) => exit,
                 ended = &mut applier => Exit::Failed(ended.err().map(fatal).expect("the engine holds its queue open")),
             };
+            // The engine has learned more since `identity` was read.
+            let disputes = engine.disputes.clone();
             let stopping = engine.stop();
             if matches!(exit, Exit::Restart(_) | Exit::Diverged(_)) {
                 stopping.await;
@@ -166,6 +168,11 @@ impl<R: Send + 'static> Runner<R> {
                         membership: Some(fetched.membership),
                         // It may have promised more than the snapshot holds.
                         blank: true,
+                        // The rivals of its new history come with the reports.
+                        disputes: Some(Disputes {
+                            rivals: Vec::new(),
+                            ..disputes
+                        }),
                         ..identity
                     };
                     let replacing = replace_data(disk, identity, fetched.snapshot);
@@ -180,6 +187,7 @@ impl<R: Send + 'static> Runner<R> {
                     let identity = Identity {
                         id,
                         membership: Some(*membership),
+                        disputes: Some(disputes),
                         ..identity
                     };
                     held.index = header.position.unwrap_or_default().index;
@@ -222,7 +230,9 @@ async fn refuse<R>(requests: &mut mpsc::UnboundedReceiver<Request<R>>) {
             Request::Propose(_, _, replier, _) => drop(replier.send(Err(Error::Recovering))),
             Request::Barrier(replier, _) => drop(replier.send(Err(Error::Recovering))),
             Request::Change(_, replier) => drop(replier.send(Err(Error::Recovering.into()))),
-            Request::HandOver(_, replier) => drop(replier.send(Err(Error::Recovering.into()))),
+            Request::HandOver(_, replier) | Request::Resolve(_, replier) => {
+                drop(replier.send(Err(Error::Recovering.into())))
+            }
             Request::Overrule(_, replier) => {
                 let reason =
                     "this member has no data loaded; overrule on another, or restore a backup";

@@ -29,6 +29,8 @@ pub enum Phase {
     Loading,
     /// Cannot yet rule out that its disk is old, for the reason given.
     Waiting(String),
+    /// Has met another history, and waits for the operator to choose. The text gives the command.
+    Paused(String),
     /// Knows what it must hold, and is fetching or applying it.
     CatchingUp,
     /// May answer. This proves no freshness: only a read barrier does.
@@ -41,7 +43,7 @@ impl fmt::Display for Phase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Loading => "loading its snapshot and log",
-            Self::Waiting(reason) => reason,
+            Self::Waiting(reason) | Self::Paused(reason) => reason,
             Self::CatchingUp => "catching up with the other members",
             Self::Serving => "serving",
             Self::Stopped => "stopped",
@@ -58,6 +60,12 @@ pub struct Status {
     pub history: u64,
     /// The histories that overrules ended on the way to that one.
     pub predecessors: Vec<u64>,
+    /// The other histories of this cluster for which this member pauses.
+    pub rivals: Vec<u64>,
+    /// The histories that the operator has discarded, each with the round in which that was done.
+    pub discarded: BTreeMap<u64, u64>,
+    /// The latest round in which the operator is known to have chosen a history, or zero.
+    pub last_round: u64,
     /// Members hand this on through a rolling restart, and take a new one after most voters were down.
     /// Zero until it is known.
     pub cluster_uptime_id: u64,
@@ -88,6 +96,8 @@ impl Status {
 /// The part of a member's state that changes with every write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
+    /// The last index in the log, as of a heartbeat ago.
+    pub logged: u64,
     /// The last log index known to be committed.
     pub committed: u64,
     /// The last log index applied and published.

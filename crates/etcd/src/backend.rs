@@ -1,5 +1,6 @@
 //! What the front end needs from the process behind it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -122,9 +123,10 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
-    /// The identities of the histories that overrules ended on the way to this one.
-    fn predecessors(&self) -> Vec<u64> {
-        Vec::new()
+    /// The histories that this one has replaced, each with the round in which `tidemark resolve`
+    /// discarded it, or zero if only an overrule has ended it.
+    fn predecessors(&self) -> BTreeMap<u64, u64> {
+        BTreeMap::new()
     }
 
     /// Who decides writes.

@@ -33,7 +33,7 @@ impl fmt::Display for Revision {
 }
 
 /// Names one line of revisions (etcd's `cluster_id`). Revisions of two histories do not compare.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HistoryId(pub u64);
 
 /// A key. It is allocated apart from its value, so that an index can keep one without the other.

@@ -1,5 +1,6 @@
 //! The mirror's parts, and its public face. Its views and watches are in `views.rs`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -148,7 +149,7 @@ impl Mirror {
     }
 
     /// The histories that the one which it follows has replaced, as far as upstream records them.
-    pub fn predecessors(&self) -> Vec<HistoryId> {
+    pub fn predecessors(&self) -> BTreeMap<HistoryId, u64> {
         self.upstream.members.predecessors()
     }
 

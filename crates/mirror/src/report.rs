@@ -1,5 +1,7 @@
 //! What a mirror says of itself.
 
+use std::collections::BTreeMap;
+
 use tidemark_history::Topic;
 use tidemark_kube::Collection;
 
@@ -40,6 +42,9 @@ pub struct Report {
     /// The members of upstream that serve a history which the cache does not follow.
     #[serde(default)]
     pub strays: Vec<String>,
+    /// For each of those whose history an overrule began, how the operator makes the cache follow it.
+    #[serde(default)]
+    pub choices: BTreeMap<String, String>,
     /// The URLs of the cluster's members, which the cache turns to when configured ones fail.
     #[serde(default)]
     pub members: Vec<String>,
@@ -90,6 +95,9 @@ impl Report {
             edge: mirror.is_edge(),
             slices,
             slice_bytes,
+            choices: (members.strays())
+                .filter_map(|it| Some((it.address(), it.choice.lock().clone()?)))
+                .collect(),
             strays: members.strays().map(|it| it.address()).collect(),
             cannot_restart: 2 * departed.len() >= members.count(),
             departed,

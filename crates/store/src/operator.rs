@@ -1,19 +1,30 @@
-//! Starting a new history, which both a restore and an overrule do.
+//! Starting a new history, which both a restore and an overrule do, and choosing between two.
 
+use std::cmp::Reverse;
 use std::time::SystemTime;
 
 use anyhow::Context;
 use async_trait::async_trait;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tidemark_consensus::{Phase, Resolution};
 use tidemark_etcd::Error;
-use tidemark_history::Revision;
+use tidemark_history::{KeyRange, Revision, Snapshot};
 use tidemark_mvcc::Command;
-use tidemark_net::Peer;
-use tidemark_proto::etcdserverpb::ResponseHeader;
+use tidemark_net::{Peer, threads};
+use tidemark_proto::etcdserverpb::{ResponseHeader, SnapshotResponse};
+use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::operator_server::Operator;
-use tidemark_proto::tidemark::v1::{OverruleRequest, OverruleResponse};
+use tidemark_proto::tidemark::v1::{
+    CopyHistoryRequest, DescribeHistoryRequest, HistoryDescription, OverruleRequest,
+    OverruleResponse, ResolveRequest, ResolveResponse,
+};
 use tonic::{Request, Response, Status};
 
+use crate::backup;
 use crate::member::Member;
+
+const MOST_LATEST_KEYS: u32 = 1_000;
 
 /// From here, a million writes a second would take a hundred thousand years to overflow.
 pub(crate) const HIGHEST_START: Revision = Revision(1 << 62);
@@ -62,16 +73,117 @@ pub(crate) fn raise(reached: Revision, revision: Revision) -> Result<Command, St
     }
 }
 
+/// The name of the administrator who has sent `request`.
+fn operator_of<T>(request: &Request<T>) -> Result<String, Error> {
+    let peer = request.extensions().get::<Peer>();
+    let operator = peer.filter(|peer| peer.caller.is_admin());
+    Ok(operator
+        .ok_or(Error::PermissionDenied)?
+        .caller
+        .name()
+        .to_owned())
+}
+
+/// The `count` keys that were put last, newest first. It reads every key.
+fn latest_keys(state: &Snapshot, count: usize) -> Vec<KeyValue> {
+    let mut records = Vec::from_iter(state.range(&KeyRange::default()));
+    records.sort_by_key(|record| Reverse(record.mod_revision));
+    let latest = records.into_iter().take(count).map(|record| KeyValue {
+        key: record.key.to_vec().into(),
+        mod_revision: record.mod_revision.0,
+        ..KeyValue::default()
+    });
+    latest.collect()
+}
+
 #[async_trait]
 impl Operator for Member {
+    type CopyHistoryStream = BoxStream<'static, Result<SnapshotResponse, Status>>;
+
+    async fn describe_history(
+        &self,
+        request: Request<DescribeHistoryRequest>,
+    ) -> Result<Response<HistoryDescription>, Status> {
+        operator_of(&request)?;
+        let (status, progress) = (self.status.borrow().clone(), self.node.progress());
+        let head = self.published.state().view.head.clone();
+        let (revision, keys) = (head.revision.0, head.records().len() as u64);
+        let latest_keys = match request.get_ref().latest_keys {
+            0 => Vec::new(),
+            count @ ..=MOST_LATEST_KEYS => {
+                let reading = async move { latest_keys(&head, count as usize) };
+                let read = threads::pool().spawn(reading).await;
+                read.map_err(|_| Error::Stopped)?
+            }
+            _ => {
+                let limit = format!("tidemark: at most {MOST_LATEST_KEYS} keys can be shown");
+                return Err(Status::invalid_argument(limit));
+            }
+        };
+        Ok(Response::new(HistoryDescription {
+            name: self.node.name().to_owned(),
+            history: status.history,
+            predecessors: status.predecessors,
+            rivals: status.rivals,
+            last_round: status.last_round,
+            member_urls: status.members.into_iter().map(|it| it.url).collect(),
+            problem: match &status.phase {
+                Phase::Serving => String::new(),
+                phase => phase.to_string(),
+            },
+            is_paused: matches!(status.phase, Phase::Paused(_)),
+            logged: progress.logged,
+            applied: progress.applied,
+            revision,
+            keys,
+            latest_keys,
+        }))
+    }
+
+    async fn copy_history(
+        &self,
+        request: Request<CopyHistoryRequest>,
+    ) -> Result<Response<Self::CopyHistoryStream>, Status> {
+        operator_of(&request)?;
+        let (wanted, state) = (request.get_ref().history, self.published.state());
+        if state.view.identity.0 != wanted || self.status.borrow().phase == Phase::Loading {
+            return Err(Status::failed_precondition(format!(
+                "tidemark: this member holds no state of history {wanted:x}"
+            )));
+        }
+        let pieces = backup::stream((*state).clone()).map_ok(|blob| SnapshotResponse {
+            blob,
+            ..SnapshotResponse::default()
+        });
+        Ok(Response::new(pieces.boxed()))
+    }
+
+    async fn resolve(
+        &self,
+        request: Request<ResolveRequest>,
+    ) -> Result<Response<ResolveResponse>, Status> {
+        let operator = operator_of(&request)?;
+        let ResolveRequest {
+            keep,
+            discard,
+            round,
+        } = request.into_inner();
+        let choice = format!("history {keep:x} is kept, and {discard:x?} discarded");
+        let resolved = self.node.resolve(Resolution {
+            keep,
+            discard,
+            round,
+        });
+        resolved.await.map_err(|error| self.change_refusal(error))?;
+        tracing::warn!(operator, round, "resolved: {choice}");
+        Ok(Response::new(ResolveResponse {}))
+    }
+
     async fn overrule(
         &self,
         request: Request<OverruleRequest>,
     ) -> Result<Response<OverruleResponse>, Status> {
-        let peer = request.extensions().get::<Peer>();
-        let operator = peer
-            .filter(|peer| peer.caller.is_admin())
-            .ok_or(Error::PermissionDenied)?;
+        let operator = operator_of(&request)?;
         let asked = Revision(request.get_ref().revision);
         let published = self.published.clone();
         let command =
@@ -94,7 +206,7 @@ impl Operator for Member {
             .await
             .map_err(|error| self.change_refusal(error))?;
         tracing::warn!(
-            operator = operator.caller.name(),
+            operator,
             history,
             revision,
             "overruled: a new history starts"

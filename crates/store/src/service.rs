@@ -1,5 +1,6 @@
 //! The store as the etcd front end sees it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -139,8 +140,10 @@ impl Backend for Service {
         self.0.member.status.borrow().cluster_uptime_id
     }
 
-    fn predecessors(&self) -> Vec<u64> {
-        self.0.member.status.borrow().predecessors.clone()
+    fn predecessors(&self) -> BTreeMap<u64, u64> {
+        let status = self.0.member.status.borrow();
+        let ended = status.predecessors.iter().map(|history| (*history, 0));
+        ended.chain(status.discarded.clone()).collect()
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {

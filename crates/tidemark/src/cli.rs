@@ -6,7 +6,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
-use crate::{certs, client, config, migrate, operate, status, up};
+use crate::{certs, client, config, migrate, operate, resolve, status, up};
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
 #[derive(Parser)]
@@ -110,6 +110,11 @@ pub enum Command {
     )]
     #[command(mut_arg("revision", for_this_call))]
     Overrule(operate::Overrule),
+    /// Show what each history holds when members have paused after an overrule, and choose one
+    #[command(
+        after_help = "Examples:\n  tidemark resolve --endpoints https://10.0.0.1:7400\n  tidemark resolve --endpoints https://10.0.0.1:7400 --keep 5c1e0f3a9b27d864 --discard e07a41c6d2f9835b"
+    )]
+    Resolve(resolve::Options),
 }
 
 impl Cli {

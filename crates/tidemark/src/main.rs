@@ -10,6 +10,7 @@ mod logging;
 mod manifest;
 mod migrate;
 mod operate;
+mod resolve;
 mod status;
 mod up;
 
@@ -95,6 +96,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Import(options) => migrate::import(options).await,
         Command::Export(options) => migrate::export(options).await,
         Command::Overrule(options) => operate::overrule(options).await,
+        Command::Resolve(options) => resolve::run(options).await,
         Command::Member(command) => operate::member(command).await,
         Command::Status(options) => status::run(options).await,
         Command::Put(options) => client::put(options).await,

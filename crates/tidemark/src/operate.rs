@@ -9,14 +9,15 @@ use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
-use tidemark_proto::tidemark::v1::OverruleRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::{CopyHistoryRequest, OverruleRequest};
 use tidemark_store::{NewHistory, backup, restore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
 use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain};
+use crate::resolve::{Survey, parse_history};
 
 /// A member answers an overrule once that is durable, and then needs a few more syncs.
 const TIME_TO_SERVE: Duration = Duration::from_secs(30);
@@ -30,6 +31,9 @@ pub struct Backup {
     // for a job that reuses one name and keeps copies elsewhere. See journal/safe-defaults.md.
     #[arg(long, help_heading = crate::config::REQUEST)]
     overwrite: bool,
+    /// Copy this history, even from a member that is paused. The copy is not proven to be current
+    #[arg(long, value_name = "ID", value_parser = parse_history, help_heading = crate::config::REQUEST)]
+    history: Option<u64>,
     #[command(flatten)]
     cluster: Endpoints,
 }
@@ -108,13 +112,23 @@ async fn download(options: Backup) -> anyhow::Result<()> {
         options.overwrite || !options.file.exists(),
         "{name} exists: choose another name, or give --overwrite to replace it"
     );
-    let mut client = MaintenanceClient::new(options.cluster.locate()?.connect_to_copy().await?)
-        .max_decoding_message_size(usize::MAX);
-    let mut pieces = client
-        .snapshot(pb::SnapshotRequest {})
-        .await
-        .map_err(explain)?
-        .into_inner();
+    let cluster = options.cluster.locate()?;
+    let pieces = match options.history {
+        Some(history) => {
+            let mut client = Survey::of(&cluster, 0)
+                .await?
+                .best_of(history)?
+                .client
+                .clone();
+            client.copy_history(CopyHistoryRequest { history }).await
+        }
+        None => {
+            let mut client = MaintenanceClient::new(cluster.connect_to_copy().await?)
+                .max_decoding_message_size(usize::MAX);
+            client.snapshot(pb::SnapshotRequest {}).await
+        }
+    };
+    let mut pieces = pieces.map_err(explain)?.into_inner();
     let path = std::path::absolute(&options.file)?;
     let directory = path.parent().context("a backup needs a file name")?;
     // Readable by its owner alone, as it holds the secrets too.

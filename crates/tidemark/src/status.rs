@@ -347,7 +347,11 @@ async fn cache_row(security: &Security, url: &str) -> Row {
 }
 
 fn upstream_warnings(report: &Report) -> Vec<String> {
-    let stray = |url| format!("{url} in its --upstream serves another history than it follows");
+    let stray = |url| {
+        let choice = (report.choices.get(url)).map(|it| format!(", and is not used unless {it}"));
+        let choice = choice.unwrap_or_default();
+        format!("{url} in its --upstream serves another history than it follows{choice}")
+    };
     let departed = report.cannot_restart.then(|| {
         format!(
             "it could not start again, because its --upstream names former members: {}",

@@ -144,10 +144,7 @@ impl<R: Send + 'static> Engine<R> {
             }
             // Members normally answer within a tick or two, which is not worth a warning.
             (Err(reason), None) if waited && !has_just_claimed => {
-                self.trust = Trust::Waiting(match self.advice_on_rival() {
-                    Some(advice) => format!("{reason}; {advice}"),
-                    None => reason,
-                })
+                self.trust = Trust::Waiting(reason)
             }
             _ => {}
         }
@@ -198,6 +195,7 @@ impl<R: Send + 'static> Engine<R> {
             && applied.index >= self.membership.index
             && self.leader().is_some()
             && !self.membership.awaits_copies
+            && !self.is_paused()
             // Operators take a ready member for one that counts, and go on to stop the next.
             && self.membership.joining().all(|member| member != self.id)
             && self.membership.history != 0

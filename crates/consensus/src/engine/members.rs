@@ -202,12 +202,14 @@ impl<R: Send + 'static> Engine<R> {
             blank: self.is_refilling,
             generations: self.generations.highest.clone(),
             copied_from: self.comparison.copied_from,
+            disputes: Some(self.disputes.clone()),
         }));
     }
 
     pub(super) fn handle_identity_saved(&mut self, identity: Identity) {
         self.changes.saved_membership_index = identity.membership.map_or(0, |its| its.index);
         self.changes.is_saved_as_blank = identity.blank;
+        self.answer_resolutions(&identity.disputes.unwrap_or_default());
         self.reports_due = true;
         self.reconsider_trust();
     }
@@ -217,7 +219,6 @@ impl<R: Send + 'static> Engine<R> {
         self.is_leader()
             && self.raft.lead_transferee.is_none()
             && self.raft.apply_to_current_term()
-            && !self.is_waking()
             && self.proposed_memberships().is_empty()
     }
 

@@ -18,11 +18,11 @@ mod peers;
 mod proposals;
 mod reads;
 mod replication;
+mod resolve;
 mod rivals;
 mod rounds;
 mod snapshots;
 mod sole_voter;
-mod waking;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -49,10 +49,10 @@ use self::peers::Peer;
 use self::proposals::Proposals;
 use self::reads::Reads;
 use self::replication::Writes;
+use self::resolve::Orders;
 use self::rivals::{Fetched, Replacement};
 use self::snapshots::Snapshots;
 use self::sole_voter::Outsiders;
-use self::waking::Waking;
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
 use crate::dispatch::Dispatcher;
@@ -63,7 +63,7 @@ use crate::storage::segments::Segments;
 use crate::storage::snapshot::Snapshot;
 use crate::storage::{Loaded, fatal};
 use crate::wire::{
-    Batch, Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame,
+    Batch, Disputes, Entry, Identity, Membership, Position, SnapshotHeader, StateDigest, frame,
 };
 use crate::workers::Workers;
 use crate::{Disk, Fatal, Member, MemberId, Phase};
@@ -176,9 +176,10 @@ pub struct Engine<R: Send + 'static> {
     is_left_behind: bool,
     inquiry: Option<Inquiry>,
     replacement: Replacement,
+    pub disputes: Disputes,
+    orders: Orders,
 
     election: Election,
-    waking: Waking,
     writes: Writes,
     proposals: Proposals<R>,
     reads: Reads,
@@ -257,9 +258,10 @@ impl<R: Send + 'static> Engine<R> {
             is_left_behind: false,
             inquiry: None,
             replacement: Replacement::default(),
+            disputes: identity.disputes.clone().unwrap_or_default(),
+            orders: Orders::default(),
             comparison: Comparison::default(),
             election: Election::default(),
-            waking: Waking::new(shared.clock()),
             writes,
             proposals: Proposals::default(),
             reads: Reads::default(),
@@ -286,6 +288,7 @@ impl<R: Send + 'static> Engine<R> {
             engine.save_identity();
         }
         engine.announce_membership();
+        engine.announce_disputes();
         engine.adopt_own_memberships();
         engine
     }
@@ -384,6 +387,7 @@ impl<R: Send + 'static> Engine<R> {
                 drop(replier.send(self.hand_over_to(successor)))
             }
             Request::Overrule(command, replier) => self.begin_overrule(command, replier),
+            Request::Resolve(resolution, replier) => self.resolve(resolution, replier),
             Request::Excuse(learner) => self.changes.excused.push(learner),
             Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
             Request::SendSnapshot(sender) => self.send_snapshot(sender),
@@ -406,7 +410,6 @@ impl<R: Send + 'static> Engine<R> {
     /// Acts on everything that arrived in this turn. Work that readers and writers wait for comes
     /// first.
     fn flush(&mut self) {
-        self.note_stall();
         self.store_new_entries();
         self.apply_committed();
         if self.exit.is_some() {
@@ -446,7 +449,11 @@ impl<R: Send + 'static> Engine<R> {
             }
         }
         self.is_overrule_abandoned &= self.trust.promises().is_none();
-        shared.set_phase(match (&self.trust, self.readiness) {
+        shared.set_phase(self.phase_in_dispute().unwrap_or_else(|| self.phase()));
+    }
+
+    fn phase(&self) -> Phase {
+        match (&self.trust, self.readiness) {
             (Trust::Waiting(reason), _) if self.is_overrule_abandoned => Phase::Waiting(format!(
                 "an overrule did not finish, and has changed nothing; {reason}"
             )),
@@ -457,7 +464,7 @@ impl<R: Send + 'static> Engine<R> {
                 self.membership.names(self.membership.joining())
             )),
             _ => Phase::CatchingUp,
-        });
+        }
     }
 
     /// Lets the rest of the process, and the links, follow the membership.

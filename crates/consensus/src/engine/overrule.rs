@@ -16,7 +16,7 @@ use super::{Engine, Event, Exit, Overrule, Restart};
 use crate::discovery::describe;
 use crate::membership::random_id;
 use crate::node::{FirstCommand, OverruleReplier};
-use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Position, Report};
+use crate::wire::{Batch, Description, Ending, Entry, MemberRecord, Membership, Position, Report};
 use crate::{ChangeError, Phase};
 
 /// Each member's name, or else its URL, and its answer.
@@ -26,7 +26,6 @@ pub type Answers = Vec<(String, Result<Description, Status>)>;
 pub struct Inquiry {
     command: FirstCommand,
     replier: OverruleReplier,
-    began_at: u64,
     _questions: AbortOnDropHandle<()>,
 }
 
@@ -50,7 +49,6 @@ impl<R: Send + 'static> Engine<R> {
         self.inquiry = Some(Inquiry {
             command,
             replier,
-            began_at: self.shared.clock(),
             _questions: AbortOnDropHandle::new(questions),
         });
     }
@@ -106,21 +104,21 @@ impl<R: Send + 'static> Engine<R> {
             });
             membership.members.sort_by_key(|member| member.id);
         }
-        // Empty members may still wait for the data of an earlier overrule, which is lost.
+        limit_to_log(&mut membership.endings, last);
+        // Empty members may still wait for the data of an earlier overrule, which is lost. The same goes
+        // for a rival whose members are all silent.
         let others = reports.iter().filter_map(|it| it.membership.as_ref());
-        for ended in others
-            .filter(|it| self.is_rival(it))
-            .chain([&self.membership])
-        {
-            if membership.ending_of(ended.history).is_none() {
-                // This log holds nothing of a rival history, whose positions do not compare with its own.
-                let is_own = ended.history == self.membership.history;
+        let rivals = (others.filter(|it| self.is_rival(it)).map(|it| it.history))
+            .chain(self.disputes.open_rivals(&self.membership));
+        // This log holds nothing of a rival history, whose positions do not compare with its own.
+        let ends = rivals.map(|history| (history, Position::default()));
+        for (history, last) in ends.chain([(self.membership.history, last)]) {
+            if membership.ending_of(history).is_none() {
                 membership.endings.push(Ending {
-                    history: ended.history,
+                    history,
                     founder: self.id,
-                    last: Some(if is_own { last } else { Position::default() }),
-                    membership_index: ended.index,
-                    at: inquiry.began_at,
+                    last: Some(last),
+                    round: self.disputes.last_round(),
                 });
             }
         }
@@ -144,8 +142,6 @@ impl<R: Send + 'static> Engine<R> {
             commit: last.index + 2,
             restart_after: held.position,
             entries,
-            logged_at: self.writes.logged_at,
-            uncommitted: None,
         };
         self.exit = Some(Exit::Restart(Restart::Overruled(Box::new(Overrule {
             held,
@@ -155,7 +151,15 @@ impl<R: Send + 'static> Engine<R> {
         }))));
     }
 
+    fn is_rival(&self, theirs: &Membership) -> bool {
+        theirs.is_related(&self.membership) && self.membership.is_rivalled_by(theirs.history)
+    }
+
     fn check_own_state(&self) -> Result<(), String> {
+        let is_discarded = self.disputes.is_discarded(self.membership.history);
+        if is_discarded || self.is_paused() && self.leader().is_some() {
+            return Err(self.explain_pause());
+        }
         let healthy = self.membership.voters().filter(|id| self.is_healthy(*id));
         let reason = if self.membership.history == 0 || self.raft.raft_log.last_index() == 0 {
             "this member holds no data; overrule on another, or restore a backup"
@@ -252,14 +256,17 @@ impl<R: Send + 'static> Engine<R> {
             return Ok(());
         };
         let is_longer = theirs.history == self.membership.history && last > self.last_position();
-        if report.has_leader {
+        if self.disputes.is_discarded(theirs.history) {
+            Ok(())
+        } else if theirs.history != self.membership.history
+            && (report.has_leader || self.is_rival(theirs) && report.has_data())
+        {
+            Err(format!(
+                "{name} holds the data of another history; choose one with `tidemark resolve` first"
+            ))
+        } else if report.has_leader {
             Err(format!(
                 "{name} has a leader, so there is nothing to overrule"
-            ))
-        } else if self.is_rival(theirs) && last.index > 0 {
-            Err(format!(
-                "{name} holds the data of another overrule; overrule there, or first stop it and \
-                 empty its data directory"
             ))
         } else if is_longer {
             Err(format!("{name} holds a longer log; overrule there instead"))
@@ -267,6 +274,14 @@ impl<R: Send + 'static> Engine<R> {
             Ok(())
         }
     }
+}
+
+/// A member that is still refilling holds only a part of what the earlier overrules took over. Its own
+/// overrule must not vouch for the rest.
+fn limit_to_log(endings: &mut [Ending], last: Position) {
+    let ends = endings.iter_mut().filter_map(|ending| ending.last.as_mut());
+    ends.filter(|end| end.index > last.index)
+        .for_each(|end| *end = last);
 }
 
 /// Why a call failed, if that was for a certificate or for rights, and so shows that something runs there.
@@ -279,4 +294,20 @@ fn refusal_in(failure: &Status) -> Option<String> {
     // That is how a failure of TLS arrives.
     let refusal = errors.find(|error| error.kind() == io::ErrorKind::InvalidData);
     refusal.map(ToString::to_string)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overrule_vouches_for_no_more_of_an_earlier_history_than_its_log_holds() {
+        let at = |term, index| Some(Position { term, index });
+        let mut endings = [at(0, 0), at(1, 5), at(3, 20)].map(|last| Ending {
+            last,
+            ..Ending::default()
+        });
+        limit_to_log(&mut endings, Position { term: 2, index: 9 });
+        assert_eq!(endings.map(|it| it.last), [at(0, 0), at(1, 5), at(2, 9)]);
+    }
 }

@@ -34,9 +34,6 @@ pub struct Peer {
     /// The latest report on our stream from it, which names its current incarnation.
     pub report: Option<Report>,
     heard_at: u64,
-    /// When it last reported an empty log in this history, by the earlier of its clock and this
-    /// member's. Zero if it never has.
-    pub seen_empty_at: u64,
     /// The tick at which a part of a large frame last arrived from it.
     part_heard_at: Option<u64>,
     /// The last large append that it was sent as a probe, by term and index, and the last tick at
@@ -65,15 +62,6 @@ pub struct ShutdownNotice {
 impl Peer {
     fn incarnation(&self) -> Option<u64> {
         self.report.as_ref().map(|report| report.incarnation)
-    }
-
-    pub fn membership(&self) -> Option<&Membership> {
-        self.report.as_ref()?.membership.as_ref()
-    }
-
-    /// Whether it keeps a history that an overrule made from `history`.
-    pub fn ends(&self, history: u64) -> bool {
-        (self.membership()).is_some_and(|its| its.superseded.contains(&history))
     }
 
     fn version(&self) -> u32 {
@@ -152,7 +140,6 @@ impl<R: Send + 'static> Engine<R> {
                 claimant: None,
                 report: None,
                 heard_at: self.now,
-                seen_empty_at: 0,
                 part_heard_at: None,
                 large_probe: None,
                 version_by_hearsay: OLDEST_PROTOCOL,
@@ -247,7 +234,7 @@ impl<R: Send + 'static> Engine<R> {
         let is_wanted = |id: &MemberId, peer: &mut Peer| {
             self.membership.member(*id).is_some()
                 // A stray or a fork must stay stopped when the cluster is merely cut off.
-                || peer.objection.is_some() && !peer.ends(self.membership.history)
+                || peer.objection.is_some()
                 || peer
                     .outbox
                     .as_ref()
@@ -300,7 +287,7 @@ impl<R: Send + 'static> Engine<R> {
             generation: Some(self.generations.own),
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
-            clock: self.shared.clock(),
+            disputes: Some(self.disputes.clone()),
             cluster_uptime_id: Some(self.cluster_uptime.id),
             receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
                 (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
@@ -449,13 +436,8 @@ impl<R: Send + 'static> Engine<R> {
                 "a member keeps another history than this one"
             );
         }
-        if (is_compatible && !is_left_behind) || report.last.unwrap_or_default().index == 0 {
+        if (is_compatible && !is_left_behind) || !report.has_data() {
             peer.objection = None;
-        }
-        if membership.history == self.membership.history
-            && report.last.unwrap_or_default().index == 0
-        {
-            peer.seen_empty_at = report.clock.min(self.shared.clock());
         }
         peer.report = Some(report.clone());
         self.cluster_uptime.note(&report);
@@ -468,6 +450,7 @@ impl<R: Send + 'static> Engine<R> {
             self.reports_due = true;
         }
 
+        self.hear_disputes(&report, &membership);
         if is_left_behind {
             self.abandon_fork(&report, &membership);
         } else if !shares_history {

@@ -198,7 +198,6 @@ impl<R: Send + 'static> Engine<R> {
         let leader_has_room = self.is_leader()
             && self.raft.lead_transferee.is_none()
             && !self.is_backlogged()
-            && !self.is_waking()
             && !self.must_renew_membership()
             // A voter that is being removed must not help to commit a later write. Recovery does
             // not ask removed members, so it would not notice that the others lack that write.

@@ -19,7 +19,7 @@ use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
 use crate::storage::Loaded;
 use crate::storage::log::LogWriter;
-use crate::wire::{Batch, Entry, Position, Uncommitted, frame};
+use crate::wire::{Batch, Entry, Position, frame};
 use crate::workers::Workers;
 use crate::{Disk, MemberId};
 
@@ -41,14 +41,6 @@ pub struct Writes {
     /// What the next batch will carry.
     entries: Vec<Entry>,
     pub restart_after: Option<Position>,
-    /// The time of day at which this member last took a write or a snapshot into its log.
-    pub logged_at: u64,
-    /// The last term in which this process has led.
-    led_term: u64,
-    /// The batches at the end of the log that it made as leader and has not committed.
-    uncommitted: VecDeque<Uncommitted>,
-    /// What the last batch said of those.
-    written_uncommitted: Option<Uncommitted>,
     /// The commit index that the followers were last told.
     announced_commit: u64,
     /// Appends that wait for their entries to be committed.
@@ -114,14 +106,6 @@ impl Writes {
             synced_vote: vote,
             entries: Vec::new(),
             restart_after: loaded.restart_after,
-            logged_at: match loaded.log.logged_at {
-                // Releases before 0.5.0 noted no time, so it may have been at any until now.
-                0 if loaded.log.summary.last_index > 0 => shared.clock(),
-                at => at,
-            },
-            led_term: 0,
-            uncommitted: VecDeque::from_iter(loaded.log.uncommitted),
-            written_uncommitted: loaded.log.uncommitted,
             announced_commit: 0,
             for_learners: Vec::new(),
             reading: BTreeSet::new(),
@@ -294,51 +278,13 @@ impl<R: Send + 'static> Engine<R> {
         messages
     }
 
-    /// When this member last logged a write that may have been confirmed with its help. A leader
-    /// gives that help only by committing. If a later leader commits the entry, it is with a majority
-    /// that has logged an entry of that leader.
-    pub(super) fn last_helped_at(&self) -> u64 {
-        (self.first_uncommitted()).map_or(self.writes.logged_at, |it| it.logged_before)
-    }
-
-    fn first_uncommitted(&self) -> Option<Uncommitted> {
-        let mut batches = self.writes.uncommitted.iter().copied();
-        batches.find(|it| it.first_index > self.raft.raft_log.committed)
-    }
-
     fn write_batch(&mut self) {
-        if self.is_leader() {
-            self.writes.led_term = self.raft.term;
-        }
         let writes = &mut self.writes;
         let entries = std::mem::take(&mut writes.entries);
-        if writes.restart_after.is_some() || entries.iter().any(|it| it.term != writes.led_term) {
-            writes.uncommitted.clear();
-        } else if let Some(first) = entries.first() {
-            let is_committed =
-                |it: &mut Uncommitted| it.first_index <= self.raft.raft_log.committed;
-            while writes.uncommitted.pop_front_if(is_committed).is_some() {}
-            writes.uncommitted.push_back(Uncommitted {
-                first_index: first.index,
-                logged_before: writes.logged_at,
-            });
-        }
-        // A leader may commit them at any moment, without a word to its disk.
-        let uncommitted = self.first_uncommitted().filter(|_| !self.is_leader());
-        let writes = &mut self.writes;
         let vote = (self.raft.term, self.raft.vote);
         // The commit index alone is not worth a write: it can be learned again.
-        if entries.is_empty()
-            && writes.restart_after.is_none()
-            && vote == writes.written_vote
-            && uncommitted == writes.written_uncommitted
-        {
+        if entries.is_empty() && writes.restart_after.is_none() && vote == writes.written_vote {
             return;
-        }
-        writes.written_uncommitted = uncommitted;
-        if writes.restart_after.is_some() || entries.iter().any(|entry| !entry.data.is_empty()) {
-            // They arrived before this flush, however long the process has stalled within it.
-            writes.logged_at = self.waking.flushed_at;
         }
         let bytes = weight(&entries);
         writes.unsynced.push_back(Unsynced {
@@ -357,8 +303,6 @@ impl<R: Send + 'static> Engine<R> {
             commit,
             restart_after,
             entries,
-            logged_at: writes.logged_at,
-            uncommitted,
         };
         drop(self.writes.writer.send((batch, self.may_lead_alone())));
     }

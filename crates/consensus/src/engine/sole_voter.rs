@@ -65,7 +65,9 @@ impl<R: Send + 'static> Engine<R> {
                 None => awaited.push(name),
                 Some(its) if !its.is_compatible(&self.membership) => {
                     // A history that an overrule has ended says nothing about this one.
-                    if !self.membership.superseded.contains(&its.history) {
+                    if self.membership.is_rivalled_by(its.history)
+                        && !self.disputes.is_discarded(its.history)
+                    {
                         awaited.push(format!("{name} (which keeps another history)"));
                     }
                 }

@@ -20,7 +20,7 @@ use super::segments::{SEGMENTS, Segments};
 use super::summary::LogSummary;
 use super::synced::{self, SyncedNote};
 use crate::Disk;
-use crate::wire::{Batch, Position, Uncommitted};
+use crate::wire::{Batch, Position};
 
 /// The most zeroes written at once, which the group that they ride with must wait for.
 const ZEROES_BYTES: u64 = 128 << 10;
@@ -34,9 +34,6 @@ pub struct Scan {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
-    /// As in [`Batch`].
-    pub logged_at: u64,
-    pub uncommitted: Option<Uncommitted>,
     pub next_segment: u64,
     /// The newest segment and its size, all of it synced. `None` if the log must go on in a new one.
     newest: Option<(Arc<RecordFile>, u64)>,
@@ -122,7 +119,6 @@ impl Scan {
 
     fn replay(&mut self, batch: &Batch) -> Result<(), String> {
         (self.term, self.vote, self.commit) = (batch.term, batch.vote, batch.commit);
-        (self.logged_at, self.uncommitted) = (batch.logged_at, batch.uncommitted);
         if let Some(base) = batch.restart_after {
             self.summary = LogSummary::after(base);
         }

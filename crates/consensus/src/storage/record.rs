@@ -77,6 +77,11 @@ impl RecordFile {
         disk.sync_names().await
     }
 
+    /// Removes a file that was never published.
+    pub fn discard(self, disk: &dyn Disk) -> io::Result<()> {
+        disk.remove(&temporary_name(&self.name, self.salt))
+    }
+
     pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Self> {
         let file = disk.open(name)?;
         let bad_header = || damaged(format!("{name} has a bad header"));

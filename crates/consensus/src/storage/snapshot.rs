@@ -83,6 +83,11 @@ impl<'a> SnapshotWriter<'a> {
         Snapshot::from_file(self.file)
     }
 
+    /// The last entry that the snapshot holds.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
     /// Completes the snapshot under its temporary name, so that the data in use stays as it is.
     pub async fn stage(mut self) -> io::Result<Staged> {
         self.file.write(self.size, END, &[])?;
@@ -103,6 +108,10 @@ pub struct Staged(RecordFile);
 impl Staged {
     pub async fn publish(self, disk: &dyn Disk) -> io::Result<()> {
         self.0.publish(disk).await
+    }
+
+    pub fn discard(self, disk: &dyn Disk) -> io::Result<()> {
+        self.0.discard(disk)
     }
 }
 

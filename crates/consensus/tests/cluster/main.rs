@@ -17,5 +17,6 @@ mod recovery;
 mod refilling;
 mod replaced_processes;
 mod replication;
+mod resolving;
 mod slow_links;
 mod versions;

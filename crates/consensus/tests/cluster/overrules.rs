@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{ChangeError, Error, Fatal, Phase, found};
+use tidemark_consensus::{ChangeError, Error, Phase, found};
 use tokio::time::sleep;
 
 use crate::harness::ledger::{chunks, command};
-use crate::harness::network::url;
-use crate::harness::{Cluster, name, seconds};
+use crate::harness::{Cluster, seconds};
 
 async fn refusal(cluster: &Cluster, member: usize) -> String {
     let overruled = cluster.node(member).overrule(command(9, 8)).await;
@@ -24,7 +23,7 @@ async fn abandon_overrule(cluster: &Cluster, member: usize) {
 }
 
 /// Members 1 and 2 have confirmed a write that member 0, which is stopped, lacks.
-async fn leave_one_behind() -> Cluster {
+pub async fn leave_one_behind() -> Cluster {
     let mut cluster = Cluster::start(3, 1).await;
     sleep(seconds(1)).await;
     cluster.kill(0).await;
@@ -33,7 +32,7 @@ async fn leave_one_behind() -> Cluster {
 }
 
 /// Member 0 is cut off from the two others, which go on serving.
-async fn cut_one_off() -> Cluster {
+pub async fn cut_one_off() -> Cluster {
     let mut cluster = Cluster::start(3, 1).await;
     cluster.write(0, 1).await;
     cluster.assert_holds_all_writes().await;
@@ -43,7 +42,7 @@ async fn cut_one_off() -> Cluster {
 }
 
 /// All three hold a write. Members 0 and 1 have started again, and wait for member 2.
-async fn lose_one_in_a_power_cut() -> Cluster {
+pub async fn lose_one_in_a_power_cut() -> Cluster {
     let mut cluster = Cluster::start(3, 1).await;
     cluster.write(0, 1).await;
     sleep(seconds(1)).await;
@@ -101,52 +100,6 @@ async fn of_two_overrules_that_overlap_at_most_one_is_accepted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_two_members_that_were_overruled_apart_one_stops_when_they_meet() {
-    let cluster = lose_one_in_a_power_cut().await;
-    cluster.isolate(0);
-    sleep(seconds(5)).await;
-    for member in [0, 1] {
-        cluster.node(member).overrule(command(9, 8)).await.unwrap();
-    }
-    cluster.network.heal();
-    sleep(seconds(5)).await;
-    let reads = [
-        cluster.client(0).read().await,
-        cluster.client(1).read().await,
-    ];
-    assert_eq!(reads.iter().flatten().count(), 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn overruled_members_that_restart_before_they_meet_name_each_other() {
-    let mut cluster = lose_one_in_a_power_cut().await;
-    cluster.isolate(0);
-    sleep(seconds(5)).await;
-    for member in [0, 1] {
-        cluster.node(member).overrule(command(9, 8)).await.unwrap();
-        sleep(seconds(1)).await;
-        cluster.kill(member).await;
-        cluster.boot(member);
-    }
-    cluster.network.heal();
-    for (member, rival) in [(0, 1), (1, 0)] {
-        let reason = cluster.assert_waits(member).await;
-        let named = format!("{} holds the data of another overrule", name(rival));
-        assert!(reason.contains(&named), "{reason}");
-        let awaited = format!("waiting for {}, m2:", name(rival));
-        assert!(reason.starts_with(&awaited), "{reason}");
-    }
-    // The operator does as they say.
-    cluster.kill(1).await;
-    cluster.wipe(1);
-    cluster.boot(1);
-    let reason = cluster.assert_waits(0).await;
-    assert!(reason.starts_with("waiting for m2:"), "{reason}");
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.write(0, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_removed_member_of_another_overrule_does_not_hide_whom_a_member_waits_for() {
     let mut cluster = lose_one_in_a_power_cut().await;
     let id = cluster.status(0).id;
@@ -167,175 +120,6 @@ async fn a_removed_member_of_another_overrule_does_not_hide_whom_a_member_waits_
     let reason = cluster.assert_waits(1).await;
     assert!(reason.starts_with("waiting for m2"), "{reason}");
     assert!(!reason.contains("another overrule"), "{reason}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn members_that_wrote_after_an_overrule_stop_and_keep_their_writes() {
-    for is_restarted in [false, true] {
-        let mut cluster = cut_one_off().await;
-        cluster.node(0).overrule(command(9, 8)).await.unwrap();
-        cluster.write(1, 1).await;
-        sleep(seconds(1)).await;
-        if is_restarted {
-            cluster.cut_power(1).await;
-            cluster.cut_power(2).await;
-            cluster.start_all();
-        }
-        cluster.network.heal();
-        for member in [1, 2] {
-            let reason = cluster.assert_waits(member).await;
-            assert!(reason.contains("has taken writes since"), "{reason}");
-            assert!(reason.ends_with("and start them again"), "{reason}");
-        }
-        // The operator decides for them.
-        cluster.kill(0).await;
-        cluster.wipe(0);
-        cluster.boot(0);
-        cluster.assert_holds_all_writes().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn members_that_wrote_after_an_overrule_also_stop_for_a_founder_that_has_restarted() {
-    for (kept, emptied) in [(0, &[1, 2][..]), (1, &[0])] {
-        let mut cluster = cut_one_off().await;
-        cluster.node(0).overrule(command(9, 8)).await.unwrap();
-        cluster.node(0).propose(command(10, 8)).await.unwrap();
-        cluster.node(1).propose(command(11, 8)).await.unwrap();
-        cluster.kill(0).await;
-        cluster.boot(0);
-        cluster.network.heal();
-        for member in [1, 2] {
-            let reason = cluster.assert_waits(member).await;
-            assert!(reason.contains("has taken writes since"), "{reason}");
-        }
-        let reason = cluster.assert_waits(0).await;
-        assert!(reason.starts_with("waiting for m1, m2:"), "{reason}");
-        // The operator may choose either side.
-        let history = cluster.status(kept).history;
-        for &member in emptied {
-            cluster.kill(member).await;
-            cluster.wipe(member);
-            cluster.boot(member);
-            sleep(seconds(10)).await;
-        }
-        for member in 0..3 {
-            let status = cluster.status(member);
-            assert_eq!((status.phase, status.history), (Phase::Serving, history));
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_old_disk_of_a_founder_that_has_rejoined_stops_nobody() {
-    let mut cluster = cut_one_off().await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.kill(0).await;
-    let old_copy = cluster.members[0].disk.copy();
-    cluster.wipe(0);
-    cluster.network.heal();
-    cluster.boot(0);
-    cluster.until_serving(0).await;
-    cluster.write(1, 1).await;
-    cluster.kill(0).await;
-    cluster.members[0].disk = old_copy;
-    cluster.boot(0);
-    cluster.assert_waits(0).await;
-    for member in [1, 2] {
-        assert_eq!(cluster.status(member).phase, Phase::Serving);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_old_disk_of_a_founder_that_has_rejoined_replaces_no_idle_members_data() {
-    let mut cluster = cut_one_off().await;
-    cluster.write(1, 1).await;
-    sleep(seconds(5)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.kill(0).await;
-    let old_copy = cluster.members[0].disk.copy();
-    cluster.wipe(0);
-    cluster.network.heal();
-    cluster.boot(0);
-    cluster.until_serving(0).await;
-    let history = cluster.status(1).history;
-    cluster.kill(0).await;
-    cluster.members[0].disk = old_copy;
-    cluster.boot(0);
-    cluster.assert_waits(0).await;
-    for member in [1, 2] {
-        let status = cluster.status(member);
-        assert_eq!((status.phase, status.history), (Phase::Serving, history));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_empty_disk_of_the_first_founder_does_not_give_up_a_second_overrule() {
-    let mut cluster = Cluster::start(5, 1).await;
-    cluster.write(0, 1).await;
-    cluster.assert_holds_all_writes().await;
-    cluster.split(&[0, 1]);
-    sleep(seconds(5)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    sleep(seconds(10)).await;
-    cluster.kill(0).await;
-    cluster.wipe(0);
-    sleep(seconds(5)).await;
-    cluster.node(1).overrule(command(8, 8)).await.unwrap();
-    cluster.node(1).propose(command(10, 8)).await.unwrap();
-    cluster.node(2).propose(command(11, 8)).await.unwrap();
-    cluster.kill(1).await;
-    cluster.network.heal();
-    cluster.boot(0);
-    sleep(seconds(5)).await;
-    cluster.boot(1);
-    for member in 2..5 {
-        cluster.assert_waits(member).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_clock_that_went_back_does_not_make_a_founder_seem_to_have_rejoined() {
-    for lead_of_others in [0, 600] {
-        let mut cluster = Cluster::stopped(3, 1);
-        let leads = [600, lead_of_others, lead_of_others];
-        for (member, lead) in cluster.members.iter_mut().zip(leads) {
-            member.clock_lead = seconds(lead);
-        }
-        cluster.start_all();
-        cluster.settle().await;
-        cluster.kill(0).await;
-        cluster.wipe(0);
-        cluster.boot(0);
-        cluster.until_serving(0).await;
-        sleep(seconds(1)).await;
-        cluster.isolate(0);
-        cluster.kill(0).await;
-        cluster.members[0].clock_lead = Duration::ZERO;
-        cluster.boot(0);
-        sleep(seconds(5)).await;
-        cluster.node(0).overrule(command(9, 8)).await.unwrap();
-        cluster.write(1, 1).await;
-        cluster.kill(0).await;
-        cluster.boot(0);
-        cluster.network.heal();
-        let reason = cluster.assert_waits(1).await;
-        assert!(reason.contains("has taken writes since"), "{reason}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_removed_member_ends_no_history() {
-    let mut cluster = cut_one_off().await;
-    let id = cluster.status(0).id;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.kill(0).await;
-    cluster.network.heal();
-    cluster.node(1).remove_member(id).await.unwrap();
-    cluster.write(1, 3).await;
-    cluster.boot(0);
-    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Removed)));
-    cluster.assert_holds_all_writes().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -387,38 +171,6 @@ async fn no_data_is_set_aside_before_the_new_historys_has_arrived() {
     assert!(cluster.files(2, "aside-").is_empty());
     cluster.node(2).overrule(command(8, 8)).await.unwrap();
     cluster.assert_holds(&[0, 8]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_member_that_was_overruled_too_keeps_later_writes_whatever_its_term() {
-    let mut cluster = cut_one_off().await;
-    for member in [1, 2, 1, 2] {
-        cluster.lead(member, &[1, 2]).await;
-        cluster.write(member, 1).await;
-    }
-    cluster.kill(1).await;
-    cluster.wipe(1);
-    let history = cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    // The empty member hears of that history, but gets none of its data.
-    let disk = cluster.members[1].disk.clone();
-    disk.set_sync_delay(seconds(1));
-    cluster.network.heal();
-    cluster.isolate(2);
-    cluster.boot(1);
-    let knows = || cluster.status(1).history == history;
-    cluster.until("it knows", knows).await;
-    cluster.network.heal();
-    cluster.isolate(0);
-    disk.set_sync_delay(Duration::from_millis(2));
-    sleep(seconds(10)).await;
-    cluster.node(2).overrule(command(8, 8)).await.unwrap();
-    cluster.until_serving(1).await;
-
-    cluster.node(0).propose(command(7, 8)).await.unwrap();
-    cluster.network.heal();
-    let reason = cluster.assert_waits(0).await;
-    assert!(reason.contains("has taken writes since"), "{reason}");
-    assert!(cluster.files(0, "aside-").is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -488,98 +240,6 @@ async fn an_overrule_keeps_a_removal_that_is_only_in_its_log() {
         .await
         .unwrap();
     assert_eq!(cluster.status(survivor).members.len(), 2);
-}
-
-/// Of five members, 0 and 1 are split off and go on after an overrule. The rest confirm a write.
-async fn overrule_in_a_minority(clock_lead: Duration) -> Cluster {
-    let mut cluster = Cluster::stopped(5, 1);
-    cluster.members[0].clock_lead = clock_lead;
-    cluster.start_all();
-    cluster.settle().await;
-    sleep(seconds(1)).await;
-    cluster.split(&[0, 1]);
-    sleep(seconds(5)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    sleep(seconds(3)).await;
-    assert_eq!(cluster.client(1).read().await.unwrap(), [9]);
-    cluster.write(2, 1).await;
-    cluster
-}
-
-#[tokio::test(start_paused = true)]
-async fn those_that_joined_a_removed_members_overrule_stop() {
-    let mut cluster = overrule_in_a_minority(Duration::ZERO).await;
-    let id = cluster.status(0).id;
-    cluster.node(2).remove_member(id).await.unwrap();
-    cluster.network.heal();
-    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Removed)));
-    cluster.assert_waits(1).await;
-    cluster.write(2, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_removed_member_that_had_joined_an_overrule_stops_nobody() {
-    let mut cluster = overrule_in_a_minority(Duration::ZERO).await;
-    let id = cluster.status(1).id;
-    cluster.kill(0).await;
-    cluster.kill(1).await;
-    cluster.network.heal();
-    cluster.node(2).remove_member(id).await.unwrap();
-    cluster.boot(1);
-    cluster.assert_waits(1).await;
-    for member in 2..5 {
-        assert_eq!(cluster.status(member).phase, Phase::Serving);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_clock_that_is_ahead_hides_no_write_since_an_overrule() {
-    let cluster = overrule_in_a_minority(seconds(60)).await;
-    cluster.network.heal();
-    for member in 2..5 {
-        cluster.assert_waits(member).await;
-        assert!(cluster.files(member, "aside-").is_empty());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn longer_logs_join_a_founder_that_has_restarted() {
-    let mut cluster = leave_one_behind().await;
-    sleep(seconds(5)).await;
-    for member in cluster.running() {
-        cluster.kill(member).await;
-    }
-    cluster.boot(0);
-    sleep(seconds(2)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.terminate(0).await.unwrap();
-    cluster.start_all();
-    cluster.assert_holds(&[9]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn later_writes_are_served_again_once_the_new_historys_members_are_gone() {
-    let mut cluster = cut_one_off().await;
-    let added = cluster.prepare_member(4);
-    cluster.split(&[0, added]);
-    let node = cluster.node(0);
-    node.overrule(command(9, 8)).await.unwrap();
-    node.add_member(name(added), url(added), false)
-        .await
-        .unwrap();
-    cluster.network.heal();
-    cluster.split(&[0, added]);
-    cluster.list_only(added, [0, added]);
-    cluster.boot(added);
-    cluster.until_serving(added).await;
-    cluster.write(1, 1).await;
-    cluster.network.heal();
-    cluster.assert_waits(1).await;
-    cluster.kill(added).await;
-    cluster.kill(0).await;
-    cluster.wipe(0);
-    cluster.boot(0);
-    cluster.assert_holds_all_writes().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -755,104 +415,4 @@ async fn a_founder_whose_disk_goes_back_to_before_its_overrule_joins_it() {
     cluster.members[0].disk = old_copy;
     cluster.boot(0);
     cluster.assert_holds(&[0, 9, 1]).await;
-}
-
-/// The leader loses its last follower just after an overrule has begun, and then logs a write.
-async fn log_alone_during_an_overrule(cluster: &Cluster, leader: usize, founder: usize) {
-    cluster.isolate(founder);
-    sleep(seconds(5)).await;
-    let (overruled, leading) = (cluster.node(founder), cluster.node(leader));
-    let writing = async {
-        sleep(Duration::from_millis(100)).await;
-        cluster.isolate(leader);
-        leading.propose(command(7, 8)).await
-    };
-    let (history, unconfirmed) = tokio::join!(overruled.overrule(command(9, 8)), writing);
-    history.unwrap();
-    assert_eq!(unconfirmed, Err(Error::Unknown));
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_a_leader_logs_alone_does_not_keep_it_from_joining_an_overrule() {
-    for restarts in 0..3 {
-        let mut cluster = Cluster::start(3, 1).await;
-        let (leader, dead, survivor) = cluster.roles().await;
-        cluster.write(leader, 1).await;
-        sleep(seconds(1)).await;
-        log_alone_during_an_overrule(&cluster, leader, survivor).await;
-        cluster.kill(dead).await;
-        for _ in 0..restarts {
-            cluster.cut_power(leader).await;
-            cluster.boot(leader);
-            sleep(seconds(1)).await;
-        }
-        cluster.network.heal();
-        cluster.boot(dead);
-        cluster.assert_holds(&[0, 9]).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_a_leader_logged_alone_counts_once_it_has_been_committed() {
-    let mut cluster = Cluster::start(3, 1).await;
-    let (leader, follower, outcast) = cluster.roles().await;
-    sleep(seconds(1)).await;
-    log_alone_during_an_overrule(&cluster, leader, outcast).await;
-    cluster.network.heal();
-    cluster.isolate(outcast);
-    sleep(seconds(5)).await;
-    assert_eq!(cluster.client(follower).read().await.unwrap(), [7]);
-    cluster.cut_power(leader).await;
-    cluster.boot(leader);
-    cluster.network.heal();
-    let reason = cluster.assert_waits(leader).await;
-    assert!(reason.contains("has taken writes since"), "{reason}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_leader_that_wakes_and_dies_at_any_moment_joins_an_overrule() {
-    let rounds = [20, 700, 5_000].map(|awake_millis| [(awake_millis, true), (awake_millis, false)]);
-    for (awake_millis, dies) in rounds.concat() {
-        let mut cluster = Cluster::start(3, 1).await;
-        let (leader, dead, survivor) = cluster.roles().await;
-        cluster.write(leader, 1).await;
-        sleep(seconds(1)).await;
-        cluster.set_frozen(leader, true);
-        cluster.isolate(leader);
-        cluster.kill(dead).await;
-        sleep(seconds(5)).await;
-        let node = cluster.node(survivor);
-        node.overrule(command(9, 8)).await.unwrap();
-        let node = cluster.node(leader);
-        let writing = tokio::spawn(async move { node.propose(command(7, 8)).await });
-        cluster.set_frozen(leader, false);
-        sleep(Duration::from_millis(awake_millis)).await;
-        if dies {
-            cluster.cut_power(leader).await;
-        }
-        cluster.network.heal();
-        cluster.start_all();
-        let outcome = writing.await.unwrap();
-        assert!(outcome.is_err(), "{outcome:?} after {awake_millis} ms");
-        cluster.assert_holds(&[0, 9]).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_leader_that_wakes_to_a_majority_keeps_what_it_confirms_after_an_overrule() {
-    let mut cluster = Cluster::start(3, 1).await;
-    let (leader, follower, outcast) = cluster.roles().await;
-    sleep(seconds(1)).await;
-    (0..3).for_each(|member| cluster.set_frozen(member, member != outcast));
-    cluster.isolate(outcast);
-    sleep(seconds(5)).await;
-    cluster.node(outcast).overrule(command(9, 8)).await.unwrap();
-    (0..3).for_each(|member| cluster.set_frozen(member, false));
-    cluster.write(leader, 1).await;
-    cluster.cut_power(leader).await;
-    cluster.kill(follower).await;
-    cluster.boot(leader);
-    cluster.network.heal();
-    let reason = cluster.assert_waits(leader).await;
-    assert!(reason.contains("has taken writes since"), "{reason}");
 }

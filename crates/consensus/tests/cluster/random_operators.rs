@@ -1,5 +1,5 @@
 //! Seeded faults beside an operator who replaces a member that only hangs, moves members, empties
-//! disks or rolls them back, and overrules at any moment.
+//! disks or rolls them back, and overrules and chooses between histories at any moment.
 //! `OPERATOR_SEEDS=17..18` replays one seed; a wider range runs more.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,10 @@ struct Seen {
     stuck: BTreeSet<u64>,
     /// The value that each overrule writes, and whether a kill left its outcome unknown.
     overrules: BTreeMap<u64, bool>,
+    /// For each machine, a write that it has confirmed and synced, and when that write began.
+    held: BTreeMap<usize, (u64, Instant)>,
+    /// When the operator last emptied each machine, or told it to give up its data.
+    given_up_at: BTreeMap<usize, Instant>,
 }
 
 impl Seen {
@@ -46,23 +50,27 @@ impl Seen {
 }
 
 /// Writes and reads through one process.
-async fn use_member(client: Client, seen: Arc<Mutex<Seen>>) {
+async fn use_member(machine: usize, client: Client, seen: Arc<Mutex<Seen>>) {
     let history = || client.node.status().borrow().history;
-    // The history of the last write that this process confirmed, and when that write began.
+    // The last write that this process confirmed, and when that write began.
     let mut confirmed: Option<(u64, Instant)> = None;
     loop {
         let (value, began, before) = (seen.lock().new_value(), Instant::now(), history());
         let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
         if let Some(place) = outcome.ok().filter(|_| history() == before) {
             let mut seen = seen.lock();
-            let founded = seen.founded.get(&before).copied();
             let told = seen.told.entry(before).or_default();
             told.note_write(place, value);
-            if let Some((former, at)) = confirmed.replace((before, began)) {
-                let is_later = former != before && founded.is_some_and(|founded| founded < at);
-                told.check(!is_later, || {
-                    "a write from after an overrule was given up".into()
-                });
+            let held = seen.held.get(&machine).copied();
+            let given_up_at = seen.given_up_at.get(&machine).copied();
+            let must_hold = held.filter(|(_, began)| Some(*began) > given_up_at);
+            let values = &client.published.lock().values;
+            let is_kept = must_hold.is_none_or(|(value, _)| values.contains(&value));
+            let told = seen.told.entry(before).or_default();
+            told.check(is_kept, || "a confirmed write was given up unasked".into());
+            // The others' syncs may have confirmed this one. The one before it is on this disk by now.
+            if let Some(synced) = confirmed.replace((value, began)) {
+                seen.held.insert(machine, synced);
             }
         }
         let before = history();
@@ -112,7 +120,8 @@ impl Run {
         if !self.cluster.is_running(machine) {
             self.cluster.boot(machine);
         }
-        let client = tokio::spawn(use_member(self.cluster.client(machine), self.seen.clone()));
+        let client = self.cluster.client(machine);
+        let client = tokio::spawn(use_member(machine, client, self.seen.clone()));
         self.clients.insert(machine, AbortOnDropHandle::new(client));
     }
 
@@ -158,7 +167,54 @@ impl Run {
             self.cluster.kill(machine).await;
         }
         self.cluster.wipe(machine);
+        self.give_up_data_of(machine);
         self.boot(machine);
+    }
+
+    fn give_up_data_of(&self, machine: usize) {
+        self.seen.lock().given_up_at.insert(machine, Instant::now());
+    }
+
+    /// Tells `reached` to keep the history of `kept`. A member may refuse, or be frozen.
+    async fn resolve(&self, kept: usize, reached: &[usize]) {
+        let keep = self.cluster.status(kept).history;
+        let resolution = self.cluster.resolution(keep, reached);
+        for &machine in reached {
+            let node = self.cluster.node(machine);
+            let is_discarded = self.cluster.status(machine).history != keep;
+            if is_discarded {
+                self.give_up_data_of(machine);
+            }
+            drop(timeout(seconds(1), node.resolve(resolution.clone())).await);
+            if is_discarded {
+                self.give_up_data_of(machine);
+            }
+        }
+    }
+
+    fn has_data(&self, machine: usize) -> bool {
+        self.cluster.is_running(machine) && self.cluster.node(machine).progress().logged > 0
+    }
+
+    fn serves(&self, machine: usize) -> bool {
+        self.cluster.status(machine).phase == Phase::Serving
+    }
+
+    /// With all members in reach, the operator does as their messages say, in favour of `kept`.
+    async fn bring_all_over_to(&mut self, kept: usize) {
+        let everyone = self.cluster.running();
+        let serving = everyone.iter().filter(|it| self.serves(**it));
+        let served = BTreeSet::from_iter(serving.map(|it| self.cluster.status(*it).history));
+        assert!(served.len() <= 1, "two histories that have met both serve");
+        self.resolve(kept, &everyone).await;
+        sleep(seconds(10)).await;
+        // Most voters may have come from the other side.
+        for machine in [kept].into_iter().chain(everyone) {
+            if !self.serves(kept) {
+                self.overrule(machine).await.unwrap();
+                sleep(seconds(5)).await;
+            }
+        }
     }
 
     fn overrule(&self, machine: usize) -> AbortOnDropHandle<()> {
@@ -290,7 +346,12 @@ async fn run_overrules(seed: u64) {
     for _ in 0..STEPS {
         run.pause().await;
         let machine = run.below(3);
-        match run.below(8) {
+        match run.below(9) {
+            8 if run.has_data(machine) => {
+                let mut reached = run.cluster.running();
+                reached.retain(|it| *it == machine || run.below(2) == 0);
+                run.resolve(machine, &reached).await;
+            }
             3 if run.cluster.running().len() == 3 => run.lose_a_second_disk_during_a_refill().await,
             4 if run.cluster.is_running(machine) => run.interrupt_an_overrule(machine).await,
             0 if machine != 0 => run.empty(machine).await,
@@ -315,31 +376,55 @@ async fn run_overrules(seed: u64) {
         assert_eq!(late, None, "an overrule took effect only later");
     }
 
-    // The operator does as the members' messages say.
-    let serves = |run: &Run, it: usize| run.cluster.status(it).phase == Phase::Serving;
-    if !(0..3).all(|it| serves(&run, it)) {
-        let leads = |it: &usize| serves(&run, *it) && run.cluster.status(*it).is_leader();
-        let kept = (0..3).find(leads).unwrap_or(0);
-        let others = Vec::from_iter((0..3).filter(|it| *it != kept && !serves(&run, *it)));
-        for machine in &others {
+    let holders = Vec::from_iter((0..3).filter(|it| run.has_data(*it)));
+    let kept = holders[run.below(holders.len())];
+    run.bring_all_over_to(kept).await;
+    run.assert_nothing_is_lost().await;
+}
+
+/// A minority is cut off and overruled while all sides write, and the operator keeps either side.
+/// Clocks jump at restarts, and disks go back to copies from any history that there has been.
+async fn run_choices(seed: u64) {
+    let size = [3, 3, 5][seed as usize % 3];
+    let mut run = Run::new(Cluster::start(size, seed).await);
+    let mut copies = Vec::new();
+    for _ in 0..STEPS / 8 {
+        let machine = run.below(size);
+        let mut kept = (machine + 1) % size;
+        if copies.is_empty() || run.below(2) == 0 {
+            let side = [machine, (machine + 2) % size];
+            run.cluster.split(&side[..size / 2]);
+            sleep(seconds(5)).await;
+            run.overrule(machine).await.unwrap();
+            run.pause().await;
+            copies.extend((0..size).map(|it| (it, run.cluster.members[it].disk.copy())));
+            kept = [kept, machine][run.below(2)];
+        } else {
+            let chosen = run.below(copies.len());
+            let (machine, copy) = &copies[chosen];
             run.cluster.kill(*machine).await;
+            run.cluster.members[*machine].disk = copy.copy();
+            run.give_up_data_of(*machine);
+            run.boot(*machine);
+            kept = (machine + 1) % size;
         }
-        for machine in others {
-            run.empty(machine).await;
+        let history = run.cluster.status(kept).history;
+        for _ in 0..run.below(4) {
+            run.pause().await;
+            let restarted = run.below(size);
+            run.cluster.cut_power(restarted).await;
+            run.cluster.members[restarted].clock_lead = seconds(run.below(600) as u64);
+            run.boot(restarted);
         }
-        sleep(seconds(5)).await;
-        run.overrule(kept).await.unwrap();
-        // An emptied member may have given a rival history its majority back.
-        let phase = run.cluster.status(kept).phase.to_string();
-        if phase.contains("serves the history of another overrule") {
-            let own = run.cluster.status(kept).history;
-            let mut statuses = (0..3).map(|it| run.cluster.status(it));
-            let rival = statuses.find(|it| it.is_leader() && it.history != own);
-            let rival = rival.expect("nobody leads the rival history").history;
-            run.empty(kept).await;
-            let leader = run.cluster.settle().await;
-            assert_eq!(run.cluster.status(leader).history, rival);
-        }
+        run.heal();
+        sleep(seconds(10)).await;
+        run.bring_all_over_to(kept).await;
+        let leader = run.cluster.settle().await;
+        let confirmed = (run.seen.lock().told.get(&history)).map(|it| it.acknowledged.clone());
+        let ledger = run.cluster.client(leader).read().await.unwrap();
+        let is_kept = |(place, value): (usize, u64)| ledger.get(place) == Some(&value);
+        let mut confirmed = confirmed.into_iter().flatten();
+        assert!(confirmed.all(is_kept), "the kept history has lost a write");
     }
     run.assert_nothing_is_lost().await;
 }
@@ -419,6 +504,11 @@ fn two_processes_of_one_member_never_both_count() {
 #[test]
 fn no_overrule_or_lost_disk_changes_a_history_unannounced() {
     check_seeds(run_overrules);
+}
+
+#[test]
+fn no_clock_or_old_disk_costs_the_chosen_history_a_write() {
+    check_seeds(run_choices);
 }
 
 #[test]

@@ -194,6 +194,9 @@ async fn an_overrule_starts_a_new_history_that_the_lost_member_later_joins() {
     cluster.assert_holds(&[0, 1, 99]).await;
 
     cluster.boot(a);
+    cluster.assert_pauses(a).await;
+    assert!(cluster.files(a, "aside-").is_empty());
+    cluster.resolve(b).await;
     cluster
         .until("all vote", || {
             cluster

@@ -65,6 +65,7 @@ async fn own_answer<B: Backend>(
     front.backend.barrier_for_watches().await?;
     let view = front.view();
     let quiet = held.map(|(keys, known)| quiet_after(&view, keys, known));
+    let predecessors = front.backend.predecessors();
     Ok(ProbeResponse {
         header: front.header(view.identity, view.revision()),
         quiet_after: quiet.unwrap_or(view.revision()).0,
@@ -72,7 +73,11 @@ async fn own_answer<B: Backend>(
         era: front.backend.era(),
         run_id: front.backend.run_id(),
         cluster_uptime_id: front.backend.cluster_uptime_id(),
-        predecessors: front.backend.predecessors(),
+        predecessors: predecessors.keys().copied().collect(),
+        discarded_in: predecessors
+            .into_iter()
+            .filter(|(_, round)| *round > 0)
+            .collect(),
         is_cache: front.is_cache(),
         has_same_prefix: false,
         has_right_prefix: false,

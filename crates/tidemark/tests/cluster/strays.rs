@@ -20,6 +20,7 @@ use tonic_prost::ProstCodec;
 use tower::ServiceExt;
 
 use crate::harness::*;
+use crate::store::resolving::{history_of, resolve, until_paused};
 
 const PODS: &str = "/api/v1/pods";
 const STRAYS: &str = "tidemark_cache_stray_members";
@@ -249,38 +250,61 @@ async fn overrule(survivor: &Node) {
 }
 
 #[tokio::test]
-async fn a_cache_follows_a_second_overrule_after_the_first_founder_has_died() {
+async fn a_cache_follows_a_second_overrule_on_the_command_that_status_gives() {
     let cluster = Cluster::start(3, 1).await;
-    let cache = &cluster.caches[0];
-    cluster.stores.iter().for_each(Node::kill);
-    for (founder, name) in cluster.stores.iter().zip(["first", "second"]) {
-        overrule(founder).await;
-        founder.etcd().put_pod(name, "n1").await;
-        assert_eq!(names_once_served(cache).await, [name]);
-        founder.kill();
-    }
-}
-
-#[tokio::test]
-async fn a_cache_returns_from_a_second_overrule_that_gives_way_to_the_first() {
-    let cluster = Cluster::start(3, 1).await;
-    let (cache, (loser, pair)) = (&cluster.caches[0], cluster.stores.split_last().unwrap());
+    let (cache, [first, second]) = (&cluster.caches[0], [0, 1].map(|it| &cluster.stores[it]));
     for store in &cluster.stores {
         store.etcd().put_eventually("/has-started", "").await;
     }
     cluster.stores.iter().for_each(Node::kill);
-    overrule(&pair[0]).await;
-    pair[1].start();
-    pair[1].ready().await;
-    pair[0].etcd().put_pod("first", "n1").await;
+    overrule(first).await;
+    first.etcd().put_pod("first", "n1").await;
     assert_eq!(names_once_served(cache).await, ["first"]);
-    pair.iter().for_each(Node::pause);
-    overrule(loser).await;
-    loser.etcd().put_pod("second", "n1").await;
+    let discard = history_of(first).await;
+    first.kill();
+    overrule(second).await;
+    second.etcd().put_pod("second", "n1").await;
+    let keep = history_of(second).await;
+    let status = [
+        "status",
+        "--endpoints",
+        &second.url,
+        "--cache-urls",
+        &cache.url,
+    ];
+    let command = format!("`tidemark resolve --keep {keep} --discard {discard}`");
+    until("the advice", async || {
+        tidemark(status).await.stdout.contains(&command)
+    })
+    .await;
+    assert_eq!(cache.http().get(PODS).await.status, 429);
+    resolve(second, &keep, &discard).await.success();
     assert_eq!(names_once_served(cache).await, ["second"]);
-    pair.iter().for_each(Node::resume);
-    until("it to give way", async || !loser.is_ready().await).await;
-    assert_eq!(names_once_served(cache).await, ["first"]);
+}
+
+#[tokio::test]
+async fn a_cache_follows_whichever_of_two_overrules_the_operator_keeps() {
+    for kept in [0, 2] {
+        let cluster = Cluster::start(3, 1).await;
+        let (cache, [first, second]) = (&cluster.caches[0], [0, 2].map(|it| &cluster.stores[it]));
+        for store in &cluster.stores {
+            store.etcd().put_eventually("/has-started", "").await;
+        }
+        cluster.stores.iter().for_each(Node::kill);
+        overrule(first).await;
+        first.etcd().put_pod("at-0", "n1").await;
+        assert_eq!(names_once_served(cache).await, ["at-0"]);
+        first.pause();
+        overrule(second).await;
+        second.etcd().put_pod("at-2", "n1").await;
+        first.resume();
+        until_paused(first).await;
+        until_paused(second).await;
+        let keep = history_of(&cluster.stores[kept]).await;
+        let discard = history_of(&cluster.stores[2 - kept]).await;
+        resolve(second, &keep, &discard).await.success();
+        assert_eq!(names_once_served(cache).await, [format!("at-{kept}")]);
+    }
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ pub mod ledger;
 pub mod network;
 pub mod seeded;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, UNIX_EPOCH};
@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_consensus::{Config, Disk, Fatal, MemoryDisk, Node, Phase, Status};
+use tidemark_consensus::{Config, Disk, Fatal, MemoryDisk, Node, Phase, Resolution, Status};
 use tidemark_net::Caller;
 use tokio::sync::watch;
 
@@ -412,6 +412,21 @@ impl Cluster {
 
     /// Checks that a member goes on refusing everything, and returns its reason.
     pub async fn assert_waits(&self, member: usize) -> String {
+        match self.phase_while_refusing(member).await {
+            Phase::Waiting(reason) => reason,
+            phase => panic!("member {member} is {phase}"),
+        }
+    }
+
+    /// Checks that a member goes on refusing everything, and asks for a choice between histories.
+    pub async fn assert_pauses(&self, member: usize) -> String {
+        match self.phase_while_refusing(member).await {
+            Phase::Paused(reason) => reason,
+            phase => panic!("member {member} is {phase}"),
+        }
+    }
+
+    async fn phase_while_refusing(&self, member: usize) -> Phase {
         sleep(PATIENCE).await;
         let refused = Some(tidemark_consensus::Error::Recovering);
         assert_eq!(self.node(member).read_barrier().await.err(), refused);
@@ -419,10 +434,36 @@ impl Cluster {
             self.node(member).propose(command(0, 8)).await.err(),
             refused
         );
-        match self.status(member).phase {
-            Phase::Waiting(reason) => reason,
-            phase => panic!("member {member} is {phase}"),
+        self.status(member).phase
+    }
+
+    /// What `tidemark resolve` sends, if it reaches only `reached` and discards every other history that they know.
+    pub fn resolution(&self, keep: u64, reached: &[usize]) -> Resolution {
+        let statuses = Vec::from_iter(reached.iter().map(|it| self.status(*it)));
+        let known = statuses.iter().flat_map(|it| {
+            let others = it.rivals.iter().chain(&it.predecessors);
+            others.chain(it.discarded.keys()).chain([&it.history])
+        });
+        let discard = BTreeSet::from_iter(known.copied().filter(|it| ![0, keep].contains(it)));
+        Resolution {
+            keep,
+            discard: discard.into_iter().collect(),
+            round: statuses.iter().map(|it| it.last_round).max().unwrap() + 1,
         }
+    }
+
+    /// Tells only `reached` to keep the history of `kept`.
+    pub async fn resolve_among(&self, kept: usize, reached: &[usize]) {
+        let resolution = self.resolution(self.status(kept).history, reached);
+        for member in reached {
+            let node = self.node(*member);
+            node.resolve(resolution.clone()).await.unwrap();
+        }
+    }
+
+    /// Tells every running member to keep the history of `kept`.
+    pub async fn resolve(&self, kept: usize) {
+        self.resolve_among(kept, &self.running()).await;
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqC
 use anyhow::ensure;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_history::{KeyRange, Revision};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{
@@ -65,7 +65,7 @@ pub struct Connection {
     /// only in front of etcd, and gives its own URL for each.
     pub roster: Mutex<Option<Arc<Roster>>>,
     /// The histories that the member's has replaced, as of its latest answer.
-    pub predecessors: Mutex<Vec<HistoryId>>,
+    pub predecessors: Mutex<super::vote::Predecessors>,
     /// The member does not know Tidemark's own probe, as etcd does not.
     pub lacks_probe: AtomicBool,
     keys: KeyRange,

@@ -82,6 +82,8 @@ pub struct Member {
     pub(super) has_diverged: AtomicBool,
     /// Its latest answer was a vote for a history that the mirror does not follow.
     pub(super) is_stray: AtomicBool,
+    /// How the operator can make the mirror follow that other history, if an overrule began it.
+    pub choice: Mutex<Option<String>>,
     pub(super) is_cache: AtomicBool,
     /// Whether the first server to answer here was a cache.
     pub(super) began_as_cache: OnceLock<bool>,
@@ -118,6 +120,7 @@ impl Member {
             candidate: Mutex::default(),
             has_diverged: false.into(),
             is_stray: false.into(),
+            choice: Mutex::default(),
             is_cache: false.into(),
             began_as_cache: OnceLock::new(),
             has_same_prefix: false.into(),
@@ -339,7 +342,7 @@ impl Member {
             check_identity(&control.url, &header)?;
             let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
             let names_history = answer.names_history;
-            *control.predecessors.lock() = answer.predecessors.into_iter().map(HistoryId).collect();
+            *control.predecessors.lock() = super::vote::predecessors_in(&answer);
             let answer = Answer {
                 identity: HistoryId(header.cluster_id),
                 revision: Revision(header.revision),

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
-use tidemark_history::{HistoryId, KeyRange, Reader};
+use tidemark_history::{KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -167,9 +167,9 @@ impl Members {
     }
 
     /// The histories that the mirror's has replaced, as far as upstream records them.
-    pub fn predecessors(&self) -> Vec<HistoryId> {
+    pub fn predecessors(&self) -> vote::Predecessors {
         let believed = self.believed.lock().clone();
-        believed.map_or(Vec::new(), |it| it.predecessors)
+        believed.map(|it| it.predecessors).unwrap_or_default()
     }
 
     /// Connects to every member that has no connection for probes. The next probe vouches for those,

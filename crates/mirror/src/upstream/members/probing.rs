@@ -13,7 +13,7 @@ use super::Members;
 use super::connection::Connection;
 use super::member::{Answer, Member};
 use super::roster::Roster;
-use super::vote::{Election, Lineage, Vote};
+use super::vote::{Election, Lineage, Predecessors, Vote};
 use crate::Era;
 use crate::barrier::Probe;
 use crate::timing::{HEDGE_DELAY, PROBE_TIMEOUT, REPLAY_TIMEOUT};
@@ -39,7 +39,7 @@ pub(super) struct Believed {
     pub connection: Arc<Connection>,
     pub identity: HistoryId,
     pub roster: Option<Arc<Roster>>,
-    pub predecessors: Vec<HistoryId>,
+    pub predecessors: Predecessors,
 }
 
 impl Members {
@@ -93,7 +93,7 @@ impl Members {
                 }
             }
             let is_silent = began.elapsed() > PROBE_TIMEOUT;
-            let winner = self.winner_of(probe, &dissent, !was_tried.contains(&false), is_silent);
+            let winner = self.winner_of(probe, &dissent, !was_tried.contains(&false));
             if let (None, Some(stray)) = (winner, voter) {
                 self.try_elsewhere(stray);
             }
@@ -126,7 +126,7 @@ impl Members {
             reply.vote.is_some().then_some(reply)
         });
         let dissent = Vec::from_iter(join_all(asking).await.into_iter().flatten());
-        if self.winner_of(probe, &dissent, true, false).is_some() {
+        if self.winner_of(probe, &dissent, true).is_some() {
             *self.outvoted.lock() = probe.era;
         }
     }
@@ -163,7 +163,7 @@ impl Members {
                 error.root_cause()
             ),
             Err(_) => {}
-            Ok(reply) => self.note_stray(member, reply.vote.is_some(), probe),
+            Ok(reply) => self.note_stray(member, reply.vote.as_ref(), probe),
         }
         if reply.is_err() && (member.control.lock().is_none() || self.is_at_learner(member)) {
             self.try_elsewhere(member);
@@ -171,14 +171,18 @@ impl Members {
         reply
     }
 
-    fn note_stray(&self, member: &Member, is_stray: bool, probe: Probe) {
-        if member.is_stray.swap(is_stray, Relaxed) != is_stray && is_stray && probe.era != Era::NONE
-        {
+    fn note_stray(&self, member: &Member, vote: Option<&Vote>, probe: Probe) {
+        let (is_stray, held) = (vote.is_some(), self.lineage(probe));
+        let choice =
+            (vote.zip(held.as_ref())).and_then(|(vote, held)| vote.lineage.choice_over(held));
+        if member.is_stray.swap(is_stray, Relaxed) != is_stray && is_stray && held.is_some() {
             tracing::warn!(
                 member = member.address(),
-                "it serves another history than this cache's, and is not used unless most members do"
+                "it serves another history than this cache's, and is not used unless {}",
+                choice.as_deref().unwrap_or("most members do")
             );
         }
+        *member.choice.lock() = choice;
         // Clients' writes go to the preferred member, and a stray would acknowledge them.
         if is_stray && self.preferred().position == member.position {
             let other = self.instead_of(member).position;
@@ -202,22 +206,22 @@ impl Members {
     }
 
     /// All replies in `dissent` are votes.
-    fn winner_of(
-        &self,
-        probe: Probe,
-        dissent: &[Reply],
-        has_tried_all: bool,
-        is_silent: bool,
-    ) -> Option<usize> {
+    fn winner_of(&self, probe: Probe, dissent: &[Reply], has_tried_all: bool) -> Option<usize> {
         let votes = Vec::from_iter(dissent.iter().flat_map(|reply| &reply.vote));
         self.count_votes(probe, &votes, |election| {
-            let silent_at = is_silent.then_some(probe.known);
             Election {
                 has_tried_all,
-                silent_at,
                 ..election
             }
             .winner()
+        })
+    }
+
+    /// `None` while the mirror holds no history.
+    fn lineage(&self, probe: Probe) -> Option<Lineage> {
+        (probe.era != Era::NONE).then(|| Lineage {
+            identity: probe.identity,
+            predecessors: self.predecessors(),
         })
     }
 
@@ -231,11 +235,7 @@ impl Members {
         judge(Election {
             addresses: &Vec::from_iter(self.all.iter().map(|member| &*member.url)),
             has_tried_all: false,
-            held: (probe.era != Era::NONE).then(|| Lineage {
-                identity: probe.identity,
-                predecessors: self.predecessors(),
-            }),
-            silent_at: None,
+            held: self.lineage(probe),
             roster: self.roster().as_deref(),
             votes,
         })

@@ -106,7 +106,7 @@ impl Members {
             && answer.identity != probe.identity
             && member.was_overruled(probe.identity, answer.identity).await
         {
-            connection.predecessors.lock().push(probe.identity);
+            connection.predecessors.lock().insert(probe.identity, 0);
         }
         // A survey runs beside the probes, and may have judged by a history that is gone.
         let era = self.vouched.borrow().era;

@@ -5,17 +5,50 @@
 //! has the argument.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_history::{HistoryId, Revision};
+use tidemark_proto::tidemark::v1::ProbeResponse;
 
 use super::roster::{Roster, Seat};
+
+/// The histories that one has replaced, each with the round in which `tidemark resolve` discarded it,
+/// or zero if only an overrule has ended it.
+pub type Predecessors = BTreeMap<HistoryId, u64>;
+
+pub fn predecessors_in(answer: &ProbeResponse) -> Predecessors {
+    let with_round = |id: &u64| (HistoryId(*id), *answer.discarded_in.get(id).unwrap_or(&0));
+    answer.predecessors.iter().map(with_round).collect()
+}
 
 /// A history, and those that it has replaced.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lineage {
     pub identity: HistoryId,
-    pub predecessors: Vec<HistoryId>,
+    pub predecessors: Predecessors,
+}
+
+impl Lineage {
+    /// Whether the operator's last word on the two was for this one. Each side may have been chosen
+    /// at some time, and only one of them may have heard of the later choice.
+    fn has_replaced(&self, other: &Self) -> bool {
+        self.predecessors.get(&other.identity) > other.predecessors.get(&self.identity)
+    }
+
+    /// How the operator leads a cache from `held` to this one, if both began with overrules of one
+    /// history, and nobody has chosen between them.
+    pub fn choice_over(&self, held: &Self) -> Option<String> {
+        let (keep, discard) = (self.identity.0, held.identity.0);
+        let is_shared = |ended| held.predecessors.contains_key(ended);
+        let is_open = keep != discard
+            && self.predecessors.keys().any(is_shared)
+            && !self.has_replaced(held)
+            && !held.has_replaced(self);
+        is_open.then(|| {
+            format!("you choose it with `tidemark resolve --keep {keep:x} --discard {discard:x}`")
+        })
+    }
 }
 
 /// An answer to a probe, from a history that the mirror does not hold.
@@ -38,8 +71,6 @@ pub struct Election<'a> {
     /// Whether each of them has answered, or has failed to.
     pub has_tried_all: bool,
     pub held: Option<Lineage>,
-    /// The last revision of `held`, if that has not answered for a while.
-    pub silent_at: Option<Revision>,
     /// The members of the cluster that serves `held`.
     pub roster: Option<&'a Roster>,
     /// At most one from each address.
@@ -75,29 +106,19 @@ impl Election<'_> {
             .map(|(at, _)| at)
     }
 
-    /// Whether an overrule made the history of `vote` from the mirror's, or in its place. The founder
-    /// of the mirror's may have died before another member had its state. The next overrule then ends
-    /// the history before it once more, and takes a higher revision from the clock. If both sides turn
-    /// out to run, the one of lower rank stops, even if it is the later.
+    /// Whether the history of `vote` has replaced the mirror's, or the one that it would start with.
     fn succeeds_held(&self, vote: &Vote) -> bool {
-        let (Some(held), ended) = (&self.held, &vote.lineage.predecessors) else {
-            return false;
-        };
-        let is_rival = vote.lineage.identity != held.identity
-            && !held.predecessors.contains(&vote.lineage.identity)
-            && held.predecessors.iter().any(|it| ended.contains(it));
-        let outranks = (vote.roster.as_ref().zip(self.roster)).is_some_and(|(theirs, own)| {
-            (theirs.voters.len(), vote.lineage.identity.0) > (own.voters.len(), held.identity.0)
-        });
-        ended.contains(&held.identity)
-            || (is_rival && (self.silent_at).is_some_and(|last| vote.revision > last || outranks))
+        let replaces = |it: &&Vote| vote.lineage.has_replaced(&it.lineage) && self.is_won_by(it);
+        match &self.held {
+            Some(held) => vote.lineage.has_replaced(held),
+            None => self.votes.iter().any(replaces),
+        }
     }
 
     /// Whether enough servers stand behind `vote` that no other history can be the store's.
     pub fn is_won_by(&self, vote: &Vote) -> bool {
-        let mut predecessors = self.held.iter().flat_map(|it| &it.predecessors);
-        // Members that have not heard of an overrule must not lead the mirror back.
-        if predecessors.any(|it| *it == vote.lineage.identity) {
+        // Members that have not heard of an overrule, or of a choice, must not lead the mirror back.
+        if (self.held.as_ref()).is_some_and(|held| held.has_replaced(&vote.lineage)) {
             let agrees = |url| (self.votes.iter()).any(|it| it.url == url && it.agrees_with(vote));
             return self.addresses.iter().copied().all(agrees);
         }
@@ -182,7 +203,7 @@ mod tests {
     fn lineage(identity: u64, predecessors: &[u64]) -> Lineage {
         Lineage {
             identity: HistoryId(identity),
-            predecessors: predecessors.iter().copied().map(HistoryId).collect(),
+            predecessors: predecessors.iter().map(|it| (HistoryId(*it), 0)).collect(),
         }
     }
 
@@ -229,7 +250,6 @@ mod tests {
             addresses: &URLS[..addresses],
             has_tried_all: true,
             held,
-            silent_at: None,
             roster: None,
             votes: &Vec::from_iter(votes),
         };
@@ -268,40 +288,40 @@ mod tests {
         let new = || member(2, lineage(2, &[1]), &[2]);
         let holding = |held, votes: &[_]| count(3, Some(held), Some(&[0, 1, 2]), votes);
         assert_eq!(holding(lineage(1, &[]), &[new()]), Some(0));
+        assert_eq!(count(3, None, None, &[old(0), old(1), new()]), Some(2));
         assert_eq!(holding(lineage(7, &[]), &[new()]), None);
         assert_eq!(holding(lineage(2, &[1]), &[old(0), old(1)]), None);
         assert_eq!(holding(lineage(2, &[1]), &[0, 1, 2].map(old)), Some(0));
     }
 
     #[test]
-    fn a_later_or_higher_ranking_overrule_of_the_same_history_wins_once_the_mirrors_own_is_silent()
-    {
-        let wins_with = |voters: &[usize], lineage, revision, silent_at: Option<i64>| {
-            let vote = Vote {
-                revision: Revision(revision),
-                ..member(1, lineage, voters)
-            };
-            let election = Election {
-                addresses: &URLS[..3],
-                has_tried_all: true,
-                held: Some(self::lineage(5, &[1, 2])),
-                silent_at: silent_at.map(Revision),
-                roster: Some(&roster(&[0])),
-                votes: &[&vote],
-            };
-            election.winner().is_some()
+    fn the_operators_last_choice_decides_and_no_revision_does() {
+        let discarding = |mut lineage: Lineage, history, round| {
+            lineage.predecessors.insert(HistoryId(history), round);
+            lineage
         };
-        let wins = |lineage, revision, silent_at| wins_with(&[1], lineage, revision, silent_at);
-        assert!(wins_with(&[1, 2], lineage(4, &[1, 2]), 50, Some(100)));
-        assert!(!wins_with(&[1, 2], lineage(4, &[1, 2]), 50, None));
-        assert!(wins(lineage(6, &[1, 2]), 50, Some(100)));
-        assert!(wins(lineage(4, &[1, 2]), 200, Some(100)));
-        assert!(wins(lineage(4, &[1]), 200, Some(100)));
-        assert!(!wins(lineage(4, &[1, 2]), 200, None));
-        assert!(!wins(lineage(4, &[1, 2]), 50, Some(100)));
-        assert!(!wins(lineage(4, &[9]), 200, Some(100)));
-        assert!(!wins(lineage(2, &[1]), 200, Some(100)));
-        assert!(!wins(lineage(5, &[1, 2]), 200, Some(100)));
+        let wins = |held: Lineage, lineage| {
+            let vote = Vote {
+                revision: Revision(i64::MAX),
+                ..member(1, lineage, &[1, 2])
+            };
+            count(3, Some(held), Some(&[0]), &[vote]).is_some()
+        };
+        let [old, new, rival] = [lineage(1, &[]), lineage(2, &[1]), lineage(3, &[1])];
+        assert!(!wins(new.clone(), rival.clone()));
+        assert!(
+            rival
+                .choice_over(&new)
+                .unwrap()
+                .contains("--keep 3 --discard 2")
+        );
+        assert!(wins(new.clone(), discarding(rival, 2, 1)));
+        let kept = discarding(old, 2, 1);
+        assert!(wins(new.clone(), kept.clone()) && kept.choice_over(&new).is_none());
+        assert!(!wins(kept.clone(), new.clone()));
+        let kept_after_all = discarding(new, 1, 2);
+        assert!(wins(kept.clone(), kept_after_all.clone()));
+        assert!(!wins(kept_after_all, kept));
     }
 
     #[test]
@@ -349,7 +369,6 @@ mod tests {
             addresses: &URLS[..2],
             has_tried_all: false,
             held: None,
-            silent_at: None,
             roster: None,
             votes: &[&cache(0, 2)],
         };

@@ -15,6 +15,7 @@ pub mod new_history;
 mod overrules;
 mod random_operator;
 mod removals;
+pub mod resolving;
 mod slow_syncs;
 mod stray_endpoints;
 mod unfinished_restores;

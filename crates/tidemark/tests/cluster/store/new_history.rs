@@ -8,6 +8,7 @@ use tidemark_net::pki::Subject;
 use tidemark_proto::tidemark::v1::OverruleRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 
+use super::resolving::{history_of, resolve, until_paused};
 use super::*;
 
 pub async fn back_up(cluster: &Cluster) -> PathBuf {
@@ -200,6 +201,11 @@ async fn a_keys_own_revision_proves_nothing_about_the_time_before_an_overrule() 
     .await;
     tidemark(overrule).await.success();
     others.iter().for_each(Node::start);
+    for other in others {
+        until_paused(other).await;
+    }
+    let (keep, discard) = (history_of(survivor).await, history_of(&others[0]).await);
+    resolve(survivor, &keep, &discard).await.success();
     cluster.ready().await;
     assert_nothing_is_served_from(&mut cluster, lost).await;
 }
@@ -318,6 +324,12 @@ async fn an_overrule_lets_a_waiting_member_go_on_and_the_others_rejoin() {
     assert_new_history(survivor, old).await;
     b.start();
     c.start();
+    // They hold a write that the overrule lacks.
+    until_paused(b).await;
+    until_paused(c).await;
+    let (keep, discard) = (history_of(survivor).await, history_of(b).await);
+    let resolve = ["resolve", "--keep", &keep, "--discard", &discard];
+    cluster.cli(&resolve).await.success();
     assert_eq!(agreed_keys(&cluster.stores).await, ["/kept", "/new"]);
     assert_new_history(b, old).await;
 }

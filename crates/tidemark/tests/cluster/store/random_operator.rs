@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
 use super::new_history::{back_up, restore};
+use super::resolving::{history_of, resolve};
 use super::*;
 
 const ROUNDS: usize = 6;
@@ -46,6 +47,17 @@ async fn overrule(cluster: &Cluster, random: &mut SmallRng) {
     })
     .await;
     absent.start();
+    // Its log may be the longest, by writes that were never confirmed.
+    absent.listening().await;
+    until("it to join", async || {
+        if absent.metric("tidemark_raft_paused").await == 1.0 {
+            let founder = if present[0].is_ready().await { 0 } else { 1 };
+            let (keep, discard) = (history_of(present[founder]).await, history_of(absent).await);
+            resolve(absent, &keep, &discard).await;
+        }
+        absent.is_ready().await
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,0 +1,233 @@
+//! `tidemark resolve`, and what the operator sees before it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tidemark_net::Role;
+use tidemark_net::pki::Subject;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::{CopyHistoryRequest, DescribeHistoryRequest, ResolveRequest};
+
+use super::new_history::run_restore;
+use super::*;
+
+const PAUSED: &str = "tidemark_raft_paused";
+
+/// In hexadecimal, whether or not the member serves.
+pub async fn history_of(store: &Node) -> String {
+    let status = store
+        .etcd()
+        .maintenance()
+        .status(pb::StatusRequest {})
+        .await;
+    format!(
+        "{:x}",
+        status.unwrap().into_inner().header.unwrap().cluster_id
+    )
+}
+
+pub async fn resolve(store: &Node, keep: &str, discard: &str) -> Output {
+    let url = &store.url;
+    tidemark([
+        "resolve",
+        "--endpoints",
+        url,
+        "--keep",
+        keep,
+        "--discard",
+        discard,
+    ])
+    .await
+}
+
+pub async fn until_paused(store: &Node) {
+    store.listening().await;
+    until("a pause", async || store.metric(PAUSED).await == 1.0).await;
+}
+
+fn has_set_data_aside(store: &Node) -> bool {
+    let mut files = fs::read_dir(&store.data_dir).unwrap();
+    files.any(|file| (file.unwrap().file_name().to_string_lossy()).starts_with("aside-"))
+}
+
+/// The first member is cut off and overruled, and confirms `/new`. The others confirm `/old`.
+async fn write_on_both_sides(cluster: &Cluster) {
+    let (founder, other) = (&cluster.stores[0], &cluster.stores[1]);
+    founder.etcd().put("/both", "").await;
+    cluster.separate(founder, &cluster.stores, Link::Cut);
+    let overrule = [
+        "overrule",
+        "--accept-data-loss",
+        "--endpoints",
+        &founder.url,
+    ];
+    until("the overrule", async || tidemark(overrule).await.succeeded).await;
+    founder.etcd().put("/new", "").await;
+    other.etcd().put_eventually("/old", "").await;
+}
+
+#[tokio::test]
+async fn the_operator_sees_and_copies_both_histories_and_keeps_either() {
+    for (kept, keys) in [(0, ["/both", "/new"]), (1, ["/both", "/old"])] {
+        let cluster = stores(3, &[]).await;
+        write_on_both_sides(&cluster).await;
+        cluster.heal();
+        let (founder, other) = (&cluster.stores[0], &cluster.stores[1]);
+        until_paused(other).await;
+        let ids = [history_of(founder).await, history_of(other).await];
+        let [new, old] = &ids;
+
+        let command = format!("--keep {old} --discard {new}`");
+        let status = cluster.cli(&["status"]).await;
+        assert!(
+            !status.succeeded && status.stdout.contains(&command),
+            "{}",
+            status.stdout
+        );
+        assert!(other.log().contains(&command));
+        let refusal = other.etcd().try_get("/old").await.unwrap_err();
+        assert!(refusal.message().contains(&command), "{refusal}");
+
+        let shown = tidemark(["resolve", "--endpoints", &other.url])
+            .await
+            .success();
+        let section = |id: &str| {
+            let mut sections = shown.split("\nHistory ");
+            sections.find(|it| it.starts_with(id)).expect(&shown)
+        };
+        assert!(
+            section(new).contains("/new") && !section(new).contains("/old"),
+            "{shown}"
+        );
+        assert!(
+            section(old).contains("/old") && !section(old).contains("/new"),
+            "{shown}"
+        );
+        let file = cluster.path().join("old.backup");
+        let backup = ["backup", "--history", old, file.to_str().unwrap()];
+        cluster.cli(&backup).await.success();
+        assert!(!cluster.stores.iter().any(has_set_data_aside));
+
+        resolve(other, &ids[kept], &ids[1 - kept]).await.success();
+        assert_eq!(agreed_keys(&cluster.stores).await, keys);
+        for (at, store) in cluster.stores.iter().enumerate() {
+            assert_eq!(has_set_data_aside(store), at.min(1) != kept);
+            assert_eq!(store.metric(PAUSED).await, 0.0);
+        }
+        let copy = Cluster::builder().caches(0).build();
+        run_restore(&copy, &file, &[]).await.success();
+        copy.stores[0].start();
+        assert_eq!(agreed_keys(&copy.stores).await, ["/both", "/old"]);
+    }
+}
+
+#[tokio::test]
+async fn a_mistaken_choice_is_refused_or_leaves_the_pause_and_loses_nothing() {
+    let (cluster, unrelated) = tokio::join!(stores(3, &[]), stores(1, &[]));
+    write_on_both_sides(&cluster).await;
+    cluster.heal();
+    let (founder, other, stranger) = (&cluster.stores[0], &cluster.stores[1], &unrelated.stores[0]);
+    until_paused(other).await;
+    let (new, old) = (history_of(founder).await, history_of(other).await);
+    for (keep, discard, cause) in [
+        ("abc", &*old, "holds data of history abc"),
+        (&old, &old, "both kept and discarded"),
+        (&old, "xyz", "hexadecimal"),
+        (&old, "abc", "is still paused"),
+    ] {
+        let failure = resolve(other, keep, discard).await.failure();
+        assert!(failure.contains(cause), "{failure}");
+    }
+    let (urls, foreign) = (
+        format!("{},{}", other.url, stranger.url),
+        history_of(stranger).await,
+    );
+    let across = [
+        "resolve",
+        "--endpoints",
+        &urls,
+        "--keep",
+        &new,
+        "--discard",
+        &foreign,
+    ];
+    let failure = tidemark(across).await.failure();
+    assert!(failure.contains("another first boot"), "{failure}");
+    stranger.etcd().put("/goes-on", "").await;
+    assert!(!cluster.stores.iter().any(has_set_data_aside));
+    resolve(other, &old, &new).await.success();
+    assert_eq!(agreed_keys(&cluster.stores).await, ["/both", "/old"]);
+}
+
+#[tokio::test]
+async fn no_lease_ends_because_of_a_pause() {
+    const TTL_SECONDS: u64 = 6;
+    let cluster = stores(3, &[]).await;
+    write_on_both_sides(&cluster).await;
+    let (founder, other) = (&cluster.stores[0], &cluster.stores[1]);
+    // Until the two sides have met, the lease is renewed.
+    let lease = other.etcd().grant(TTL_SECONDS as i64).await;
+    put_on_lease(&other.etcd(), "/leased", lease).await;
+    cluster.heal();
+    until("a pause", async || {
+        let renewal = futures::stream::iter([pb::LeaseKeepAliveRequest { id: lease }]);
+        if let Ok(answers) = other.etcd().lease().lease_keep_alive(renewal).await {
+            drop(answers.into_inner().message().await);
+        }
+        other.metric(PAUSED).await == 1.0
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(TTL_SECONDS + 1)).await;
+    let (new, old) = (history_of(founder).await, history_of(other).await);
+    founder.kill();
+    resolve(other, &old, &new).await.success();
+    assert_eq!(time_to_live(&other.etcd(), lease).await.keys, ["/leased"]);
+}
+
+#[tokio::test]
+async fn only_an_administrator_sees_copies_or_chooses_a_history() {
+    let cluster = Cluster::builder().stores(1).caches(0).tls().start().await;
+    let writer = cluster.credentials(&Subject::client("writer", &[Role::Writer]));
+    let mut client = OperatorClient::new(Etcd::new(&writer, &cluster.stores[0].url).channel);
+    let refusals = [
+        (client
+            .describe_history(DescribeHistoryRequest::default())
+            .await)
+            .err(),
+        client
+            .copy_history(CopyHistoryRequest::default())
+            .await
+            .err(),
+        client.resolve(ResolveRequest::default()).await.err(),
+    ];
+    let codes = refusals.map(|it| it.map(|it| it.code()));
+    assert_eq!(codes, [Some(tonic::Code::PermissionDenied); 3]);
+}
+
+/// 0.5.0 wrote the three directories, with the times of writes in their logs. All hold `/on-all`.
+/// The first and the third confirmed `/on-two`, and the third then logged `/unconfirmed` alone as leader.
+/// The first was overruled while the others were down, and confirmed `/since`.
+#[tokio::test]
+async fn an_overrule_by_the_last_release_takes_in_a_shorter_log_and_pauses_a_longer() {
+    let cluster = Cluster::builder().stores(3).caches(0).build();
+    for store in &cluster.stores {
+        let root = env!("CARGO_MANIFEST_DIR");
+        let fixture = PathBuf::from_iter([root, "tests/fixtures/overrule-0.5.0", &store.name]);
+        fs::create_dir(&store.data_dir).unwrap();
+        for file in fs::read_dir(fixture).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), store.data_dir.join(file.file_name())).unwrap();
+        }
+        store.start();
+    }
+    let [founder, shorter, longer] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    until("it joins", async || has_set_data_aside(shorter)).await;
+    until_paused(longer).await;
+    assert!(!has_set_data_aside(longer));
+    let (new, old) = (history_of(founder).await, history_of(longer).await);
+    resolve(longer, &new, &old).await.success();
+    let keys = agreed_keys(&cluster.stores).await;
+    assert_eq!(keys, ["/on-all", "/on-two", "/since"]);
+}
