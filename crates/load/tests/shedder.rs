@@ -1,0 +1,356 @@
+//! A fleet behind a balancer, in simulated time. Work is a fluid, and each test runs on several seeds.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_load::{Advice, Cause, Pressure, Report, Shedder};
+
+const STEPS_PER_SECOND: usize = 10;
+/// How old the peers' reports, and what the balancer knows, are.
+const REPORT_STEPS: usize = 7;
+const CLIENTS: usize = 6000;
+/// A move costs the next cache as much as serving the client for this many seconds.
+const HANDSHAKE: f64 = 1.0;
+/// Clients time out, so no queue grows beyond this.
+const LONGEST_DELAY: f64 = 30.0;
+const GOAL: f64 = 0.25;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Balancer {
+    WeightedLeastConnections,
+    LeastConnectionsAmongReady,
+    RandomAmongReady,
+    /// A client always comes back to the same cache.
+    Sticky,
+}
+
+const HEEDING: [Balancer; 3] = [
+    Balancer::WeightedLeastConnections,
+    Balancer::LeastConnectionsAmongReady,
+    Balancer::RandomAmongReady,
+];
+
+#[derive(Clone, Copy, Debug)]
+enum Health {
+    Well,
+    /// It has this share of its processor.
+    Slow(f64),
+    /// It has this share of its link.
+    Thin(f64),
+    /// Its link loses packets, which shows only while it has clients.
+    Lossy,
+    /// Its feed is late, whether it has clients or not.
+    Lagging,
+    Dead,
+}
+
+struct Cache {
+    health: Health,
+    shedder: Shedder,
+    connections: usize,
+    /// In seconds of one client.
+    backlog: f64,
+    past: VecDeque<(Report, Advice)>,
+}
+
+struct Fleet {
+    caches: Vec<Cache>,
+    balancer: Balancer,
+    /// How many clients a healthy cache can carry.
+    capacity: f64,
+    is_shedding: bool,
+    random: SmallRng,
+    now: Instant,
+    /// The clients that dial in the next step, each with the cache that it left.
+    dialing: Vec<usize>,
+}
+
+#[derive(Default, Debug)]
+struct Outcome {
+    moved: usize,
+    /// The part of all clients' time in which they were later than the goal.
+    late: f64,
+    mean_delay: f64,
+}
+
+fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet> {
+    let now = Instant::now();
+    let fleet = |(balancer, seed)| Fleet {
+        caches: Vec::from_iter((0..caches).map(|_| Cache {
+            health: Health::Well,
+            shedder: Shedder::new(now),
+            connections: CLIENTS / caches,
+            backlog: 0.0,
+            past: VecDeque::new(),
+        })),
+        balancer,
+        capacity: (CLIENTS / caches) as f64 / utilization,
+        is_shedding: true,
+        random: SmallRng::seed_from_u64(seed),
+        now,
+        dialing: Vec::new(),
+    };
+    let seeded = |balancer: &Balancer| (0..3).map(|seed| (*balancer, seed)).collect::<Vec<_>>();
+    let mut fleets = Vec::from_iter(balancers.iter().flat_map(seeded).map(fleet));
+    fleets.iter_mut().for_each(|fleet| _ = fleet.run(10));
+    fleets
+}
+
+impl Cache {
+    fn heard(&self) -> Option<&(Report, Advice)> {
+        let is_alive = !matches!(self.health, Health::Dead);
+        self.past.front().filter(|_| is_alive)
+    }
+
+    fn work(&mut self, capacity: f64, random: &mut SmallRng) -> Pressure {
+        let capacity = match self.health {
+            Health::Slow(share) | Health::Thin(share) => capacity * share,
+            _ => capacity,
+        };
+        let excess = self.connections as f64 * random.random_range(0.8..1.2) - capacity;
+        self.backlog += excess / STEPS_PER_SECOND as f64;
+        self.backlog = self.backlog.clamp(0.0, LONGEST_DELAY * capacity);
+        let waiting = self.backlog / capacity;
+        let [feed, queue, link] = match self.health {
+            Health::Thin(_) => [0.0, 0.0, waiting],
+            Health::Lossy if self.connections > 0 => [0.0, waiting, 10.0],
+            Health::Lagging => [5.0, waiting, 0.0],
+            _ => [0.0, waiting, 0.0],
+        };
+        let mut measure =
+            |it: f64| Duration::from_secs_f64((it + 0.005) * random.random_range(0.9..1.1));
+        Pressure {
+            feed_lag: measure(feed),
+            queue_delay: measure(queue),
+            link_delay: measure(link),
+        }
+    }
+}
+
+impl Fleet {
+    fn dial(&mut self, left: usize) {
+        let open = (0..self.caches.len()).filter_map(|number| {
+            let cache = &self.caches[number];
+            let advice = cache.heard()?.1;
+            let weight = match self.balancer {
+                Balancer::WeightedLeastConnections => advice.weight,
+                _ => f64::from(u8::from(advice.wants_clients)),
+            };
+            (weight > 0.0).then(|| (number, (cache.connections + 1) as f64 / weight))
+        });
+        let open = Vec::from_iter(open);
+        let chosen = match self.balancer {
+            Balancer::Sticky => left,
+            _ if open.is_empty() => return self.dialing.push(left),
+            Balancer::RandomAmongReady => open[self.random.random_range(..open.len())].0,
+            _ => open.iter().min_by(|a, b| a.1.total_cmp(&b.1)).unwrap().0,
+        };
+        self.caches[chosen].connections += 1;
+        self.caches[chosen].backlog += HANDSHAKE;
+    }
+
+    fn run(&mut self, seconds: usize) -> Outcome {
+        let (mut outcome, steps) = (Outcome::default(), seconds * STEPS_PER_SECOND);
+        for _ in 0..steps {
+            self.now += Duration::from_secs(1) / STEPS_PER_SECOND as u32;
+            for left in std::mem::take(&mut self.dialing) {
+                self.dial(left);
+            }
+            let part = |clients: usize| clients as f64 / (CLIENTS * steps) as f64;
+            outcome.late += part(self.dialing.len());
+            let heard = Vec::from_iter(self.caches.iter().map(|it| Some(it.heard()?.0)));
+            for (number, cache) in self.caches.iter_mut().enumerate() {
+                if let Health::Dead = cache.health {
+                    self.dialing
+                        .extend(vec![number; std::mem::take(&mut cache.connections)]);
+                    (cache.shedder, cache.backlog) = (Shedder::new(self.now), 0.0);
+                    cache.past.clear();
+                    continue;
+                }
+                let pressure = cache.work(self.capacity, &mut self.random);
+                let delay =
+                    (pressure.feed_lag + pressure.queue_delay + pressure.link_delay).as_secs_f64();
+                outcome.late += part(if delay > GOAL { cache.connections } else { 0 });
+                outcome.mean_delay += part(cache.connections) * delay;
+                let mut peers = heard.clone();
+                peers.remove(number);
+                let peers =
+                    Vec::from_iter(peers.into_iter().flatten().filter(|_| self.is_shedding));
+                let advice = (cache.shedder).step(self.now, pressure, cache.connections, &peers);
+                cache.connections -= advice.connections_to_move;
+                outcome.moved += advice.connections_to_move;
+                self.dialing
+                    .extend(vec![number; advice.connections_to_move]);
+                let report = Report {
+                    pressure,
+                    connections: cache.connections,
+                    weight: advice.weight,
+                };
+                cache.past.push_back((report, advice));
+                if cache.past.len() > REPORT_STEPS {
+                    cache.past.pop_front();
+                }
+            }
+        }
+        eprintln!(
+            "{:?}, {seconds} s: {outcome:?}, {:?}",
+            self.balancer,
+            self.connections()
+        );
+        outcome
+    }
+
+    fn set(&mut self, caches: Range<usize>, health: Health) {
+        (self.caches[caches].iter_mut()).for_each(|cache| cache.health = health);
+    }
+
+    fn connections(&self) -> Vec<usize> {
+        Vec::from_iter(self.caches.iter().map(|cache| cache.connections))
+    }
+
+    #[track_caller]
+    fn assert_even_and_at_rest(&mut self) {
+        let fair = CLIENTS / self.caches.len();
+        let most = self.connections().into_iter().max().unwrap();
+        assert!(most <= fair * 9 / 8, "{:?}", self.connections());
+        assert_eq!(self.run(600).moved, 0);
+    }
+}
+
+const SICKNESSES: [(Health, Cause); 5] = [
+    (Health::Slow(0.25), Cause::Queue),
+    (Health::Slow(0.05), Cause::Queue),
+    (Health::Thin(0.1), Cause::Link),
+    (Health::Lossy, Cause::Link),
+    (Health::Lagging, Cause::Feed),
+];
+
+#[test]
+fn ten_seconds_into_a_sickness_the_fleets_p99_is_well_and_the_cause_is_named() {
+    for (health, cause) in SICKNESSES {
+        eprintln!("{health:?}");
+        for mut fleet in [3, 24]
+            .into_iter()
+            .flat_map(|caches| fleets(&HEEDING, caches, 0.4))
+        {
+            fleet.set(0..1, health);
+            fleet.run(10);
+            assert_eq!(fleet.caches[0].heard().unwrap().1.sickness, Some(cause));
+            assert!(fleet.run(15).late < 0.01);
+            // Its tries for more clients become rare.
+            assert!(fleet.run(900).late < 0.01);
+            assert!(fleet.run(900).moved < CLIENTS / 2);
+        }
+    }
+}
+
+#[test]
+fn a_healed_cache_gets_its_share_back_slowly_however_long_it_was_sick() {
+    for (health, _) in SICKNESSES {
+        for (sick_for, back_within) in [(15, 150), (2000, 450)] {
+            for mut fleet in fleets(&HEEDING, 3, 0.4) {
+                fleet.set(0..1, health);
+                fleet.run(sick_for);
+                fleet.set(0..1, Health::Well);
+                assert!(fleet.run(5).moved < CLIENTS / 10);
+                let outcome = fleet.run(back_within);
+                assert!(outcome.late < 0.001 && outcome.moved < CLIENTS);
+                fleet.assert_even_and_at_rest();
+                assert_eq!(fleet.caches[0].heard().unwrap().1.sickness, None);
+            }
+        }
+    }
+}
+
+#[test]
+fn nobody_moves_while_all_are_equally_sick_or_recover_together() {
+    for (health, _) in SICKNESSES {
+        for mut fleet in fleets(&HEEDING, 3, 0.4) {
+            fleet.set(0..3, health);
+            assert_eq!(fleet.run(120).moved, 0);
+            fleet.set(0..3, Health::Well);
+            assert_eq!(fleet.run(120).moved, 0);
+        }
+    }
+}
+
+#[test]
+fn a_hiccup_moves_nobody() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        for _ in 0..10 {
+            fleet.set(0..1, Health::Lagging);
+            assert_eq!(fleet.run(1).moved, 0);
+            fleet.set(0..1, Health::Well);
+            assert_eq!(fleet.run(30).moved, 0);
+        }
+    }
+}
+
+#[test]
+fn a_restarted_cache_is_given_its_share() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        fleet.set(0..1, Health::Dead);
+        assert_eq!(fleet.run(60).moved, 0);
+        fleet.set(0..1, Health::Well);
+        assert_eq!(fleet.run(60).late, 0.0);
+        fleet.assert_even_and_at_rest();
+    }
+}
+
+#[test]
+fn a_sick_cache_takes_everybody_once_the_others_have_died() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        fleet.set(0..1, Health::Lagging);
+        fleet.run(60);
+        fleet.set(1..3, Health::Dead);
+        assert_eq!(fleet.run(2).moved, 0);
+        assert_eq!(fleet.connections(), [CLIENTS, 0, 0]);
+    }
+}
+
+#[test]
+fn clients_follow_when_the_sickness_changes_machines() {
+    for mut fleet in fleets(&HEEDING, 2, 0.3) {
+        fleet.set(0..1, Health::Lossy);
+        fleet.run(1000);
+        fleet.set(0..1, Health::Well);
+        fleet.set(1..2, Health::Lossy);
+        fleet.run(30);
+        assert!(fleet.run(300).late < 0.01);
+    }
+}
+
+#[test]
+fn moves_that_gain_nothing_become_rare() {
+    for mut fleet in fleets(&[Balancer::Sticky], 3, 0.4) {
+        (fleet.caches[0].connections, fleet.caches[1].connections) = (1000, 3000);
+        assert!(fleet.run(3600).moved < CLIENTS);
+        fleet.set(0..1, Health::Lossy);
+        fleet.run(1200);
+        assert!(fleet.run(1200).moved < CLIENTS);
+    }
+}
+
+#[test]
+fn a_fleet_with_no_room_to_spare_is_no_worse_off_than_without_shedding() {
+    for (utilization, health) in [(0.6, 0.25), (0.7, 0.5), (0.8, 0.5), (0.9, 0.25), (0.9, 1.0)] {
+        let [with, without] = [true, false].map(|is_shedding| {
+            let fleets = fleets(&HEEDING, 3, utilization).into_iter();
+            Vec::from_iter(fleets.map(|mut fleet| {
+                fleet.is_shedding = is_shedding;
+                fleet.set(0..1, Health::Slow(health));
+                fleet.run(600).mean_delay
+            }))
+        });
+        eprintln!("RESULT {utilization} {health} {with:.2?} {without:.2?}");
+        for (with, without) in with.into_iter().zip(without) {
+            assert!(
+                with <= 1.1 * without,
+                "{utilization}, {health}: {with} for {without}"
+            );
+        }
+    }
+}
