@@ -207,13 +207,14 @@ impl<W> FairQueue<W> {
         if is_spare && spare_left == 0 {
             return None;
         }
-        // Each kind that is passed over holds a seat, so the search is no longer than there are seats.
-        let mut kinds = self.root.line().flat_map(Node::line);
-        kinds.find_map(|kind| {
-            let principal = kind.line().next()?;
-            let has_seat = !is_spare || kind.load.spare_seats + principal.load.seats < spare_left;
-            Some((principal.first_request().filter(|_| has_seat)?, is_spare))
-        })
+        // Whoever is passed over holds a seat, so the search is no longer than there are seats.
+        let has_seat = |held: usize| !is_spare || held < spare_left;
+        let kinds = self.root.line().flat_map(Node::line);
+        let mut kinds = kinds.filter(|kind| has_seat(kind.load.spare_seats));
+        let principal = kinds.find_map(|kind| {
+            (kind.line()).find(|it| has_seat(kind.load.spare_seats + it.load.seats))
+        })?;
+        Some((principal.first_request()?, is_spare))
     }
 
     fn start(&mut self, serial: u64, is_spare: bool, now: Instant) -> W {

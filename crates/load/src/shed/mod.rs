@@ -10,21 +10,23 @@ mod weight;
 
 use std::time::{Duration, Instant};
 
-use moves::{Moves, Urgency};
-use weight::{Standing, Weight};
+use moves::{Counts, Moves, Urgency};
+use weight::{Fill, Standing, Weight};
 
 /// No client notices less, so no cache is sick for it.
 const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 /// How many times later than its peers a sick cache is. Healthy ones differ by less in a storm.
 const SICK_FACTOR: u32 = 4;
-/// Clients are evened out only once no cache has been noticeably late for this long.
-const CALM_AFTER: Duration = Duration::from_secs(5);
+/// A cache lacks clients if it has less than this part of its share.
+const NEARLY_ALL: f64 = 0.9;
+/// A healthy cache may lack this many more by chance.
+const CHANCE: f64 = 20.0;
 
 /// How late a cache's answers are, by cause. Each must count what is still waiting, since a cache
 /// that finishes nothing has no finished work to measure.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pressure {
-    /// From a commit until the cache has applied it.
+    /// From a commit until the cache has applied it, beyond what the path from the store always takes.
     pub feed_lag: Duration,
     /// The wait for a core. A single client's backlog must not count, or it could empty the cache.
     pub queue_delay: Duration,
@@ -72,7 +74,6 @@ pub struct Shedder {
     weight: Weight,
     moves: Moves,
     sickness: Option<Cause>,
-    last_late: Instant,
 }
 
 impl Pressure {
@@ -91,6 +92,20 @@ impl Pressure {
     }
 }
 
+fn is_far_later(delay: Duration, other: Duration) -> bool {
+    delay > NOTICEABLE_DELAY.max(other * SICK_FACTOR)
+}
+
+impl Fill {
+    fn of(connections: usize, share: f64) -> Self {
+        match connections as f64 {
+            it if it < (share * NEARLY_ALL).floor() => Self::Lacking,
+            it if it > (share / NEARLY_ALL).ceil() => Self::Excess,
+            _ => Self::AtShare,
+        }
+    }
+}
+
 impl Shedder {
     /// For a cache that has just started, with its full weight.
     pub fn new(now: Instant) -> Self {
@@ -98,7 +113,6 @@ impl Shedder {
             weight: Weight::new(now),
             moves: Moves::new(now),
             sickness: None,
-            last_late: now,
         }
     }
 
@@ -111,33 +125,49 @@ impl Shedder {
         connections: usize,
         peers: &[Report],
     ) -> Advice {
-        let standing = self.standing(pressure.delay(), peers);
-        self.weight.step(now, standing, pressure.delay());
+        let all_connections = connections + peers.iter().map(|it| it.connections).sum::<usize>();
+        let peers_weight: f64 = peers.iter().map(|it| it.weight).sum();
+        let share_of = |weight: f64, own_weight: f64| {
+            all_connections as f64 * weight / (own_weight + peers_weight).max(1.0)
+        };
+        let own_share = |weight| share_of(weight, weight);
+
+        let (delay, standing) = (pressure.delay(), self.standing(pressure.delay(), peers));
+        let fill = Fill::of(connections, own_share(self.weight.get()));
+        self.weight.step(now, standing, fill, delay);
         let weight = self.weight.get();
         if weight == 1.0 {
             self.sickness = None;
         } else if standing == Standing::Sick {
             self.sickness = Some(pressure.cause());
         }
-        let mut pressures = peers.iter().map(|peer| peer.pressure).chain([pressure]);
-        if pressures.any(|it| it.delay() > NOTICEABLE_DELAY) {
-            self.last_late = now;
-        }
 
-        let all_connections = connections + peers.iter().map(|it| it.connections).sum::<usize>();
-        let all_weight = weight + peers.iter().map(|it| it.weight).sum::<f64>();
-        let share = (all_connections as f64 * weight / all_weight).ceil() as usize;
-        let urgency = if weight < 1.0 && self.weight.must_shed(now) {
+        let is_lacking = |peer: &Report| {
+            let chance = if peer.weight == 1.0 { CHANCE } else { 0.0 };
+            let lacks = Fill::of(peer.connections, share_of(peer.weight, weight) - chance);
+            lacks == Fill::Lacking && peer.pressure.delay() <= NOTICEABLE_DELAY
+        };
+        // A peer that is still on trial is no measure of sickness, but may be the only place to go.
+        let is_refuge = |peer: &Report| {
+            peer.weight < 1.0 && is_lacking(peer) && is_far_later(delay, peer.pressure.delay())
+        };
+        let urgency = if (weight < 1.0 && self.weight.must_shed(now)) || peers.iter().any(is_refuge)
+        {
             Urgency::AtOnce
-        } else if now - self.last_late >= CALM_AFTER {
+        } else if peers.iter().any(is_lacking) {
             Urgency::Gradually
         } else {
             Urgency::NotNow
         };
+        let counts = Counts {
+            own: connections,
+            own_share: own_share(weight) as usize,
+            of_emptiest_peer: peers.iter().map(|it| it.connections).min().unwrap_or(0),
+        };
         Advice {
             weight,
-            wants_clients: weight == 1.0 || connections < share,
-            connections_to_move: self.moves.step(now, urgency, connections, share),
+            wants_clients: weight == 1.0 || connections < counts.own_share,
+            connections_to_move: self.moves.step(now, urgency, counts),
             sickness: self.sickness,
         }
     }
@@ -147,7 +177,6 @@ impl Shedder {
         let equals = peers.iter().filter(|peer| peer.weight >= self.weight.get());
         let mut delays = Vec::from_iter(equals.map(|peer| peer.pressure.delay()));
         delays.sort_unstable();
-        let is_far_later = |a: Duration, b: Duration| a > NOTICEABLE_DELAY.max(b * SICK_FACTOR);
         match delays.get(delays.len().saturating_sub(1) / 2) {
             _ if peers.iter().all(|peer| peer.weight < 1.0) => Standing::Indispensable,
             Some(&typical) if is_far_later(delay, typical) => Standing::Sick,

@@ -6,14 +6,13 @@
 use std::time::{Duration, Instant};
 
 /// The part of its connections that a cache moves in a second.
-const RATE_AT_ONCE: f64 = 0.5;
+const RATE_AT_ONCE: f64 = 1.0;
 const RATE_GRADUALLY: f64 = 0.02;
-/// A healthy cache begins to move clients at this many times its share plus this many connections.
-/// Less is chance.
-const TOLERANCE: (f64, f64) = (1.1, 20.0);
+/// While a crowd of clients arrives, every peer's last report looks low.
+const SETTLING: Duration = Duration::from_secs(2);
 /// Long enough for moved clients to come back, if they are going to.
 const ROUND: Duration = Duration::from_secs(5);
-/// A round has gained something if the cache lost one connection for this many moves.
+/// A round has gained something if one client stayed away for this many moves.
 const MOVES_PER_GAIN: usize = 5;
 const LONGEST_PAUSE: Duration = Duration::from_secs(640);
 
@@ -24,9 +23,17 @@ pub enum Urgency {
     AtOnce,
 }
 
+/// Numbers of connections.
+#[derive(Clone, Copy)]
+pub struct Counts {
+    pub own: usize,
+    pub own_share: usize,
+    pub of_emptiest_peer: usize,
+}
+
 struct Round {
     began: Instant,
-    connections: usize,
+    at_start: Counts,
     moved: usize,
     urgency: Urgency,
 }
@@ -38,6 +45,8 @@ pub struct Moves {
     pause: Duration,
     /// The moves that have been earned and not made, which is less than one.
     credit: f64,
+    /// When there was last no reason to move anybody, and no round.
+    last_content: Instant,
     stepped: Instant,
 }
 
@@ -48,44 +57,52 @@ impl Moves {
             paused: (now, Urgency::NotNow),
             pause: ROUND,
             credit: 0.0,
+            last_content: now,
             stepped: now,
         }
     }
 
-    pub fn step(
-        &mut self,
-        now: Instant,
-        urgency: Urgency,
-        connections: usize,
-        share: usize,
-    ) -> usize {
+    pub fn step(&mut self, now: Instant, urgency: Urgency, counts: Counts) -> usize {
+        let excess = counts.own.saturating_sub(counts.own_share);
         let elapsed = (now - std::mem::replace(&mut self.stepped, now)).min(ROUND / 5);
         if let Some(round) = self.round.take_if(|round| now - round.began >= ROUND) {
-            self.judge(now, &round, connections);
+            // A round that is no longer needed proves nothing: the cache that it filled may have fallen sick.
+            if urgency >= round.urgency && excess > 0 {
+                self.judge(now, &round, counts);
+            }
         }
-        let is_uneven = connections as f64 > share as f64 * TOLERANCE.0 + TOLERANCE.1;
+        if urgency == Urgency::NotNow && self.round.is_none() {
+            self.last_content = now;
+        }
         let per_second = match urgency {
+            _ if excess == 0 => return 0,
             _ if now < self.paused.0 && urgency <= self.paused.1 => return 0,
-            Urgency::AtOnce if connections > share => RATE_AT_ONCE,
-            Urgency::Gradually if is_uneven || self.round.is_some() => RATE_GRADUALLY,
-            _ => return 0,
+            Urgency::NotNow => return 0,
+            Urgency::Gradually if now - self.last_content < SETTLING => return 0,
+            Urgency::Gradually => RATE_GRADUALLY,
+            Urgency::AtOnce => RATE_AT_ONCE,
         };
         let round = self.round.get_or_insert(Round {
             began: now,
-            connections,
+            at_start: counts,
             moved: 0,
             urgency,
         });
-        self.credit += per_second * round.connections as f64 * elapsed.as_secs_f64();
-        let moves = (self.credit as usize).min(connections.saturating_sub(share));
+        self.credit += per_second * round.at_start.own as f64 * elapsed.as_secs_f64();
+        let moves = (self.credit as usize).min(excess);
+        // No client should be moved twice in a round.
+        let moves = moves.min(round.at_start.own - round.moved);
         self.credit = self.credit.fract();
         round.moved += moves;
         round.urgency = round.urgency.max(urgency);
         moves
     }
 
-    fn judge(&mut self, now: Instant, round: &Round, connections: usize) {
-        if round.connections.saturating_sub(connections) * MOVES_PER_GAIN >= round.moved {
+    fn judge(&mut self, now: Instant, round: &Round, counts: Counts) {
+        // Other caches may be sending clients here meanwhile, so what arrived elsewhere counts too.
+        let lost = round.at_start.own.saturating_sub(counts.own);
+        let arrived = (counts.of_emptiest_peer).saturating_sub(round.at_start.of_emptiest_peer);
+        if lost.max(arrived) * MOVES_PER_GAIN >= round.moved {
             self.pause = ROUND;
         } else {
             self.pause = (2 * self.pause).min(LONGEST_PAUSE);
