@@ -129,6 +129,7 @@ An old disk also holds an old list of members. A recovering member takes on the 
 in any report, and the rule must hold for that list and for every later one in any responder's log. If
 a later list was committed, a member that is not forgetful holds it, and so reports it.
 
+(Since 0.6.0 [a lone store never grows](lone-stores.md), which supersedes the unprovable case of this paragraph.)
 A sole voter has nobody to ask, so it waits for its learners, whom it may since have promoted. One case
 is **not provable**: a disk from the time when the cluster had one member and no learner (or an empty
 disk with a command line that lists one member), started while all later members are unreachable. It

@@ -1,6 +1,6 @@
 """Right: an interrupted overrule "ends nothing" (docs/storage.md), and removed machines that boot on their own disks cost no write.
 
-s3 is down and is removed, then s2 is removed. s1 confirms a write as the only voter. It restarts with its first --members, and so waits for
+Under 0.5.0 ($RELEASED), s3 is down and is removed, then s2 is removed. s1 confirms a write as the only voter. It is upgraded with its first --members, and so waits for
 s2 and s3. The operator begins an overrule, stops the command, and does as the message says: "bring the other members back".
 No disk is lost or replaced by a copy. s3 cannot reach s2 (if it can, the fault takes a race). If s1 still waits in the end, it is
 overruled. CONTROL=1: no overrule is begun.
@@ -44,12 +44,12 @@ def tm(n, *args):
     return done.returncode == 0
 
 
-def spawn(rig, n, members=MEMBERS, name=None):
+def spawn(rig, n, members=MEMBERS, name=None, binary=TIDEMARK):
     flag = ",".join(f"s{m}={url(BASE + at)}" for m, at in members.items())
     processes[n] = launch(
         rig,
         BASE + n,
-        TIDEMARK,
+        binary,
         "store",
         "--listen",
         f"127.0.0.1:{BASE + n}",
@@ -69,7 +69,7 @@ def show(rig):
 
 def found(rig):
     """Three members, with enough data that an overrule takes a moment."""
-    [spawn(rig, n) for n in MEMBERS]
+    [spawn(rig, n, binary=os.environ["RELEASED"]) for n in MEMBERS]
     [rig.ready(BASE + n) for n in MEMBERS]
     kv = Kv(BASE + 1)
     for n in range(40):
@@ -99,14 +99,14 @@ def check(rig):
     need(confirmed, "no third write")
     processes[1].terminate(), processes[1].wait()
     spawn(rig, 1)
-    need(until(lambda: "waiting for s2" in state(1), 20), "s1 does not wait")
+    need(until(lambda: "--members also names s2" in state(1), 20), "s1 does not wait")
     if not CONTROL:
         interrupted_overrule(rig, 1)
     print("s1:", state(1))
     spawn(rig, 3, MEMBERS | {2: 9}), time.sleep(1), spawn(rig, 2)
     until(lambda: listed(1), 8, 0.3)
     show(rig)
-    # As its message says: "if they are no members, take them out of --members".
+    # As its message says: "take the others out of --members".
     rig.kill(*processes.values())
     spawn(rig, 1, {1: 1})
     final = until(lambda: listed(1), 8, 0.3)

@@ -1,6 +1,6 @@
 """Right: a cache never serves from a stray, so it confirms no renewal of a lease that the store has revoked.
 
-The store grew from one member to three, and a lease was revoked. The first member comes back with its disk from before both, while the
+The store grew from one member to three under 0.5.0 ($RELEASED), and a lease was revoked. The first member comes back with its disk from before both, while the
 other two are paused, and serves alone. The cache compares its 5 MB with that fork, over a link of 1 MB a second.
 CONTROL=1: the first member comes back with its own disk, and the others are not paused.
 """
@@ -16,14 +16,14 @@ MEMBERS = f"a={url(A)},b={url(B)},c={url(C)}"
 
 
 def check(rig):
-    start = lambda port, who, members: rig.spawn(port, "store", "--data-dir", who, "--name", who, "--members", members)
-    first = start(A, "a", f"a={url(A)}")
+    start = lambda port, who, members, **how: rig.spawn(port, "store", "--data-dir", who, "--name", who, "--members", members, **how)
+    first = start(A, "a", f"a={url(A)}", is_released=True)
     rig.ready(A)
     Kv(A).put_all([(f"/registry/pods/d/p{i}", pod(f"p{i}", "n1", 5000)) for i in range(1000)])
     lease = Kv(A).call("Lease/LeaseGrant", f1=600)[2]
     first.terminate(), first.wait()
     shutil.copytree(rig.dir / "a", rig.dir / "old")
-    first, others = start(A, "a", f"a={url(A)}"), []
+    first, others = start(A, "a", f"a={url(A)}", is_released=True), []
     rig.ready(A)
     for port, who in ((B, "b"), (C, "c")):
         rig.run("member", "add", who, url(port), "--endpoints", url(A))
@@ -47,7 +47,7 @@ def check(rig):
     if os.environ.get("CONTROL") != "1":
         [it.send_signal(signal.SIGSTOP) for it in others]
         shutil.rmtree(rig.dir / "a"), (rig.dir / "old").rename(rig.dir / "a")
-    start(A, "a", f"a={url(A)}"), rig.ready(A)
+    start(A, "a", MEMBERS if os.environ.get("CONTROL") == "1" else f"a={url(A)}"), rig.ready(A)
     # The member's own clients take it past the cache's revision.
     [Kv(A).put("/other", "") for _ in range(5)]
     cache.send_signal(signal.SIGCONT)

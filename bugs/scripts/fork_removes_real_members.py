@@ -2,6 +2,7 @@
 
 The cluster grew from member a. While b and c are paused, a comes back with its first command line and a copy of its disk from that time.
 It takes 100 writes, and an operator adds a member to it. b and c must go on serving what they acknowledged. CONTROL=1 adds no member.
+Member a runs 0.5.0 ($RELEASED) whenever its flags name only itself, since no later release lets it grow.
 """
 
 from etcdrig import Kv
@@ -19,7 +20,9 @@ def attempt(port, method, **fields):
 
 
 def check(rig):
-    start = lambda port, who, members: rig.spawn(port, "store", "--data-dir", who, "--name", who, "--members", members)
+    start = lambda port, who, members: rig.spawn(
+        port, "store", "--data-dir", who, "--name", who, "--members", members, is_released="," not in members
+    )
 
     def add(port, who, members, voters):
         added = subprocess.run(

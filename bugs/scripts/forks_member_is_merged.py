@@ -2,6 +2,7 @@
 
 The cluster grew from member a. While b and c are paused, a comes back from a copy of its first disk, takes a write, and is given a learner d. b and c wake; a stops and refills,
 and d exits as removed, all as the manual says. The operator adds d again, which "starts from the data that it has". CONTROL=1: d's directory is emptied first.
+Member a runs 0.5.0 ($RELEASED) whenever its flags name only itself, since no later release lets it grow.
 """
 
 import os
@@ -24,7 +25,9 @@ def attempt(port, method, **fields):
 
 
 def check(rig):
-    start = lambda port, who, members: rig.spawn(port, "store", "--data-dir", who, "--name", who, "--members", members)
+    start = lambda port, who, members: rig.spawn(
+        port, "store", "--data-dir", who, "--name", who, "--members", members, is_released="," not in members
+    )
     member = lambda port, *args: rig.run("member", *args, "--endpoints", url(port))
     a = start(A, "a", f"a={url(A)}")
     rig.ready(A), a.terminate(), a.wait()

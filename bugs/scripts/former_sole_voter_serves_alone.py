@@ -1,15 +1,16 @@
 """A member of three must not acknowledge a write that the cluster never gets.
 
-The cluster grew from one member. That one comes back with its first command line, and with a copy of its disk from that time (`old`) or
-with none (`empty`). The two others are running, or are paused for the moment (`old-paused`, `empty-paused`). Name cases to run only those.
-CONTROL=1 gives it the present --members.
+The operator wants a lone store to become a cluster. `member add` must refuse, and `tidemark import` must move it with nothing lost. Its machine
+then comes back with a copy of the lone store's disk (`old`) or with none (`empty`), while the others are running, or are paused (`-paused`).
+In the cases `grown-*` the store has grown in place under 0.5.0 ($RELEASED), and the upgrade must refuse its first command line.
+Name cases to run only those. It has no control.
 """
 
 from etcdrig import Kv
 from alone import *
 
-A, B, C = STORE, STORE + 1, STORE + 2
-MEMBERS = f"a={url(A)},b={url(B)},c={url(C)}"
+LONE, A, B, C = range(STORE, STORE + 4)
+DISKS = ("old", "empty", "old-paused", "empty-paused")
 
 
 def attempt(port, method, **fields):
@@ -20,43 +21,60 @@ def attempt(port, method, **fields):
 
 
 def case(rig, name):
-    start = lambda port, who, members: rig.spawn(port, "store", "--data-dir", f"{name}-{who}", "--name", who, "--members", members)
-    first = start(A, "a", f"a={url(A)}")
-    rig.ready(A)
-    Kv(A).put("/first", "1")
-    first.terminate()
-    first.wait()
+    is_grown = name.startswith("grown")
+    members = f"a={url(A)},b={url(B)},c={url(C)}"
+    start = lambda port, who, listed=members, **how: rig.spawn(
+        port, "store", "--data-dir", f"{name}-{who}", "--name", who, "--members", listed, **how
+    )
+    at = A if is_grown else LONE
+    start_lone = lambda **how: start(at, "a", f"a={url(at)}", **how)
+    first = start_lone(is_released=is_grown)
+    rig.ready(at)
+    Kv(at).put("/first", "1")
+    first.terminate(), first.wait()
     shutil.copytree(rig.dir / f"{name}-a", rig.dir / f"{name}-copy")
-    first, others = start(A, "a", f"a={url(A)}"), []
-    rig.ready(A)
-    for port, who in ((B, "b"), (C, "c")):
+    first, others = start_lone(is_released=is_grown), []
+    rig.ready(at)
+    if is_grown:
+        for port, who in ((B, "b"), (C, "c")):
+            rig.run("member", "add", who, url(port), "--endpoints", url(A))
+            others.append(start(port, who))
+            need(until(lambda: rig.run("member", "list", "--endpoints", url(A)).count("voter") == len(others) + 1, 30, 0.2), "no vote")
+        first.terminate(), first.wait()
+        first = start_lone()
+        if not until(lambda: first.poll(), 10) or "names only itself" not in (rig.dir / f"{A}.log").read_text():
+            return [f"{name}: a member of a cluster starts with the flags of a lone store"]
+    else:
         added = subprocess.run(
-            [TIDEMARK, "member", "add", who, url(port), "--endpoints", url(A)], capture_output=True, text=True, timeout=60
+            [TIDEMARK, "member", "add", "b", url(B), "--endpoints", url(LONE)], capture_output=True, text=True, timeout=60
         )
-        if added.returncode:
-            need("--members" in added.stderr, added.stderr)
-            rig.kill(first, *others)
-            return []
-        others.append(start(port, who, MEMBERS))
-        need(until(lambda: rig.run("member", "list", "--endpoints", url(A)).count("voter") == len(others) + 1, 30, 0.2), "no vote")
+        if "tidemark import" not in added.stderr:
+            return [f"{name}: a lone store grows in place"]
+        rig.run("import", "--from", url(LONE), "--name", "b", "--members", members, "--data-dir", f"{name}-b")
+        if not until(lambda: first.poll(), 10) or start_lone().wait(10) == 0:
+            return [f"{name}: the lone store goes on after its move"]
+        shutil.rmtree(rig.dir / f"{name}-a")
+        others = [start(B, "b"), start(C, "c")]
+    first = start(A, "a")
+    [rig.ready(port) for port in (A, B, C)]
+
     rig.kill(first)
     need(until(lambda: attempt(B, "KV/Put", f1="/second", f2="2"), 20), "the two others do not serve")
     shutil.rmtree(rig.dir / f"{name}-a")
-    if name.startswith("old"):
+    if "old" in name:
         (rig.dir / f"{name}-copy").rename(rig.dir / f"{name}-a")
     paused = others if name.endswith("paused") else []
     [it.send_signal(signal.SIGSTOP) for it in paused]
-    first = start(A, "a", MEMBERS if os.environ.get("CONTROL") else f"a={url(A)}")
+    first = start(A, "a")
     acknowledged = until(lambda: attempt(A, "KV/Put", f1="/third", f2="3"), 5, 0.01)
     [it.send_signal(signal.SIGCONT) for it in paused]
     time.sleep(6)
-    found = until(lambda: attempt(B, "KV/Range", f1="/third"), 20)
+    found = until(lambda: attempt(B, "KV/Range", f1="/", f2="0"), 20)
     need(found, "the cluster does not answer")
-    later = attempt(A, "KV/Put", f1="/fourth", f2="4") and not attempt(B, "KV/Range", f1="/fourth")[4]
-    state = f"exited with {first.poll()}" if first.poll() is not None else "still serves alone" if later else "runs"
-    print(f"  {name}: acknowledged {bool(acknowledged)}, in the cluster {bool(found[4])}; 6 s later the member {state}")
+    lost = {b"/first", b"/second", *[b"/third"] * bool(acknowledged)} - {it[1] for it in found.each(2)}
+    print(f"  {name}: acknowledged {bool(acknowledged)}, lost {lost or 'nothing'}; the member says {get(A, '/readyz')}")
     rig.kill(first, *others)
-    return [f"{name}: an acknowledged write is not in the cluster, and the member {state}"] * bool(acknowledged and not found[4])
+    return [f"{name}: the acknowledged {lost} is not in the cluster"] * bool(lost)
 
 
-main(lambda rig: [fault for name in sys.argv[1:] or ("old", "empty", "old-paused", "empty-paused") for fault in case(rig, name)])
+main(lambda rig: [fault for name in sys.argv[1:] or (*DISKS, *(f"grown-{it}" for it in DISKS)) for fault in case(rig, name)])

@@ -3,6 +3,7 @@
 A store of one voter (a) and a learner (l) grows by b and c while l is down. Then a comes back from a copy of that time, with its first command line, and l starts,
 while b and c are paused. The two serve a fork, which the manual admits. b and c wake, and a stops. `long` has a fork of 100 writes, `short` of one.
 CONTROL=1 leaves a's old disk out.
+Member a runs 0.5.0 ($RELEASED) whenever its flags name only itself, since no later release lets it grow.
 """
 
 from alone import *
@@ -22,7 +23,15 @@ def attempt(port, method, **fields):
 
 def case(rig, name):
     start = lambda who, members: rig.spawn(
-        PORTS[who], "store", "--data-dir", f"{name}-{who}", "--name", who, "--members", ",".join(f"{m}={url(PORTS[m])}" for m in members)
+        PORTS[who],
+        "store",
+        "--data-dir",
+        f"{name}-{who}",
+        "--name",
+        who,
+        "--members",
+        ",".join(f"{m}={url(PORTS[m])}" for m in members),
+        is_released=members == "a",
     )
     a = start("a", "a")
     rig.ready(A), rig.run("member", "add", "l", url(L), "--learner", "--endpoints", url(A))

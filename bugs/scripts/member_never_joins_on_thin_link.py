@@ -29,10 +29,10 @@ def on_store(rig) -> list[int]:
     rig.client("backup", "file")
     rig.kill(first)
     shutil.rmtree(rig.dir / "store")
-    rig.run("restore", "file", "--data-dir", "store", "--members", f"store-1={url(STORE)}")
-    rig.store()
+    flags = ["--data-dir", "store", "--members", f"store-1={url(STORE)},new={url(NEW)}"]
+    rig.run("restore", "file", *flags)
+    rig.spawn(STORE, "store", *flags)
     moved = thin_link(LINK, STORE, RATE)
-    rig.run("member", "add", "new", url(NEW), "--endpoints", url(STORE))
     rig.spawn(NEW, "store", "--data-dir", "new", "--name", "new", "--members", f"store-1={url(LINK)},new={url(NEW)}")
     return moved
 

@@ -1,6 +1,6 @@
 """Right: a `member remove` that is refused changes nothing. "The store serves during these changes" (operations-store.md), and renewed leases live on.
 
-A store of one member is to be moved. The operator adds s2, and removes s1 before s2 has started, which the store refuses.
+An overrule has left s1 as the only voter. The operator removes it before s2 is back, which the store refuses.
 A client writes, and renews a lease of 5 s, at s1 all along. CONTROL=1: no removal is tried.
 Case `three`: one of three members is dead, and the removals of the two others are refused.
 """
@@ -23,7 +23,10 @@ def check(rig):
     if THREE:
         rig.kill(rig.three_stores()[2]), time.sleep(3)
     else:
-        rig.store(), rig.run("member", "add", "s2", url(STORE + 1), "--endpoints", url(STORE))
+        members = f"s1={url(STORE)},s2={url(STORE + 1)}"
+        pair = [rig.spawn(STORE + n, "store", "--data-dir", f"s{n + 1}", "--name", f"s{n + 1}", "--members", members) for n in (0, 1)]
+        rig.ready(STORE), rig.kill(pair[1]), time.sleep(4)
+        rig.run("overrule", "--accept-data-loss", "--endpoints", url(STORE))
     kv = Kv(STORE)
     lease = kv.call("Lease/LeaseGrant", f1=5)[2]
     kv.put("/lock", "held", lease)
@@ -43,10 +46,10 @@ def check(rig):
             time.sleep(0.1)
 
     [threading.Thread(target=it, daemon=True).start() for it in (renew, write)]
-    for name in [] if CONTROL else [f"s{STORE}", f"s{STORE + 1}"] if THREE else ["store-1"]:
+    for name in [] if CONTROL else [f"s{STORE}", f"s{STORE + 1}"] if THREE else ["s1"]:
         done = subprocess.run([TIDEMARK, "member", "remove", name, "--endpoints", url(STORE)], capture_output=True, text=True)
         print(done.stderr.strip())
-        need("too few healthy" in done.stderr, "the removal was not refused")
+        need(("too few healthy" if THREE else "never shrinks to one") in done.stderr, "the removal was not refused")
     is_ready = [time.sleep(1) or get(STORE, "/readyz")[0] == 200 for _ in range(12)]
     times = [*written, time.monotonic()]
     gap, faults = max(b - a for a, b in itertools.pairwise(times)), []

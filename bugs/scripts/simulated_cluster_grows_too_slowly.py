@@ -1,4 +1,4 @@
-"""Right: seed 564 of the simulation passes, in which an operator must grow one member into five within 10 s (docs/testing.md).
+"""Right: seed 564 of the simulation passes, in which an operator must grow a cluster to five members within 10 s (docs/testing.md).
 
 It needs `cargo`. CONTROL=1: seed 563.
 """

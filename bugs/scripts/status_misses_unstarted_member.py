@@ -13,7 +13,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def check(rig):
-    rig.store()
+    rig.three_stores()
     rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
     faults = []
     for what, address in (("another member", f"http://localhost:{STORE}"), ("a cache", url(SIDE))):

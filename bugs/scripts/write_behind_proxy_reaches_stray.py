@@ -2,7 +2,7 @@
 
 The cache reaches each member through HAProxy ($HAPROXY), which keeps its connections open. CONTROL=1 uses `mode tcp`.
 Case `older`, the default: a store of one goes back to an older disk, on which a revoked lease still lives. The cache notices that.
-Case `fork`: a store grew from one to three. The first member serves alone from its old disk while the others are paused.
+Case `fork`: a store grew from one to three under 0.5.0 ($RELEASED). The first member serves alone from its old disk while the others are paused.
 Case `stray`, a race: of three members, the one that takes the cache's writes is removed, and comes back empty and without --members.
 """
 
@@ -53,15 +53,15 @@ def older(rig):
 
 def fork(rig):
     a, b, c = ports = [STORE, STORE + 1, STORE + 2]
-    start = lambda port, *listed: rig.spawn(
-        port, "store", "--data-dir", port, "--name", f"s{port}", "--members", ",".join(f"s{it}={url(it)}" for it in listed)
+    start = lambda port, *listed, **how: rig.spawn(
+        port, "store", "--data-dir", port, "--name", f"s{port}", "--members", ",".join(f"s{it}={url(it)}" for it in listed), **how
     )
-    first, others = start(a, a), []
+    first, others = start(a, a, is_released=True), []
     rig.ready(a)
     lease = Kv(a).call("Lease/LeaseGrant", f1=600)[2]
     first.terminate(), first.wait()
     shutil.copytree(rig.dir / str(a), rig.dir / "old")
-    first = start(a, a)
+    first = start(a, a, is_released=True)
     rig.ready(a)
     for port in (b, c):
         rig.run("member", "add", f"s{port}", url(port), "--endpoints", url(a))

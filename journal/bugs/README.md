@@ -40,7 +40,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member deleted the data that it had set aside](aside_files_are_deleted.md)
 - [`--cluster` lost to endpoints from the environment](flag_loses_to_environment.md)
 - [`certs` replaced an authority in silence](certs_replaces_authority.md)
-- [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md) (**open**)
+- [A former sole voter serves alone while nobody can reach it](former_sole_voter_serves_alone.md)
 - [An overrule is not joined after its founder has started once without its disk](founder_started_once_without_its_disk.md)
 - [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md)
 - [Members that have restarted join a founder's old disk](restarted_members_join_old_disk.md)
@@ -222,7 +222,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The old disk of a founder that had rejoined stopped the store](old_disk_stops_the_store.md)
 - [The old disk of a founder stops a member that has restarted](old_disk_stops_restarted_member.md)
 - [A founder's old disk stops the store if a second founder was removed](removed_second_founder_stops_the_store.md)
-- [In one seed of the simulation, a store grows too slowly](simulated_cluster_grows_too_slowly.md) (**open**)
+- [In one seed of the simulation, a store grows too slowly](simulated_cluster_grows_too_slowly.md)
 - [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)
 - [With a TCP balancer as its upstream, a cache failed every write](balanced_caches_refuse_writes.md)
@@ -394,7 +394,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md) (**open**)
 - [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md) (**open**)
-- [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md) (**open**)
+- [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md)
 - [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md)
 - [A second export of a read-only store could fail, and blame its writers](second_export_blames_writers.md)
 - [A gRPC call outlived its deadline](grpc_deadline_is_ignored.md)

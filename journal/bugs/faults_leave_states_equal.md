@@ -9,7 +9,7 @@ Status: no bug.
 | Kills, pauses, and old, empty or damaged disks | No. Every record has a checksum, and a member recovers before it serves |
 | Settings, clocks or threads | No. Applying a command reads only the command, its term and the state. The quota is checked before a write is proposed |
 | A member of 0.4.0 beside newer ones | No. They apply the same commands alike, and the one new command waits until all can read it. Only the notes beside damaged values differ, which has [its own entry](old_members_hide_damaged_pod.md) |
-| A former only voter on an old disk | It forks, which is [an open bug](former_sole_voter_serves_alone.md) of its own. Its log is never merged |
+| A former only voter on an old disk | It forks, which is [a bug](former_sole_voter_serves_alone.md) of its own. Its log is never merged |
 | A disk from before all members were put back on older ones | It could, since its entries have the same terms and indexes as new ones. The promises exclude such a rollback |
 | Memory or a processor that computes wrongly, or a link that changes bytes past TCP's checksum where TLS is off | Yes. The member then writes the wrong bytes under a valid checksum |
 

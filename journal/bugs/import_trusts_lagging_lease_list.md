@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix.** A lease counts as ended only if `LeaseTimeToLive` says so, which the leader answers. It is asked for every lease that a key names.
 
-**Test.** `an_import_keeps_a_lease_that_a_lagging_member_does_not_list` in `crates/tidemark/tests/cluster/store/late_writes.rs`.
+**Test.** `an_import_keeps_a_lease_that_a_lagging_member_does_not_list_or_fails` in `crates/tidemark/tests/cluster/store/late_writes.rs`.
 
 **Cost.** One call for each lease on which the list and the copy differ.
 
-**Tried and failed.** A lease with no keys that both lists lack is not found, since etcd has no other way to name it. Its holder finds it expired, which is [an open bug](import_misses_keyless_lease.md).
+**Tried and failed.** A lease with no keys that both lists lack is not found, since etcd has no other way to name it. Its holder finds it expired, which was [another bug](import_misses_keyless_lease.md).

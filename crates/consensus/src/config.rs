@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 
 use crate::Fatal;
+use crate::wire::Membership;
 
 /// The election timeout, in ticks.
 pub(crate) const ELECTION_TICKS: u64 = 14;
@@ -49,6 +50,10 @@ pub struct Config {
     /// The protocol number that this member gives as its own. See
     /// [`Status::lowest_version`](crate::Status::lowest_version).
     pub version: u32,
+    /// Lets a lone store grow and a cluster shrink to one, as releases before 0.6.0 did. That can
+    /// lose writes, so no flag sets it. Tests turn it on to make the disks that those releases have
+    /// left behind. See journal/lone-stores.md.
+    pub resizes_freely: bool,
 }
 
 impl Config {
@@ -65,6 +70,7 @@ impl Config {
             snapshot_log_bytes: 256 << 20,
             first_command: None,
             version: tidemark_proto::PROTOCOL,
+            resizes_freely: false,
         }
     }
 
@@ -81,6 +87,22 @@ impl Config {
     /// The size at which the log goes on in a new file.
     pub(crate) fn segment_bytes(&self) -> u64 {
         self.snapshot_log_bytes / 4
+    }
+
+    /// Refuses the flags of a lone store to a member of a cluster. With them it would found a store
+    /// of its own once its disk is lost, so its operator must mend them while the disk is good.
+    pub(crate) fn check_for(&self, membership: &Membership) -> Result<(), Fatal> {
+        if self.members.len() > 1 || membership.is_lone() || self.resizes_freely {
+            return Ok(());
+        }
+        let named = membership.members.iter().filter(|it| !it.name.is_empty());
+        let listed = named.map(|member| format!("{}={}", member.name, member.url));
+        Err(Fatal::Config(format!(
+            "this member belongs to a cluster, but its --members names only itself, so it would \
+             start alone if it lost its disk; start it with all of {} in --members, such as {}",
+            membership.names(membership.intended_voters()),
+            Vec::from_iter(listed).join(",")
+        )))
     }
 
     pub(crate) fn check(&self) -> Result<(), Fatal> {

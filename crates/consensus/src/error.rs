@@ -78,4 +78,11 @@ pub enum Fatal {
         "this member was removed from the cluster; to join again, add it and start it with every member in --members"
     )]
     Removed,
+    /// This lone store's data lives on in another store.
+    #[error(
+        "`tidemark import` has moved this store, so use the new one; to go back before that has \
+         taken a write, delete the file `moved` in the data directory, start this one, and run \
+         `etcdctl alarm disarm`"
+    )]
+    Moved,
 }

@@ -80,10 +80,51 @@ impl Membership {
         self.voters().count() / 2 + 1
     }
 
+    /// The members that vote, or will once they have caught up.
+    pub fn intended_voters(&self) -> impl Iterator<Item = MemberId> {
+        let intended = self.members.iter().filter(|it| it.role() != Role::Learner);
+        intended.map(|member| member.id)
+    }
+
+    /// Whether this is a lone store, and no cluster. Only one that was made before 0.6.0 has learners.
+    pub fn is_lone(&self) -> bool {
+        self.intended_voters().count() <= 1
+    }
+
+    /// Refuses a change between a lone store and a cluster.
+    ///
+    /// A member that may start alone does so again when its disk and flags are rolled back, and
+    /// nothing can tell it otherwise. So no member of a cluster may ever have been one. See
+    /// `journal/lone-stores.md`.
+    pub fn check_successor(&self, next: &Self) -> Result<(), String> {
+        let only_loses_members = next.members.len() < self.members.len();
+        if self.is_lone() && !only_loses_members {
+            Err(
+                "a lone store never grows in place, because its member could start alone again \
+                 from an old or empty disk; move it into a new cluster with `tidemark import \
+                 --from URL --name NAME --members NAME=URL,.. --data-dir DIR`"
+                    .to_owned(),
+            )
+        } else if !self.is_lone() && next.is_lone() {
+            Err(
+                "a cluster never shrinks to one member; use `tidemark member replace`, or start \
+                 that member with an empty directory, or make a lone store with `tidemark restore`"
+                    .to_owned(),
+            )
+        } else if self.voters().count() > 1 && next.voters().count() == 1 {
+            Err(
+                "a cluster never shrinks to one voter; add another with `tidemark member add` or \
+                 `promote`, and wait until it votes"
+                    .to_owned(),
+            )
+        } else {
+            Ok(())
+        }
+    }
+
     /// Whether the voters sync a write as often as they will once all that are joining vote.
     pub fn has_enough_copies(&self) -> bool {
-        let intended = self.members.iter().filter(|it| it.role() != Role::Learner);
-        self.majority() > intended.count() / 2
+        self.majority() > self.intended_voters().count() / 2
     }
 
     pub fn joining(&self) -> impl Iterator<Item = MemberId> {

@@ -123,7 +123,7 @@ pub(crate) enum Request<R> {
     Resolve(Resolution, ChangeReplier<()>),
     HandOver(MemberId, ChangeReplier<()>),
     /// Stop waiting for this learner.
-    Excuse(MemberId),
+    Excuse(MemberId, ChangeReplier<()>),
     Subscribe(Subscription, mpsc::Sender<Frame>),
     SendSnapshot(mpsc::Sender<SnapshotPiece>),
 }
@@ -275,7 +275,8 @@ impl<R: Send + 'static> Node<R> {
         Ok(Member::from(&member))
     }
 
-    /// Removes a member, which then stops. Refused if the rest would have no live majority.
+    /// Removes a member, which then stops. Refused if the rest would have no live majority, or
+    /// only one voter.
     ///
     /// A sole voter takes this also while it waits for that member at its start, and so does a
     /// restored cluster that waits for copies.
@@ -290,7 +291,9 @@ impl<R: Send + 'static> Node<R> {
                 && status.members.iter().any(|it| it.is_learner && it.id == id)
         };
         if waits_for_learner(&status.borrow()) {
-            self.send(Request::Excuse(id))?;
+            let (replier, reply) = oneshot::channel();
+            self.send(Request::Excuse(id, replier))?;
+            reply.await.unwrap_or(Err(Error::Recovering.into()))?;
             let is_led =
                 |status: &Status| status.leader.is_some() && status.phase != Phase::CatchingUp;
             let patience = self.shared.config.request_timeout;

@@ -238,7 +238,7 @@ async fn refuse<R>(requests: &mut mpsc::UnboundedReceiver<Request<R>>) {
                     "this member has no data loaded; overrule on another, or restore a backup";
                 drop(replier.send(Err(crate::ChangeError::Refused(reason.to_owned()))));
             }
-            Request::Excuse(_) | Request::Subscribe(..) | Request::SendSnapshot(_) => {}
+            Request::Excuse(..) | Request::Subscribe(..) | Request::SendSnapshot(_) => {}
         }
     }
 }
@@ -269,6 +269,9 @@ async fn open<R: Send + 'static>(
         return Err(Fatal::Config(format!(
             "the data directory belongs to member {owner}, not to {name}"
         )));
+    }
+    if let Some(membership) = &identity.membership {
+        shared.config.check_for(membership)?;
     }
     // A load can take a minute, and the writes that are passed on meanwhile must name their history.
     let history = identity.membership.as_ref().map_or(0, |its| its.history);

@@ -16,6 +16,9 @@ use crate::process::{Process, now};
 use crate::scenario::{Membership, Scenario};
 use crate::servers::{Boot, Signs};
 
+/// The fewest stores from which a cluster can grow.
+const FOUNDERS: std::ops::Range<Host> = 0..2;
+
 pub struct Machine {
     scenario: Arc<Scenario>,
     network: Network,
@@ -30,8 +33,8 @@ pub struct Machine {
     /// Whether the disk was tampered with, and no process has been ready since.
     is_suspect: bool,
     has_been_ready: bool,
-    /// Whether its command line names no other member.
-    is_alone: bool,
+    /// Whether its command line names only the founders of a cluster that is to grow.
+    lists_founders: bool,
     /// Until then it runs as a cluster of its own, on an empty disk.
     stray_until: Option<Duration>,
     is_disk_failing: bool,
@@ -68,7 +71,7 @@ impl Machine {
         disk.set_sync_delay(scenario.sync_delay);
         Self {
             restart_at: Duration::from_millis(random.random_range(0..200)),
-            is_alone: scenario.membership == Membership::Growing && host == 0,
+            lists_founders: scenario.membership == Membership::Growing && FOUNDERS.contains(&host),
             scenario,
             network,
             host,
@@ -123,12 +126,14 @@ impl Machine {
         match exit.as_ref().map_err(|error| error.downcast_ref()) {
             Ok(()) => anyhow::ensure!(was_asked, "{name} stopped unasked"),
             Err(Some(Fatal::Disk(_))) if self.is_disk_failing => {}
+            // Its cluster has reached it before it founded another, and its flags name only itself.
+            Err(Some(Fatal::Config(_))) if self.stray_until.is_some() => {}
             // What these two messages tell an operator to do.
             Err(Some(Fatal::Damaged(_))) if self.is_suspect => {
                 self.replace_disk(MemoryDisk::default())
             }
             Err(Some(Fatal::Removed)) if self.scenario.membership != Membership::Fixed => {
-                self.is_alone = false;
+                self.lists_founders = false;
                 self.replace_disk(MemoryDisk::default());
             }
             Err(_) => exit.with_context(|| format!("{name} exited"))?,
@@ -158,8 +163,10 @@ impl Machine {
                 Some(_) => MemoryDisk::default(),
                 None => self.disk.clone(),
             });
-        let members = if self.is_alone || self.stray_until.is_some() {
+        let members = if self.stray_until.is_some() {
             self.host..self.host + 1
+        } else if self.lists_founders {
+            FOUNDERS
         } else {
             self.scenario.stores.clone()
         };

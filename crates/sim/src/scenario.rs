@@ -70,7 +70,7 @@ pub enum Membership {
     Fixed,
     /// An operator keeps removing one member and adding it again.
     Changing,
-    /// The same, after growing the cluster from its first store alone.
+    /// The same, after growing the cluster from its first two stores.
     Growing,
 }
 
@@ -227,7 +227,7 @@ impl Scenario {
         let fewest_voters = match self.membership {
             Membership::Fixed => self.stores.len(),
             Membership::Changing => self.stores.len() - 1,
-            Membership::Growing => 1,
+            Membership::Growing => 2,
         };
         (fewest_voters - 1) / 2
     }

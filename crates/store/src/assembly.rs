@@ -10,6 +10,7 @@ use tidemark_consensus::{Config, Disk, Fatal, Node};
 use tidemark_etcd::Error;
 use tidemark_net::{Caller, Dialer, Peer, monitoring};
 use tidemark_proto::tidemark::v1::departure_server::DepartureServer;
+use tidemark_proto::tidemark::v1::lone_store_server::LoneStoreServer;
 use tidemark_proto::tidemark::v1::operator_server::OperatorServer;
 use tokio_util::sync::CancellationToken;
 use tonic::service::interceptor::InterceptedService;
@@ -17,6 +18,7 @@ use tonic::service::{Interceptor, Routes};
 
 use crate::member::Member;
 use crate::replica::Replica;
+use crate::retirement::Retirement;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
 use crate::{expiry, metrics, retention, wrong_state};
@@ -52,7 +54,7 @@ pub fn assemble(
     let (seed, election_timeout) = (config.seed, config.election_timeout);
     let name = config.name.clone();
     let substitutes = Substitutes::new(&config, dialer.clone());
-    let (node, runner) = Node::new(config, replica, disk, dialer);
+    let (node, runner) = Node::new(config, replica, disk.clone(), dialer);
     let member = Arc::new(Member::new(node, published));
     let service = Service::new(
         member.clone(),
@@ -66,6 +68,12 @@ pub fn assemble(
     metrics::register(&mut registry, &service);
     let stopped = CancellationToken::new();
     let probed = member.clone();
+    let retired = CancellationToken::new();
+    let retirement = LoneStoreServer::new(Retirement {
+        member: member.clone(),
+        disk,
+        retired: retired.clone(),
+    });
     let routes = Routes::from(tidemark_etcd::routes(
         Arc::new(service.clone()),
         &mut registry,
@@ -80,6 +88,7 @@ pub fn assemble(
         Caller::is_member,
         DepartureServer::from_arc(service.0.clone()),
     ))
+    .add_service(only_for(Caller::is_admin, retirement))
     .into_axum_router()
     .merge(monitoring::routes(registry, move || {
         probed.clone().readiness()
@@ -97,6 +106,7 @@ pub fn assemble(
         let outcome = tokio::select! {
             biased;
             outcome = runner.run(drained.clone()) => outcome,
+            () = retired.cancelled() => Err(Fatal::Moved),
             never = drain => match never {},
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},

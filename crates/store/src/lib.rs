@@ -18,6 +18,7 @@ mod process;
 mod replica;
 pub mod restore;
 mod retention;
+mod retirement;
 mod service;
 mod substitutes;
 mod wrong_state;

@@ -14,7 +14,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::retirement::ensure_not_moved;
 use crate::{FirstRevision, Limits, assemble};
+
+pub(crate) const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 
 /// The flags of `tidemark store`.
 #[derive(Clone, Debug, clap::Args)]
@@ -22,7 +25,7 @@ pub struct Options {
     #[command(flatten)]
     member: MemberOptions,
     /// Address for clients, other members, /metrics, /livez and /readyz
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
     listen: String,
     /// Compact history that is older than this
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "10m")]
@@ -67,7 +70,7 @@ pub(crate) struct MemberOptions {
 
 impl MemberOptions {
     /// `own_url` stands in for a missing `--members`.
-    pub fn config(&self, own_url: Option<String>) -> anyhow::Result<Config> {
+    pub fn config(&self, own_url: String) -> anyhow::Result<Config> {
         let mut members = BTreeMap::new();
         for (name, url) in &self.members {
             ensure!(
@@ -80,7 +83,7 @@ impl MemberOptions {
             );
         }
         if members.is_empty() {
-            members.insert(self.name.clone(), own_url.context("--members is required")?);
+            members.insert(self.name.clone(), own_url);
         }
         ensure!(
             members.contains_key(&self.name),
@@ -131,7 +134,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let mut listener = security.bind(&options.listen)?;
     listener.limits = &tidemark_net::Limits::STORE;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
-    let mut config = options.member.config(Some(own_url))?;
+    let mut config = options.member.config(own_url)?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
     config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
     config.commit_delay = options.commit_delay.unwrap_or(config.commit_delay);
@@ -142,6 +145,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         quota_bytes: options.quota_bytes.as_u64() as usize,
     };
     let disk = Arc::new(options.member.open_disk()?);
+    ensure_not_moved(&*disk)?;
     tracing::info!(name = config.name, address = %listener.local_addr(), "store listening");
 
     let (routes, member) = assemble(config, limits, disk, security.dialer(), shutdown);

@@ -1,4 +1,4 @@
-//! `tidemark restore`: founds a new cluster from a backup.
+//! `tidemark restore`: founds a new cluster, or a lone store, from a backup.
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use tidemark_history::Revision;
 use tidemark_mvcc::Machine;
 
 use crate::operator::raise;
-use crate::process::MemberOptions;
+use crate::process::{DEFAULT_LISTEN, MemberOptions};
 use crate::{NewHistory, backup};
 
 /// The flags of `tidemark restore`.
@@ -24,7 +24,7 @@ pub struct Options {
 /// The one member that a new cluster starts from. The others start empty, and copy from it.
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None)]
-#[command(mut_arg("members", |members| members.required(true).help("Every member of the new cluster, this one included")))]
+#[command(mut_arg("members", |members| members.help("Every member of the new cluster, this one included [default: make a lone store]")))]
 pub struct Founder {
     #[command(flatten)]
     member: MemberOptions,
@@ -43,6 +43,17 @@ pub struct Restored {
     pub history: u64,
     /// The new history's first revision.
     pub revision: i64,
+    is_lone: bool,
+}
+
+impl Restored {
+    /// What the operator does next.
+    pub fn next_step(&self) -> &'static str {
+        match self.is_lone {
+            true => "Now start it. It is a lone store, which no other member can join.",
+            false => "Now start this member, and every other with an empty data directory.",
+        }
+    }
 }
 
 /// Fills one member's empty data directory from a backup.
@@ -65,7 +76,8 @@ pub struct Founding {
 impl Founder {
     /// Claims the directory. Call it before the slow work of getting the data, which may fail.
     pub async fn begin(self) -> anyhow::Result<Founding> {
-        let config = self.member.config(None)?;
+        // A lone store takes its URL from its flags at each start, whatever its disk says.
+        let config = self.member.config(format!("http://{DEFAULT_LISTEN}"))?;
         let disk = self.member.open_disk()?;
         let begun = tidemark_consensus::begin_founding(&disk).await;
         begun.with_context(|| self.failure())?;
@@ -82,6 +94,11 @@ impl Founder {
 }
 
 impl Founding {
+    /// The URLs of the new members.
+    pub fn urls(&self) -> Vec<&str> {
+        self.config.members.values().map(String::as_str).collect()
+    }
+
     /// Writes `machine` as the start of a new history. That starts above `reached`, the highest
     /// revision that the data's source is known to have issued.
     ///
@@ -108,6 +125,7 @@ impl Founding {
             keys: state.view.head.records().len(),
             source_revision: source_revision.0,
             history,
+            is_lone: self.config.members.len() == 1,
             revision: state.view.revision().0,
         })
     }

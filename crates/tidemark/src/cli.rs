@@ -93,9 +93,9 @@ pub enum Command {
     )]
     #[command(mut_arg("revision", for_this_call))]
     Restore(tidemark_store::restore::Options),
-    /// Found a new cluster from a running etcd whose writers are stopped. Run it for one member
+    /// Found a new cluster from a lone store, or from a running etcd whose writers are stopped. Run it for one member
     #[command(
-        after_help = "Example:\n  tidemark import --config /etc/tidemark/tidemark.toml --etcd-servers https://127.0.0.1:2379 \\\n      --etcd-cafile etcd/ca.crt --etcd-certfile apiserver-etcd-client.crt --etcd-keyfile apiserver-etcd-client.key"
+        after_help = "Examples:\n  tidemark import --config /etc/tidemark/tidemark.toml --from http://127.0.0.1:7400\n  tidemark import --config /etc/tidemark/tidemark.toml --etcd-servers https://127.0.0.1:2379 \\\n      --etcd-cafile etcd/ca.crt --etcd-certfile apiserver-etcd-client.crt --etcd-keyfile apiserver-etcd-client.key"
     )]
     #[command(mut_arg("revision", for_this_call))]
     Import(migrate::Import),

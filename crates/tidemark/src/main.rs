@@ -48,7 +48,7 @@ fn main() -> ExitCode {
         Err(error) => {
             logging.report(&error);
             match error.downcast_ref() {
-                Some(Fatal::Removed) => EXIT_REMOVED.into(),
+                Some(Fatal::Removed | Fatal::Moved) => EXIT_REMOVED.into(),
                 _ => ExitCode::FAILURE,
             }
         }

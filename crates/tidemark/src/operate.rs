@@ -155,16 +155,17 @@ async fn download(options: Backup) -> anyhow::Result<()> {
 }
 
 pub async fn restore(options: restore::Options) -> anyhow::Result<()> {
-    let restore::Restored {
+    let restored @ restore::Restored {
         keys,
         source_revision,
         history,
         revision,
+        ..
     } = restore::run(options).await?;
     Ok(writeln!(
         stdout(),
-        "restored {keys} keys from revision {source_revision} as history {history:x}, at revision {revision}\n\
-         Now start this member, and every other with an empty data directory."
+        "restored {keys} keys from revision {source_revision} as history {history:x}, at revision {revision}\n{}",
+        restored.next_step()
     )?)
 }
 
@@ -207,9 +208,9 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
             learner,
             cluster,
         } => {
-            let members = Members::of(cluster).await?;
+            let mut members = Members::of(cluster).await?;
             members.check_is_new(&newcomer, None)?;
-            members.add(newcomer, learner).await
+            members.add(newcomer, learner, None).await
         }
         Member::Promote(existing) => {
             let (mut members, id) = existing.find().await?;
@@ -232,8 +233,12 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
                 .list
                 .iter()
                 .any(|it| it.id == id && it.stays_learner);
+            let intended_voters = members.list.iter().filter(|it| !it.stays_learner);
+            if intended_voters.count() == 2 && !was_learner {
+                return members.replace_one_of_two(id, newcomer).await;
+            }
             members.remove(id).await?;
-            let added = members.add(newcomer, was_learner).await;
+            let added = members.add(newcomer, was_learner, None).await;
             added.context("the old member is removed; finish with `tidemark member add`")
         }
     }
@@ -322,35 +327,62 @@ impl Members {
         Ok(removed.map_err(explain)?.into_inner().members)
     }
 
+    /// A cluster never shrinks to one, not even for a moment, so the addition comes first.
+    async fn replace_one_of_two(&mut self, id: u64, newcomer: Newcomer) -> anyhow::Result<()> {
+        let is_at_url = |it: &&pb::Member| it.peer_ur_ls.contains(&newcomer.url);
+        let Some(lost) = self.list.iter().find(is_at_url) else {
+            self.add(newcomer, false, Some(id)).await?;
+            let removed = self.remove(id).await.map(drop);
+            return removed
+                .context("the new member is added; finish with `tidemark member remove`");
+        };
+        ensure!(
+            lost.name.is_empty() || lost.name == newcomer.name,
+            "a cluster never shrinks to one member, so at this URL the new one must keep the name {}",
+            lost.name
+        );
+        // An empty member at that URL takes its place without any change.
+        print_how_to_start(&self.list, newcomer)
+    }
+
     /// etcd's request carries no name: a member announces its own when it starts.
     async fn add(
-        mut self,
-        Newcomer { name, url }: Newcomer,
+        &mut self,
+        newcomer: Newcomer,
         is_learner: bool,
+        leaving: Option<u64>,
     ) -> anyhow::Result<()> {
         let request = pb::MemberAddRequest {
-            peer_ur_ls: vec![url.clone()],
+            peer_ur_ls: vec![newcomer.url.clone()],
             is_learner,
         };
-        let members = self
+        let mut members = self
             .client
             .member_add(request)
             .await
             .map_err(explain)?
             .into_inner()
             .members;
-        print(&members)?;
-        let named = members
-            .iter()
-            .filter(|member| !member.name.is_empty() && member.name != name);
-        let others: String = named
-            .map(|member| format!("{}={},", member.name, member.peer_ur_ls.concat()))
-            .collect();
-        Ok(writeln!(
-            stdout(),
-            "Start it with an empty data directory and:\n  --name {name} --members {others}{name}={url}"
-        )?)
+        members.retain(|member| Some(member.id) != leaving);
+        print_how_to_start(&members, newcomer)
     }
+}
+
+fn print_how_to_start(
+    members: &[pb::Member],
+    Newcomer { name, url }: Newcomer,
+) -> anyhow::Result<()> {
+    print(members)?;
+    let named = members
+        .iter()
+        .filter(|member| !member.name.is_empty() && member.name != name);
+    let others: String = named
+        .map(|member| format!("{}={},", member.name, member.peer_ur_ls.concat()))
+        .collect();
+    Ok(writeln!(
+        stdout(),
+        "Start it with an empty data directory and:\n  --name {name} --members {others}{name}={url}"
+    )?)
 }
 
 fn print(members: &[pb::Member]) -> anyhow::Result<()> {

@@ -31,6 +31,8 @@ pub struct Changes {
     pub excused: Vec<MemberId>,
     pub saved_membership_index: u64,
     pub is_saved_as_blank: bool,
+    /// As in [`Identity`].
+    pub is_known_lone: bool,
     /// Writes the identity file, in order.
     saver: Option<mpsc::UnboundedSender<Identity>>,
 }
@@ -200,6 +202,7 @@ impl<R: Send + 'static> Engine<R> {
             name: self.shared.config.name.clone(),
             membership: Some(self.membership.clone()),
             blank: self.is_refilling,
+            is_known_lone: self.changes.is_known_lone,
             generations: self.generations.highest.clone(),
             copied_from: self.comparison.copied_from,
             disputes: Some(self.disputes.clone()),
@@ -333,6 +336,9 @@ impl<R: Send + 'static> Engine<R> {
                 member.clone()
             }
         };
+        if !self.shared.config.resizes_freely {
+            (self.membership.check_successor(&membership)).map_err(ChangeError::Refused)?;
+        }
         if membership.voters().filter(|id| self.keeps_up(*id)).count() < membership.majority() {
             return Err(ChangeError::Refused(
                 "too few healthy voters would remain for a majority".to_owned(),
@@ -364,6 +370,7 @@ impl<R: Send + 'static> Engine<R> {
 
     /// Names and promotes members that have joined.
     pub(super) fn tick_members(&mut self) {
+        self.tick_lone_store();
         let recent_commits = &mut self.changes.recent_commits;
         recent_commits.push_back(self.raft.raft_log.committed);
         if recent_commits.len() > ELECTION_TICKS as usize {

@@ -278,6 +278,7 @@ impl<R: Send + 'static> Engine<R> {
         };
         engine.changes.saved_membership_index = engine.membership.index;
         engine.changes.is_saved_as_blank = identity.blank;
+        engine.changes.is_known_lone = identity.is_known_lone;
         engine.generations.highest = identity.generations.clone();
         let copied_from = match loaded.copied_from {
             0 => identity.copied_from,
@@ -388,7 +389,7 @@ impl<R: Send + 'static> Engine<R> {
             }
             Request::Overrule(command, replier) => self.begin_overrule(command, replier),
             Request::Resolve(resolution, replier) => self.resolve(resolution, replier),
-            Request::Excuse(learner) => self.changes.excused.push(learner),
+            Request::Excuse(learner, replier) => drop(replier.send(self.excuse(learner))),
             Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
             Request::SendSnapshot(sender) => self.send_snapshot(sender),
         }

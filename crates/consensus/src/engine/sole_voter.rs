@@ -1,9 +1,12 @@
 //! What protects a cluster from a member whose disk dates from a time as the only voter.
 //!
 //! With two or more voters, every change of members leaves a witness among the previous voters. A
-//! sole voter has none: by its disk it needs nobody, although the cluster may have grown since.
-//! So before it leads, it asks everyone else on its command line. If it has led anyway, because
-//! its command line is as old as its disk, its log has forked and must never be merged.
+//! sole voter has none. So a lone store never grows, and a cluster has one voter only just after an
+//! overrule or a restore. That voter's disk lists the others, and before it leads it asks them and
+//! everyone else on its command line.
+//!
+//! Releases before 0.6.0 let a lone store grow, and its disks and flags may still be around. If a
+//! member has led from those, its log has forked and must never be merged.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +16,7 @@ use super::{Engine, Event, Exit};
 use crate::config::SILENCE_TICKS;
 use crate::discovery::describe;
 use crate::wire::{MemberRecord, Membership, Report};
+use crate::{ChangeError, MemberId};
 
 /// A member whose dial is refused tries again at every tick.
 const REDIAL_TICKS: u64 = 5;
@@ -30,21 +34,55 @@ impl<R: Send + 'static> Engine<R> {
         membership.voters().eq([self.id])
     }
 
+    fn stays_lone(&self) -> bool {
+        self.membership.is_lone() && !self.shared.config.resizes_freely
+    }
+
     /// Whether this member is the only voter, or a change in its log would make it that.
     pub(super) fn may_lead_alone(&self) -> bool {
         let is_sole_voter = |membership: &Membership| self.is_sole_voter(membership);
         is_sole_voter(&self.membership) || self.proposed_memberships().iter().any(is_sole_voter)
     }
 
-    /// Whether a cluster's only member must still wait. If its disk is old and the cluster has grown,
-    /// only a dial of the others tells it so. Beyond loopback, their last may have vanished while this
-    /// machine was down, and the next comes only when they give that one up.
+    /// Whether a lone store must still wait, at its first start under this release. Its disk may be
+    /// an emptied or old one of a cluster, and only a dial of the others tells it so. Beyond loopback,
+    /// their last may have vanished while this machine was down, and the next comes only when they
+    /// give that one up.
     pub(super) fn may_yet_be_dialled(&self) -> bool {
         let config = &self.shared.config;
         let is_local = || tidemark_net::is_loopback_url(&config.members[&config.name]);
         self.membership.members.len() == 1
+            && !self.changes.is_known_lone
             && self.now < SILENCE_TICKS + REDIAL_TICKS
             && (self.now < REDIAL_TICKS || !is_local())
+    }
+
+    /// Records that this is a lone store, or stops a member that has found that it is none but has
+    /// the flags of one.
+    pub(super) fn tick_lone_store(&mut self) {
+        if self.has_served && self.stays_lone() && !self.changes.is_known_lone {
+            self.changes.is_known_lone = true;
+            self.save_identity();
+        }
+        // Once the membership is saved, each later start is refused too.
+        if self.changes.saved_membership_index >= self.membership.index
+            && let Err(refusal) = self.shared.config.check_for(&self.membership)
+        {
+            self.exit = Some(Exit::Failed(refusal));
+        }
+    }
+
+    /// Stops waiting for a learner that the operator is removing. One of the others must still
+    /// answer, because the last cannot be removed.
+    pub(super) fn excuse(&mut self, learner: MemberId) -> Result<(), ChangeError> {
+        let has_answered = |id| self.peers.get(&id).is_some_and(|it| it.report.is_some());
+        let is_leaving =
+            |id| id == learner || (self.changes.excused.contains(&id) && !has_answered(id));
+        let mut rest = self.membership.clone();
+        rest.members.retain(|member| !is_leaving(member.id));
+        (self.membership.check_successor(&rest)).map_err(ChangeError::Refused)?;
+        self.changes.excused.push(learner);
+        Ok(())
     }
 
     /// Fails, with the reason, while this member might lead alone and someone on its command line
@@ -59,6 +97,13 @@ impl<R: Send + 'static> Engine<R> {
             let is_theirs = |member: &MemberRecord| member.name == name || member.url == url;
             if name == self.shared.config.name || self.membership.members.iter().any(is_theirs) {
                 continue;
+            }
+            if self.stays_lone() {
+                return Err(format!(
+                    "this member's disk is a lone store's, but --members also names {name}; if the \
+                     disk is an old copy, empty it; otherwise take the others out of --members, and \
+                     use `tidemark import` to move the store into a cluster"
+                ));
             }
             self.keep_asking(&name, url);
             match self.outsiders.answers.get(&name) {

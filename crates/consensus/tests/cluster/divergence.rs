@@ -9,10 +9,10 @@ use crate::harness::ledger::command;
 use crate::harness::network::url;
 use crate::harness::{Cluster, name, seconds};
 
-/// Member 0 writes alone, and then the cluster grows to three and writes more. Member 0 is left
-/// stopped, with its disk from before the growth.
+/// Member 0 writes alone, and then the cluster grows to three, as it could under 0.5.0, and writes
+/// more. Member 0 is left stopped, with its disk from before the growth.
 async fn grown_cluster(seed: u64) -> Cluster {
-    let mut cluster = Cluster::start(1, seed).await;
+    let mut cluster = Cluster::start_resizable(1, seed).await;
     cluster.write(0, 3).await;
     cluster.terminate(0).await.unwrap();
     let old_copy: MemoryDisk = cluster.members[0].disk.copy();
@@ -29,6 +29,7 @@ async fn grown_cluster(seed: u64) -> Cluster {
     cluster.write(1, 5).await;
     cluster.kill(0).await;
     cluster.members[0].disk = old_copy;
+    cluster.resizes_freely = false;
     cluster
 }
 
@@ -40,7 +41,7 @@ async fn a_member_that_was_once_alone_waits_for_those_on_its_command_line() {
         cluster.isolate(0);
         cluster.boot(0);
         let reason = cluster.assert_waits(0).await;
-        assert!(reason.starts_with("waiting for m1, m2:"), "{reason}");
+        assert!(reason.contains("--members also names m1"), "{reason}");
         cluster.network.heal();
         cluster.assert_holds_all_writes().await;
     }
@@ -66,6 +67,7 @@ async fn a_forked_member_stops_when_a_peer_reaches_it_and_refills_at_its_next_st
         cluster.network.heal();
         assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Diverged(_))));
         assert!(!cluster.files(0, "aside-").is_empty());
+        cluster.list_everyone();
         cluster.boot(0);
         cluster.assert_holds_all_writes().await;
     }
@@ -86,15 +88,19 @@ async fn a_log_that_forked_before_a_restart_is_set_aside_and_never_merged() {
 
 #[tokio::test(start_paused = true)]
 async fn a_member_left_alone_starts_once_the_removed_are_off_its_command_line() {
-    let mut cluster = Cluster::start(2, 1).await;
+    let mut cluster = Cluster::start_resizable(2, 1).await;
     cluster.write(0, 3).await;
     let (node, removed) = (cluster.node(0), cluster.status(1).id);
     node.remove_member(removed).await.unwrap();
     cluster.exit_of(1).await.unwrap_err();
     cluster.terminate(0).await.unwrap();
+    cluster.resizes_freely = false;
     cluster.boot(0);
     let reason = cluster.assert_waits(0).await;
-    assert!(reason.contains("take them out of --members"), "{reason}");
+    assert!(
+        reason.contains("take the others out of --members"),
+        "{reason}"
+    );
     cluster.kill(0).await;
     cluster.list_only(0, [0]);
     cluster.boot(0);

@@ -1,4 +1,5 @@
-//! A former sole voter leads from an old or empty disk, and others follow it.
+//! A former sole voter leads from an old or empty disk, and others follow it. Only a store that
+//! has grown under 0.5.0 has such a member.
 
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ async fn add(cluster: &mut Cluster, through: usize, new: usize, stays_learner: b
 
 /// Member 0 is alone, and three more machines stand ready.
 async fn lone_member() -> Cluster {
-    let mut cluster = Cluster::start(1, 1).await;
+    let mut cluster = Cluster::start_resizable(1, 1).await;
     (0..3).for_each(|_| _ = cluster.prepare_member(4));
     cluster.write(0, 1).await;
     cluster
@@ -115,11 +116,17 @@ async fn a_former_sole_voter_waits_until_members_that_run_have_dialled_again() {
             false => cluster.members[0].disk.copy(),
         };
         grow_and_fork(&mut cluster, disk).await;
+        cluster.kill(0).await;
+        cluster.resizes_freely = false;
+        cluster.boot(0);
         // A dial whose packets were lost is given up only after three election timeouts.
         sleep(Duration::from_millis(2_500)).await;
         let written = cluster.node(0).propose(command(1000, 8)).await;
         assert_eq!(written, Err(Error::Recovering));
         cluster.network.heal();
+        assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Config(_))));
+        cluster.list_only(0, 0..3);
+        cluster.boot(0);
         cluster.assert_holds_all_writes().await;
     }
 }

@@ -13,7 +13,7 @@ use crate::harness::{Cluster, PATIENCE, name, seconds};
 #[tokio::test(start_paused = true)]
 async fn a_leader_hands_over_to_a_sole_voter_that_is_still_syncing() {
     for seed in 0..20 {
-        let cluster = Cluster::start(2, seed).await;
+        let cluster = Cluster::start_resizable(2, seed).await;
         let (leader, stays, _) = cluster.roles().await;
         sleep(seconds(1)).await;
         let disk = &cluster.members[stays].disk;
@@ -32,7 +32,7 @@ async fn a_leader_hands_over_to_a_sole_voter_that_is_still_syncing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_removes_itself_stays_until_the_other_knows() {
-    let mut cluster = Cluster::start(2, 1).await;
+    let mut cluster = Cluster::start_resizable(2, 1).await;
     let (leader, stays, _) = cluster.roles().await;
     cluster.write(leader, 3).await;
     sleep(seconds(1)).await;

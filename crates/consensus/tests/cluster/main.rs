@@ -8,6 +8,7 @@ mod forks;
 mod harness;
 mod keeping_up;
 mod leaving;
+mod lone_stores;
 mod members;
 mod overrules;
 mod random_faults;

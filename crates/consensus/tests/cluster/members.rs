@@ -82,7 +82,7 @@ async fn a_dead_member_is_replaced_under_its_own_name() {
 
 #[tokio::test(start_paused = true)]
 async fn a_founder_that_comes_back_with_its_first_disk_does_not_rule_alone() {
-    let mut cluster = Cluster::start(1, 1).await;
+    let mut cluster = Cluster::start_resizable(1, 1).await;
     cluster.write(0, 1).await;
     let first_disk = cluster.members[0].disk.copy();
     grow(&mut cluster, 0).await;
@@ -182,7 +182,7 @@ async fn leadership_moves_on_request_and_before_a_clean_stop() {
 #[tokio::test(start_paused = true)]
 async fn a_sole_voter_that_crashes_while_adding_a_learner_goes_on() {
     for crash_after_ms in 0..40 {
-        let mut cluster = Cluster::start(1, crash_after_ms).await;
+        let mut cluster = Cluster::start_resizable(1, crash_after_ms).await;
         cluster.members[0]
             .disk
             .set_sync_delay(Duration::from_millis(10));
@@ -199,7 +199,7 @@ async fn a_sole_voter_that_crashes_while_adding_a_learner_goes_on() {
 
 #[tokio::test(start_paused = true)]
 async fn a_removed_founder_with_nobody_to_ask_founds_no_second_cluster() {
-    let mut cluster = Cluster::start(1, 0).await;
+    let mut cluster = Cluster::start_resizable(1, 0).await;
     grow(&mut cluster, 0).await;
     grow(&mut cluster, 0).await;
     let founder = cluster.status(0).id;
@@ -220,7 +220,7 @@ async fn a_removed_founder_with_nobody_to_ask_founds_no_second_cluster() {
 #[tokio::test(start_paused = true)]
 async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
     for seed in 0..10 {
-        let mut cluster = Cluster::start(1, seed).await;
+        let mut cluster = Cluster::start_resizable(1, seed).await;
         let (learner, node) = (cluster.prepare_member(2), cluster.node(0));
         node.add_member(name(learner), url(learner), true)
             .await
@@ -241,11 +241,12 @@ async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
 
 #[tokio::test(start_paused = true)]
 async fn a_sole_voter_that_waits_for_a_learner_lets_the_operator_remove_it() {
-    let mut cluster = Cluster::start(1, 1).await;
+    let mut cluster = Cluster::start_resizable(1, 1).await;
     cluster.write(0, 1).await;
     let node = cluster.node(0);
     let added = node.add_member(String::new(), url(9), true).await.unwrap();
     cluster.terminate(0).await.unwrap();
+    cluster.resizes_freely = false;
     cluster.boot(0);
     cluster.assert_waits(0).await;
     cluster.node(0).remove_member(added.id).await.unwrap();

@@ -460,9 +460,13 @@ impl Run {
     }
 }
 
-async fn run(seed: u64) {
+async fn run(seed: u64, resizes_freely: bool) {
     let founders = [3, 4, 2, 3, 5, 4, 1][seed as usize % 7];
-    let mut cluster = Cluster::start(founders, seed).await;
+    let mut cluster = match resizes_freely {
+        true => Cluster::start_resizable(founders, seed).await,
+        false => Cluster::start(founders.max(2), seed).await,
+    };
+    let founders = cluster.members.len();
     for _ in founders..MACHINES {
         cluster.prepare_member(MACHINES);
     }
@@ -482,6 +486,14 @@ async fn run(seed: u64) {
     sleep(seconds(1)).await;
     for _ in 0..STEPS {
         run.step().await;
+        for status in run
+            .cluster
+            .running()
+            .into_iter()
+            .map(|it| run.cluster.status(it))
+        {
+            assert!(resizes_freely || voters_in(&status) != 1, "{status:?}");
+        }
     }
     run.heal();
     for _ in 0..10 {
@@ -510,9 +522,20 @@ async fn run(seed: u64) {
     run.seen.lock().told.assert_kept_in(&ledger);
 }
 
-#[test]
-fn no_change_of_members_lets_a_forgetful_disk_do_harm() {
+fn run_seeds(resizes_freely: bool) {
+    let run = |seed| run(seed, resizes_freely);
     let fails = |seed: &u64| std::panic::catch_unwind(|| simulate(*seed, run)).is_err();
     let failed: Vec<_> = seeds("MEMBER_SEEDS", "0..70").filter(fails).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
+}
+
+#[test]
+fn no_change_of_members_lets_a_forgetful_disk_do_harm() {
+    run_seeds(false);
+}
+
+/// A leader of 0.5.0 can still make such changes during an upgrade.
+#[test]
+fn nor_does_growing_from_one_or_shrinking_to_one_while_the_flags_are_kept_current() {
+    run_seeds(true);
 }

@@ -46,7 +46,7 @@ async fn a_disk_that_is_being_refilled_still_counts_as_lost() {
 #[tokio::test(start_paused = true)]
 async fn an_empty_member_that_is_reached_as_it_founds_a_cluster_recovers_first() {
     for reached_after_ms in (240..400).step_by(10) {
-        let mut cluster = Cluster::start(1, reached_after_ms).await;
+        let mut cluster = Cluster::start_resizable(1, reached_after_ms).await;
         for listed in [2, 3] {
             let (new, node) = (cluster.prepare_member(listed), cluster.node(0));
             node.add_member(name(new), url(new), false).await.unwrap();
@@ -116,7 +116,7 @@ async fn a_member_refilled_from_a_log_is_no_second_witness() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_cluster_serves_once_the_members_that_never_started_are_removed() {
-    for (size, started) in [(3, 1), (5, 3)] {
+    for (size, started) in [(4, 2), (5, 3)] {
         let mut cluster = Cluster::stopped(size, 1);
         let (config, disk) = (cluster.config(0), cluster.members[0].disk.clone());
         found(&config, &disk, chunks(vec![7])).await.unwrap();

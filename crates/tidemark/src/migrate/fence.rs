@@ -27,7 +27,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub struct FenceArgs {
     /// For a rehearsal: leave the source open to writes. The copy lacks any that come after its last check
     #[arg(long, help_heading = REQUEST)]
-    keep_source_writable: bool,
+    pub keep_source_writable: bool,
 }
 
 impl FenceArgs {
@@ -57,7 +57,9 @@ impl FenceArgs {
             return last_steps.await;
         }
         let before = read(source).await?;
-        tracing::warn!("the source takes no more writes; {UNDO} undoes that");
+        if !before.is_raised {
+            tracing::warn!("the source takes no more writes; {UNDO} undoes that");
+        }
         let raising = alarm(source, AlarmAction::Activate).await;
         let is_confirmed = raising.is_ok();
         let error = match raising {

@@ -1,4 +1,4 @@
-//! Founds a store from a running etcd.
+//! Founds a store from a running etcd, or from a lone store.
 
 use std::collections::BTreeMap;
 use std::io::{Write, stdout};
@@ -11,9 +11,10 @@ use tidemark_history::{Record, Revision, Snapshot, Value};
 use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_mvcc::{Command, Machine, State};
 use tidemark_proto::mvccpb::KeyValue;
-use tidemark_store::restore::{Founder, Restored};
+use tidemark_store::restore::{Founder, Founding, Restored};
 
 use super::fence::FenceArgs;
+use super::lone_store::LoneStore;
 use super::remote::{EtcdArgs, Leases, Remote};
 use super::verify::Verifier;
 
@@ -22,6 +23,8 @@ const NAMED_KEYS: usize = 20;
 const NAMED_KEY_BYTES: usize = 1024;
 
 #[derive(clap::Args)]
+#[command(mut_arg("members", |members| members.required(true).help("Every member of the new cluster, this one included")))]
+#[command(mut_arg("etcd_servers", |servers| servers.visible_alias("from").help("The client addresses of the etcd, or of the lone store")))]
 pub struct Import {
     #[command(flatten)]
     founder: Founder,
@@ -34,9 +37,31 @@ pub struct Import {
 /// No member starts from the data directory unless the copy is verified.
 pub async fn import(options: Import) -> anyhow::Result<()> {
     let founding = options.founder.begin().await?;
-    let etcd = options.etcd.connect().await?;
-    options.fence.check_right(&etcd).await?;
-    let (copied, leases) = copy(&etcd).await.context("cannot read the etcd")?;
+    let (source, fence) = (options.etcd.connect().await?, options.fence);
+    fence.check_right(&source).await?;
+    let lone_store = LoneStore::at(&source).await?;
+    if let Some(lone_store) = &lone_store
+        && founding.urls().len() > 1
+    {
+        lone_store.ensure_outside(&founding.urls())?;
+    }
+    let report = match lone_store.filter(|_| !fence.keep_source_writable) {
+        None => found(founding, &source, &fence).await?,
+        Some(lone_store) => {
+            // It refuses writes from the start, so nobody has to stop its writers.
+            let copying = found(founding, &source, &fence);
+            let report = fence.finish(&source, copying).await?;
+            lone_store.retire().await?;
+            report
+                + "\nThe lone store has stopped for good. Point its caches and clients at the new members."
+        }
+    };
+    Ok(writeln!(stdout(), "{report}")?)
+}
+
+/// Returns what to tell the operator.
+async fn found(founding: Founding, etcd: &Remote, fence: &FenceArgs) -> anyhow::Result<String> {
+    let (copied, leases) = copy(etcd).await.context("cannot read the source")?;
     ensure_writable(&copied)?;
     // What is verified has been through the format in which it will be stored.
     let mut machine = Machine::default();
@@ -45,7 +70,7 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     let state = machine.state();
     let records = state.view.head.records().iter();
     let pairs = stream::iter(records.map(|record| Ok(to_pair(record))));
-    let mut verifier = Verifier::new(&etcd, &leases, false);
+    let mut verifier = Verifier::new(etcd, &leases, false);
     let compared = verifier.compare(pairs.boxed(), KeyValue::eq).await?;
     // This comes before the fence, which an etcd that is in use should never meet.
     let compared = verifier.check_since(compared).await?;
@@ -71,18 +96,17 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
         let restored = founding.finish(machine, reached, last_check).await?;
         Ok((restored, state.leases.all().len()))
     };
-    let (restored, leases) = options.fence.finish(&etcd, last_steps).await?;
+    let (restored, leases) = fence.finish(etcd, last_steps).await?;
     let Restored {
         keys,
         history,
         revision,
         ..
     } = restored;
-    Ok(writeln!(
-        stdout(),
-        "imported and verified {keys} keys and {leases} leases from revision {copied} as history {history:x}, at revision {revision}\n\
-         Now start this member, and every other with an empty data directory."
-    )?)
+    Ok(format!(
+        "imported and verified {keys} keys and {leases} leases from revision {copied} as history {history:x}, at revision {revision}\n{}",
+        restored.next_step()
+    ))
 }
 
 async fn copy(etcd: &Remote) -> anyhow::Result<(State, Leases)> {

@@ -1,4 +1,5 @@
-//! `tidemark import` and `tidemark export`: moving a cluster's data in from etcd, and back out.
+//! `tidemark import` and `tidemark export`: moving a cluster's data in from etcd or a lone store,
+//! and back out.
 //!
 //! Both copy the source at one revision, and then compare the copy with what the source holds by
 //! then. Last, they make the source refuse writes, and look at what it has done since. A write that
@@ -7,6 +8,7 @@
 mod export;
 mod fence;
 mod import;
+mod lone_store;
 mod remote;
 mod verify;
 

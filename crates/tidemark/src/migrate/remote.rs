@@ -4,22 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_kv::Error;
 use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tidemark_net::{SecurityArgs, held_open, parse_endpoint};
+use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest, RangeResponse, StatusRequest,
-    WatchCreateRequest, WatchRequest,
+    LeaseLeasesRequest, LeaseTimeToLiveRequest, MemberListRequest, RangeRequest, RangeResponse,
+    ResponseHeader, StatusRequest, WatchCreateRequest, WatchRequest,
 };
 use tidemark_proto::mvccpb::{Event, KeyValue};
+use tidemark_proto::tidemark::v1::lone_store_client::LoneStoreClient;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
@@ -31,6 +33,8 @@ const PAGE_KEYS: i64 = (2_000_000_000 / (MAX_KEY_BYTES + MAX_VALUE_BYTES)) as i6
 const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many small calls are in flight at once.
 pub const CALLS_AT_ONCE: usize = 32;
+/// Enough to meet each member behind a proxy that deals calls out.
+const LEASE_LIST_ATTEMPTS: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How to reach the etcd. The names are kube-apiserver's, so its values can be pasted.
@@ -122,6 +126,14 @@ impl Remote {
 
     pub fn maintenance(&self) -> MaintenanceClient<Channel> {
         MaintenanceClient::new(self.channel.clone())
+    }
+
+    pub fn lone_store(&self) -> LoneStoreClient<Channel> {
+        LoneStoreClient::new(self.channel.clone())
+    }
+
+    pub fn endpoints(&self) -> &[String] {
+        &self.cluster.endpoints
     }
 
     async fn range(&self, request: RangeRequest) -> anyhow::Result<RangeResponse> {
@@ -221,11 +233,32 @@ impl Remote {
         Ok(events)
     }
 
-    /// etcd answers from one member's own state, which behind a balancer may lag.
+    /// Every lease that was granted before this call, and has not ended.
+    ///
+    /// etcd lists them from one member's own state, which behind a balancer may lag. So a list counts
+    /// only if its member has answered a linearizable read since this call began.
     pub async fn lease_ids(&self) -> anyhow::Result<BTreeSet<i64>> {
-        let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
-        let leases = listed.map_err(explain)?.into_inner().leases;
-        Ok(leases.iter().map(|lease| lease.id).collect())
+        let author =
+            |header: Option<ResponseHeader>| header.map(|it| (it.cluster_id, it.member_id));
+        let mut current = BTreeSet::new();
+        for attempt in 1..=LEASE_LIST_ATTEMPTS {
+            // The number varies, or a proxy that takes turns could keep reads and lists apart.
+            for _ in 0..attempt {
+                // Unlike a read of keys, a cache passes this one on, as it does the list.
+                let mut client = ClusterClient::new(self.channel.clone());
+                let read = client.member_list(MemberListRequest { linearizable: true });
+                current.extend(author(read.await.map_err(explain)?.into_inner().header));
+            }
+            let listed = self.lease().lease_leases(LeaseLeasesRequest {}).await;
+            let listed = listed.map_err(explain)?.into_inner();
+            if author(listed.header).is_some_and(|it| current.contains(&it)) {
+                return Ok(listed.leases.iter().map(|lease| lease.id).collect());
+            }
+        }
+        bail!(
+            "its leases are listed by a member that answers no read, and may lag: name a member's \
+             own address, and no proxy"
+        )
     }
 
     /// Those of `ids` that are live, by the leader's word.

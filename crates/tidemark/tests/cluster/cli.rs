@@ -205,7 +205,7 @@ async fn status_finds_the_members_through_a_cache() {
 
 #[tokio::test]
 async fn status_fails_for_a_member_whose_url_leads_to_another_server() {
-    let cluster = Cluster::start(1, 1).await;
+    let cluster = Cluster::start(2, 1).await;
     let store = &cluster.stores[0].url;
     // The member is listed under its proxy's URL, so its own is another name for it.
     for url in [store, &cluster.caches[0].etcd_url] {
@@ -216,7 +216,7 @@ async fn status_fails_for_a_member_whose_url_leads_to_another_server() {
             output.stdout.contains("leads to another server"),
             "{output:?}"
         );
-        assert!(output.failure().contains("1 of 2 nodes are not ready"));
+        assert!(output.failure().contains("1 of 3 nodes are not ready"));
         let remove = ["member", "remove", url, "--endpoints", store];
         tidemark(remove).await.success();
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::pending;
 use tempfile::TempDir;
-use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, PutRequest};
+use tidemark_proto::etcdserverpb::PutRequest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tonic::{Code, Status};
@@ -453,39 +453,4 @@ async fn a_write_waits_for_the_comparison_for_a_limited_time_and_is_never_applie
     reset.notify_waiters();
     cache.etcd().put_eventually("/later", "").await;
     assert_eq!(store.etcd().get("/refused").await, None);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fork_that_is_being_compared_confirms_no_renewal() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let lease = cluster.stores[0].etcd().grant(600).await;
-    let disk = old_disk(&cluster).await;
-    let first = format!("store-1={}", cluster.stores[0].proxied_url);
-    let added = cluster.add_store(&[]);
-    let members = format!("{first},{}={}", added.name, added.proxied_url);
-    added.arguments.lock().extend(["--members".into(), members]);
-    let (fork, added) = (&cluster.stores[0], &cluster.stores[1]);
-    let add = ["member", "add", &added.name, &added.proxied_url];
-    tidemark([&add[..], &["--endpoints", &fork.url]].concat())
-        .await
-        .success();
-    added.start();
-    added.ready().await;
-    fork.etcd()
-        .lease()
-        .lease_revoke(LeaseRevokeRequest { id: lease })
-        .await
-        .unwrap();
-    let (url, reset, holds_pages) = stalling_comparisons(&cluster).await;
-    cluster.add_cache(&url, &[]).start();
-    cluster.ready().await;
-
-    let (fork, cache) = (&cluster.stores[0], &cluster.caches[0]);
-    holds_pages.store(true, SeqCst);
-    cluster.stores.iter().for_each(Node::kill);
-    reset.notify_waiters();
-    go_back(fork, &disk).await;
-    assert_eq!(fork.etcd().renew(lease).await, Some(600));
-    until("the comparison", async || cache.log().contains("comparing")).await;
-    assert_eq!(cache.patient_etcd().renew(lease).await, None);
 }

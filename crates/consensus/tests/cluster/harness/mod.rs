@@ -34,6 +34,8 @@ pub struct Cluster {
     pub network: Network,
     pub random: StdRng,
     pub members: Vec<Member>,
+    /// Whether members that start from now on may grow from one or shrink to one, as 0.5.0 could.
+    pub resizes_freely: bool,
     next_value: u64,
     began: Instant,
 }
@@ -93,6 +95,7 @@ impl Cluster {
             network: Network::new(seed),
             random,
             members: Vec::new(),
+            resizes_freely: false,
             next_value: 0,
             began: Instant::now(),
         };
@@ -104,6 +107,15 @@ impl Cluster {
 
     pub async fn start(size: usize, seed: u64) -> Self {
         let mut cluster = Self::stopped(size, seed);
+        cluster.start_all();
+        cluster.settle().await;
+        cluster
+    }
+
+    /// A cluster that gets into the states which 0.5.0 allowed, until `resizes_freely` is cleared.
+    pub async fn start_resizable(size: usize, seed: u64) -> Self {
+        let mut cluster = Self::stopped(size, seed);
+        cluster.resizes_freely = true;
         cluster.start_all();
         cluster.settle().await;
         cluster
@@ -201,6 +213,7 @@ impl Cluster {
         );
         Config {
             snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
+            resizes_freely: self.resizes_freely,
             version: self.members[member].version,
             started_at: UNIX_EPOCH + self.began.elapsed() + self.members[member].clock_lead,
             ..config

@@ -49,6 +49,10 @@ async fn written_at(
     put_on_lease(&etcd, "/late", lease).await;
     let ranges = Arc::new(AtomicUsize::new(0));
     go_between(source, move |request| {
+        // To an import it is an etcd, which takes writes until the comparison has passed.
+        if request.uri().path().starts_with("/tidemark.") {
+            return refuse(tonic::Status::unimplemented(""));
+        }
         if !request.uri().path().ends_with("/Range") || ranges.fetch_add(1, SeqCst) != moment {
             return Continue(request);
         }
@@ -216,42 +220,51 @@ async fn an_exported_store_refuses_writes_at_every_member_and_its_backup_does_no
 
 /// etcd lists leases from the member's own state. Behind a balancer, that member may lag.
 #[tokio::test]
-async fn an_import_keeps_a_lease_that_a_lagging_member_does_not_list() {
-    for first_lagging_list in [0, 1] {
+async fn an_import_keeps_a_lease_that_a_lagging_member_does_not_list_or_fails() {
+    type IsLagging = fn(usize) -> bool;
+    let cases: [(IsLagging, _); 4] = [
+        (|list| list % 2 == 0, true),
+        (|list| list == 1, true),
+        (|list| list >= 1, false),
+        (|_| true, false),
+    ];
+    for (is_lagging, can_succeed) in cases {
         let (source, target) = (stores(1, &[]).await, stores(1, &[]).await);
         let (etcd, lagging) = (source.stores[0].etcd(), target.stores[0].etcd());
-        let lease = etcd.grant(1000).await;
-        put_on_lease(&etcd, "/held", lease).await;
+        let (held, keyless) = (etcd.grant(1000).await, etcd.grant(1000).await);
+        put_on_lease(&etcd, "/held", held).await;
         let lists = Arc::new(AtomicUsize::new(0));
         let url = go_between(&source, move |request| {
             let is_list = request.uri().path().ends_with("/LeaseLeases");
-            if !is_list || lists.fetch_add(1, SeqCst) < first_lagging_list {
+            if !is_list || !is_lagging(lists.fetch_add(1, SeqCst)) {
                 return Continue(request);
             }
-            Break(
-                lagging
-                    .channel
-                    .clone()
-                    .oneshot(request)
-                    .map(Result::unwrap)
-                    .boxed(),
-            )
+            let answer = lagging.channel.clone().oneshot(request);
+            Break(answer.map(Result::unwrap).boxed())
         })
         .await;
         let store = &target.stores[0];
         let directory = tempfile::tempdir().unwrap();
-        tidemark([
+        let output = tidemark([
             "import".into(),
             format!("--etcd-servers={url}"),
             format!("--data-dir={}", directory.path().display()),
             format!("--members={}={}", store.name, store.proxied_url),
         ])
-        .await
-        .success();
+        .await;
+        if !can_succeed {
+            assert!(output.failure().contains("a member that answers no read"));
+            assert!(!directory.path().join("member").exists());
+            etcd.put("/after", "").await;
+            continue;
+        }
+        output.success();
         store.restore_disk(&directory);
         store.restart().await;
-        let copied = time_to_live(&store.etcd(), lease).await;
-        assert_eq!((copied.granted_ttl, copied.keys.len()), (1000, 1));
+        for (lease, keys) in [(held, 1), (keyless, 0)] {
+            let copied = time_to_live(&store.etcd(), lease).await;
+            assert_eq!((copied.granted_ttl, copied.keys.len()), (1000, keys));
+        }
     }
 }
 

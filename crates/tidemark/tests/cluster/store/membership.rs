@@ -111,9 +111,9 @@ async fn a_dead_member_is_replaced() {
 
 #[tokio::test]
 async fn a_learner_votes_only_once_promoted() {
-    let mut cluster = stores(1, &[]).await;
+    let mut cluster = stores(2, &[]).await;
     lay_out_newcomer(&mut cluster);
-    let [first, learner] = &cluster.stores[..] else {
+    let [first, second, learner] = &cluster.stores[..] else {
         unreachable!()
     };
     first.etcd().put("/a", "").await;
@@ -135,7 +135,11 @@ async fn a_learner_votes_only_once_promoted() {
 
     learner.start();
     assert_eq!(agreed_keys(&cluster.stores).await, ["/a"]);
-    until_members_are(&cluster, &[(first, "voter"), (learner, "learner")]).await;
+    until_members_are(
+        &cluster,
+        &[(first, "voter"), (second, "voter"), (learner, "learner")],
+    )
+    .await;
     until("the promotion", async || {
         cluster
             .cli(&["member", "promote", &learner.name])
@@ -143,27 +147,39 @@ async fn a_learner_votes_only_once_promoted() {
             .succeeded
     })
     .await;
-    until_members_are(&cluster, &[(first, "voter"), (learner, "voter")]).await;
+    until_members_are(
+        &cluster,
+        &[(first, "voter"), (second, "voter"), (learner, "voter")],
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn a_learner_is_replaced_by_a_learner() {
-    let mut cluster = stores(1, &[]).await;
+    let mut cluster = stores(2, &[]).await;
     lay_out_newcomer(&mut cluster);
-    let [first, learner] = &cluster.stores[..] else {
+    let [first, second, learner] = &cluster.stores[..] else {
         unreachable!()
     };
     let (name, url) = (&learner.name[..], &learner.proxied_url[..]);
     let add = ["member", "add", name, url, "--learner"];
     cluster.cli(&add).await.success();
     learner.start();
-    until_members_are(&cluster, &[(first, "voter"), (learner, "learner")]).await;
+    until_members_are(
+        &cluster,
+        &[(first, "voter"), (second, "voter"), (learner, "learner")],
+    )
+    .await;
     learner.wipe();
     let replace = ["member", "replace", name, name, url];
     cluster.cli(&replace).await.success();
     // A member that is to vote is not ready before it does.
     learner.restart().await;
-    until_members_are(&cluster, &[(first, "voter"), (learner, "learner")]).await;
+    until_members_are(
+        &cluster,
+        &[(first, "voter"), (second, "voter"), (learner, "learner")],
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -190,6 +206,45 @@ async fn a_voter_that_an_overrule_has_left_without_its_vote_is_replaced_by_a_vot
     // A member that is to vote is not ready before it does.
     let listed = cluster.cli(&["member", "list"]).await.success();
     assert!(!listed.contains("learner"), "{listed}");
+}
+
+#[tokio::test]
+async fn the_last_lost_member_is_replaced_and_never_removed() {
+    let mut cluster = stores(2, &[]).await;
+    lay_out_newcomer(&mut cluster);
+    let [survivor, lost, new] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    lost.wipe();
+    let at_survivor =
+        async |words: &[&str]| tidemark([words, &["--endpoints", &survivor.url]].concat()).await;
+    let overrule = ["overrule", "--accept-data-loss"];
+    until("the overrule", async || {
+        at_survivor(&overrule).await.succeeded
+    })
+    .await;
+    survivor.etcd().put("/a", "").await;
+    let refused = at_survivor(&["member", "remove", &lost.name]).await;
+    assert!(refused.failure().contains("tidemark member replace"));
+    let renaming = [
+        "member",
+        "replace",
+        &lost.name,
+        &new.name,
+        &lost.proxied_url,
+    ];
+    assert!(
+        at_survivor(&renaming)
+            .await
+            .failure()
+            .contains("keep the name")
+    );
+    let replace = ["member", "replace", &lost.name, &new.name, &new.proxied_url];
+    let printed = at_survivor(&replace).await.success();
+    assert!(!printed.contains(&lost.proxied_url), "{printed}");
+    new.start();
+    assert_eq!(agreed_keys([survivor, new]).await, ["/a"]);
+    until_members_are(&cluster, &[(survivor, "voter"), (new, "voter")]).await;
 }
 
 #[tokio::test]
@@ -244,22 +299,25 @@ async fn a_member_that_has_moved_is_listed_at_its_new_address() {
 #[tokio::test]
 async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
     const PODS: &str = "/api/v1/pods";
-    let mut cluster = Cluster::start(1, 1).await;
+    let mut cluster = Cluster::start(2, 1).await;
     cluster.add_edge(0, &[]).start();
     cluster.ready().await;
-    lay_out_newcomer(&mut cluster);
-    let [old, new] = &cluster.stores[..] else {
+    for replaced in 0..2 {
+        lay_out_newcomer(&mut cluster);
+        let [old, other, new] = &cluster.stores[replaced..] else {
+            unreachable!()
+        };
+        let add = ["member", "add", &new.name, &new.proxied_url];
+        cluster.cli(&add).await.success();
+        new.start();
+        until_members_are(&cluster, &[old, other, new].map(|it| (it, "voter"))).await;
+        let remove = ["member", "remove", &old.name];
+        cluster.cli(&remove).await.success();
+        old.exited().await;
+    }
+    let [first, second, other, new] = &cluster.stores[..] else {
         unreachable!()
     };
-    let add = ["member", "add", &new.name, &new.proxied_url];
-    cluster.cli(&add).await.success();
-    new.start();
-    until_members_are(&cluster, &[(old, "voter"), (new, "voter")]).await;
-    cluster
-        .cli(&["member", "remove", &old.name])
-        .await
-        .success();
-    old.exited().await;
 
     let pod = pod("a", "n1").to_string();
     new.etcd().put_eventually(&pod_key("a"), pod).await;
@@ -281,7 +339,9 @@ async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
         ];
         until("the warning", async || {
             let printed = tidemark(status).await.stdout;
-            printed.contains("could not start again") && printed.contains(&old.proxied_url)
+            // It can tell only of those that it has talked to.
+            let is_named = |old: &&Node| printed.contains(&old.proxied_url);
+            printed.contains("could not start again") && [first, second].iter().any(is_named)
         })
         .await;
     }
@@ -289,6 +349,7 @@ async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
     cache.etcd().put_eventually("/through", "the cache").await;
 
     // An address that was only learned has no vote.
+    other.kill();
     new.wipe();
     *new.arguments.lock().last_mut().unwrap() = format!("{}={}", new.name, new.proxied_url);
     new.start();

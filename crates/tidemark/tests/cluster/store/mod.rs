@@ -9,6 +9,7 @@ mod guarded_revokes;
 mod late_writes;
 mod leases;
 mod limits;
+mod lone_stores;
 mod membership;
 mod moved_directory;
 pub mod new_history;

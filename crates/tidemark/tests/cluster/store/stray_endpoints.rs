@@ -50,26 +50,27 @@ async fn status_fails_while_members_keep_different_histories() {
     assert!(error.contains("2 of 2 nodes are not ready"), "{error}");
 }
 
-/// A copy of a member's disk from its time alone has the cluster's id, as a stray etcd does.
+/// A cluster that runs on copies of another's disks has its id, as a stray etcd does.
 #[tokio::test]
 async fn a_stray_with_the_clusters_id_is_not_taken_for_a_member() {
-    let mut cluster = stores(1, &[]).await;
-    let stray = Cluster::builder().stores(1).caches(0).build();
-    let stray = &stray.stores[0];
-    cluster.stores[0].stop().await;
-    std::fs::create_dir(&stray.data_dir).unwrap();
-    stray.restore_disk(&cluster.stores[0].copy_disk());
-    cluster.stores[0].start();
+    let mut cluster = stores(2, &[]).await;
+    let strays = Cluster::builder().stores(2).caches(0).build();
+    cluster.stores.iter().for_each(Node::kill);
+    for (store, stray) in cluster.stores.iter().zip(&strays.stores) {
+        std::fs::create_dir(&stray.data_dir).unwrap();
+        stray.restore_disk(&store.copy_disk());
+        store.start();
+        stray.start();
+    }
     cluster.ready().await;
     super::membership::lay_out_newcomer(&mut cluster);
-    let newcomer = &cluster.stores[1];
+    let newcomer = &cluster.stores[2];
     let add = ["member", "add", &newcomer.name, &newcomer.proxied_url];
     cluster.cli(&add).await.success();
     newcomer.start();
-    stray.start();
-    tokio::join!(newcomer.ready(), stray.ready());
+    tokio::join!(newcomer.ready(), strays.ready());
 
-    let urls = format!("{},{}", stray.url, newcomer.url);
+    let urls = format!("{},{}", strays.stores[0].url, newcomer.url);
     let error = tidemark(["get", "/a", "--endpoints", &urls])
         .await
         .failure();

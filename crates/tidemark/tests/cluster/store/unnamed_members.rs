@@ -4,7 +4,7 @@ use super::*;
 
 #[tokio::test]
 async fn an_empty_name_removes_nobody() {
-    let mut cluster = stores(1, &[]).await;
+    let mut cluster = stores(2, &[]).await;
     let url = cluster.add_store(&[]).url.clone();
     let endpoint = format!("--endpoints={}", cluster.stores[0].url);
     tidemark(["member", "add", "new", &url, &endpoint])
