@@ -57,6 +57,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member in the upstream of {{ $labels.instance }} serves a history that the cache does not follow"}
+      - alert: TidemarkRevisionsRefused
+        expr: tidemark_cache_revisions_refused > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses watches from a revision, because etcd was restored; restore it with --bump-revision, or run `tidemark accept-restore`"}
       - alert: TidemarkUnreadableValues
         expr: tidemark_cache_malformed_values + tidemark_cache_foreign_values > 0
         labels: {severity: page}

@@ -95,6 +95,18 @@ tests:
           - exp_labels: {severity: page, instance: beside}
             exp_annotations: {summary: A member in the upstream of beside serves a history that the cache does not follow}
 
+  - name: RevisionsRefused ignores one failed check of a new connection
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_cache_revisions_refused{instance="reconnected"}', values: "0 0 0 0 1"}
+      - {series: 'tidemark_cache_revisions_refused{instance="restored"}', values: "0 1x3"}
+    alert_rule_test:
+      - alertname: TidemarkRevisionsRefused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: restored}
+            exp_annotations: {summary: "restored refuses watches from a revision, because etcd was restored; restore it with --bump-revision, or run `tidemark accept-restore`"}
+
   - name: NoKubeAPIServer waits for the last one
     interval: 1m
     input_series:

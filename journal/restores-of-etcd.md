@@ -2,8 +2,8 @@
 
 A cache notices a restore of etcd from etcd's Raft index, even if it starts afterwards. If the restore may have reused revisions, all caches
 answer "too old" to every request that names a revision, until etcd is restored properly or the operator runs `tidemark accept-restore`.
-Nothing rests on what a connection did before, or on a clock. This supersedes the parts of [continuity](continuity.md) and
-[old-revisions](old-revisions.md) about reused revisions.
+Nothing rests on what a connection did before, or on a clock. This supersedes what [continuity](continuity.md) and
+[trust](trust.md) say about resumes after a restore.
 
 ## The problem
 
@@ -29,15 +29,15 @@ one log the lead never rises.** A restore keeps the revision and starts a new lo
 | The same with `--bump-revision 1000000000` | 1,000,000,020 | It has no such flag |
 
 In 3.7.4's source, `Restore` sets the index to the number of members. `Status` reads the revision first and the committed index afterwards, and a
-member raises that index before it applies the entries. So one answer of `Status` never overstates the lead.
+member raises that index before it applies the entries. So one answer of `Status` never overstates the lead, once the member has served a linearizable read: one that has just started may still show an index of 0.
 
 ## The rule
 
-A **reading** is `Status`, a linearizable read of the note, and `Status` again, all from one run of one server. A cache takes one before it believes
-a new connection's first probe, and once a second. A cache behind another takes its own, through that one.
+A **reading** is a linearizable read of the note, `Status` at the same member, and a probe, all on one connection to one run of one server. A cache takes one before it believes
+a new connection's first probe, and once a second. A cache behind another takes its own, through that one. A reading that would raise an alarm is taken again, and only the second counts.
 
-A **mark** is the cluster id, the first call's index and the read's revision. Its lead is at least that of every later point of the same log.
-A reading **breaks** a mark if the cluster id differs, or the revision is lower, or if the last call shows a higher revision and a higher lead.
+A **mark** is the cluster id, the index in the status, and the probe's revision. Its lead is at least that of every later point of the same log.
+A reading **breaks** a mark if the cluster id differs, or the revision is lower, or if the status shows a higher revision and a higher lead.
 (A member that only lags can show a higher lead, but not with a higher revision.)
 
 The **note** is the key `tidemark_etcd_history`. It holds a mark, the highest revision known to have been issued, whether revisions are reused, and how often
@@ -59,7 +59,7 @@ is known to be near: that of a note which caches kept renewing, or else the high
 | --- | --- | --- |
 | Trusted | Served. A cache that has started over still refuses what is older than its new window | Served |
 | Reused | "Too old", in the client's format, also if it would be passed on. Open watches end | Served |
-| Unexplained, or the reading failed | "Try again", so that nobody lists again | Served. An unexplained cache fails `/readyz` |
+| Unexplained, or a new connection has had no reading yet | "Try again", so that nobody lists again | Served. An unexplained cache fails `/readyz` |
 
 `tidemark accept-restore` writes a sound note with one more acceptance. It says that no client holds a revision of a lost history any more.
 
@@ -81,6 +81,7 @@ is known to be near: that of a note which caches kept renewing, or else the high
 | Case | What happens |
 | --- | --- |
 | Several caches | Each judges for itself. "Reused" wins over "trusted", in the note and in memory. Only a proper restore or an acceptance ends it |
+| A cache that is cut off until etcd has compacted what it holds | It copies again and ends its watches, as before. No mark is broken, so it raises no alarm |
 | A cache that sleeps through a restore and its acceptance | It sees more acceptances, and raises no new alarm. If the backup had fewer than it knew of, it does, and the operator accepts again |
 | A cache that may not write, or a full etcd | Every cache derives the same verdict from the broken note, so none needs the record. An acceptance needs room, and a user who may write |
 | A note that only an operator wrote | Nobody may have renewed it, so it proves no bump. A cache that can write takes it over at once |
@@ -98,8 +99,9 @@ Each of these gives a cache that starts afterwards the same answers from etcd, a
 anything that it has seen, and records that for the others.
 
 - **All of etcd's disks are rolled back,** or `--force-new-cluster` runs on a member that lagged. That is the state of a lawful etcd that was stopped at that moment.
-- One backup is restored twice with the same bump. That is a rollback to the moment after the first restore. A bump below the number of lost revisions is alike: the same
+- One backup is restored twice with the same bump. That is a rollback to the moment after the first restore. Two backups with one bump collide in the same way, so the manual now takes the bump from the date. A bump below the number of lost revisions is alike: the same
   backup and flags would be right had less been lost.
 - No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
 
+Writes are not refused, so a precondition from the lost history can match a reused revision. The manual has the writers stopped first.
 A cache that cannot reach etcd keeps its last verdict, and what it passes on is kube-apiserver's own answer.

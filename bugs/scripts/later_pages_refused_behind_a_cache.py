@@ -1,8 +1,8 @@
-"""After a noticed restore of etcd, a list that begins afterwards gets all its pages on its own connection, also through two caches.
+"""Once a restore of etcd has been accepted, a list gets all its pages, also through two caches.
 
 etcd is restored with no flags and loses 2,000 revisions. A client then reads a first page on the etcd port of a chained cache, for keys
-outside its prefix, and asks for the rest at that revision on the same connection, as kube-apiserver does. That cache passes each page on over a
-new connection, so the cache above takes every later page for one of the replaced history. CONTROL=1 leaves the restore out.
+outside its prefix, and asks for the rest at that revision on the same connection, as kube-apiserver does. Until the acceptance
+both caches must refuse it. CONTROL=1 leaves the restore out.
 """
 
 import os
@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import time
 
-from etcdrig import ETCDS, FULL, FULL2, SIDE, SIDE2, TOOLS, Kv, end_of, etcd, etcdctl, main, names, need, pod, until, url
+from etcdrig import ETCDS, FULL, FULL2, SIDE, SIDE2, TOOLS, Kv, accept_restore, end_of, etcd, etcdctl, main, names, need, pod, until, url
 
 PORT, PODS = ETCDS[0], "/registry/pods/default/"
 
@@ -47,6 +47,9 @@ def check(rig):
     need(until(lambda: "new" in (names(FULL) or []), 30), "the caches did not follow")
     time.sleep(4)
     faults = []
+    if not os.environ.get("CONTROL"):
+        faults += [f"{port} served a second page before the acceptance" for port in (SIDE, SIDE2) if gets_second_page(port)]
+        accept_restore(rig, FULL, FULL2)
     for port, name in ((SIDE, "the full cache"), (SIDE2, "the chained cache")):
         served = 0
         for _ in range(10):

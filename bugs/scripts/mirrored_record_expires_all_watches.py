@@ -1,6 +1,7 @@
 """A watch from the revision of a fresh list is served (H11).
 
 A cache with --prefix /blue/ and no --tenant serves from etcd. The operator moves to a new etcd with `etcdctl make-mirror`, and restarts the cache there.
+That etcd uses the old one's revisions again, so the cache must refuse them until `tidemark accept-restore`.
 CONTROL=1: the copy of the key tidemark_definitions1_registry is deleted in the new etcd.
 """
 
@@ -31,6 +32,7 @@ def check(rig):
         etcdctl(new, "del", "tidemark_definitions1_registry")
     rig.stores = [new]
     rig.cache(FULL, "--prefix", "/blue/")
+    accept_restore(rig, FULL)
     refused = []
     for _ in range(5):
         Kv(new).put("/blue/pods/a/one", pod("one"))

@@ -1,7 +1,7 @@
 """After a plain restore of etcd that the cache has noticed, a watch that it passes on to kube-apiserver does not resume across it either.
 
 The client follows events, which are always passed on. It comes back once the new history has passed its revision, and must get 410.
-A client that lists and then watches on one connection must be served. CONTROL=1 leaves the first client out.
+One that has listed since must be served once the restore is accepted. CONTROL=1 leaves the first client out.
 """
 
 from rig import *
@@ -36,10 +36,11 @@ def check(rig):
     fresh = ask(conn, EVENTS).json()["metadata"]["resourceVersion"]
     need(int(fresh) < int(held), "the new history is already further")
     create("new", 70)
-    faults = ["a client that listed after the restore cannot watch"] * (resume(conn, fresh) != 200)
+    faults = []
     if os.environ.get("CONTROL") != "1":
-        faults += [f"a resume from {held} of the old history was served"] * (resume(rig.connect(CACHE), held) != 410)
-    return faults
+        faults += [f"a resume from {held} of the old history was served"] * (resume(conn, held) != 410)
+    rig.accept_restore()
+    return faults + ["a client that listed after the restore cannot watch"] * (resume(rig.connect(CACHE), fresh) != 200)
 
 
 main(check)

@@ -1,8 +1,7 @@
-"""Right: after a restore by the manual (new cluster id, higher revision), a watch resumes from a revision of the new history (H11).
+"""Right: a bump of only a million proves nothing, so a watch gets a 410 that names the cure, and is served as soon as that is applied.
 
-guarantees.md limits resumes to the connection that listed only "if etcd is restored without those". Here etcd is restored with
---bump-revision 1000000, --mark-compacted and a new token. A client lists through the cache in front of kube-apiserver, and watches from
-that list's revision on another connection. CONTROL=1 restarts etcd and kube-apiserver with no restore.
+etcd is restored with --bump-revision 1000000, --mark-compacted and a new token. A client lists through the cache in front of kube-apiserver,
+and watches from that list's revision on another connection. CONTROL=1 restarts etcd and kube-apiserver with no restore.
 """
 
 from rig import *
@@ -24,14 +23,20 @@ def check(rig):
     rig.start_etcd()
     rig.start_api()
     need(until(lambda: rig.call(CACHE, MAPS).headers["Tidemark-Revision"], 40), "the cache does not list again")
-    for nth in range(10):
-        rig.write(MAPS, {"metadata": {"name": f"new{nth}"}})
+
+    def watch_from_new_list(name):
         revision = rig.call(CACHE, MAPS).json()["metadata"]["resourceVersion"]
-        answer = rig.call(CACHE, f"{MAPS}?watch=1&timeoutSeconds=1&resourceVersion={revision}")
-        if answer.status == 200 and b'"code":410' not in answer.body:
-            return []
-        time.sleep(2)
-    return [f"10 lists in 20 s each gave a revision from which the next watch failed: {answer.body[:260]!r}"]
+        rig.write(MAPS, {"metadata": {"name": name}})
+        return rig.call(CACHE, f"{MAPS}?watch=1&timeoutSeconds=1&resourceVersion={revision}").body
+
+    if not os.environ.get("CONTROL"):
+        refusal = watch_from_new_list("refused")
+        if b'"code":410' not in refusal or b"tidemark accept-restore" not in refusal:
+            return [f"the watch was not refused with the cure: {refusal[:260]!r}"]
+        rig.accept_restore()
+    answer = watch_from_new_list("served")
+    need(rig.call(CACHE, f"{MAPS}/served").status == 200, "a write was lost")
+    return [f"a watch from a new list got {answer[:260]!r}"] * (b'"name":"served"' not in answer)
 
 
 main(check)

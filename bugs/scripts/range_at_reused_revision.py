@@ -2,7 +2,7 @@
 
 A client reads the first page of a list at revision R on the cache's etcd port, as kube-apiserver does. etcd is restored with no flags, the
 cache notices, and the new history passes R. The client asks for the rest at R, in each way there is, for keys in and outside the cache's
-prefix. It must get the compaction error, or the rest of its list. A list that begins after the restore must get all its pages.
+prefix. It must get the compaction error, or the rest of its list. Once the restore is accepted, a new list must get all its pages.
 CONTROL=1 leaves the restore out.
 """
 
@@ -10,7 +10,7 @@ import os
 import shutil
 import subprocess
 
-from etcdrig import ETCDS, FULL, SIDE, TOOLS, Kv, end_of, etcd, etcdctl, main, names, need, pb, pod, until, url
+from etcdrig import ETCDS, FULL, SIDE, TOOLS, Kv, accept_restore, end_of, etcd, etcdctl, main, names, need, pb, pod, until, url
 
 PORT, PREFIXES, CONTROL = ETCDS[0], ["/registry/pods/default/", "/other/"], os.environ.get("CONTROL") == "1"
 
@@ -61,6 +61,8 @@ def check(rig):
         for call, rest in rests(old, prefix, first).items():
             if rest is not None and keys(rest) != [f"{prefix}lost{i}" for i in range(8)]:
                 faults.append(f"{call} went on with {keys(rest)[0]}")
+    if not CONTROL:
+        accept_restore(rig, FULL)
     for prefix, first in begin(new).items():
         faults += [f"{call} refused a new list of {prefix}" for call, rest in rests(new, prefix, first).items() if rest is None]
     return faults

@@ -1,4 +1,4 @@
-"""After a restore of etcd, a running cache in front of kube-apiserver serves the pages of a new list, and a watch from it, on one connection.
+"""After an accepted restore of etcd, a running cache in front of kube-apiserver serves the pages of a new list, and a watch from it.
 
 etcd is backed up. 300 writes later kube-apiserver gets another feature gate, as in an upgrade. Then etcd is restored with no flags.
 CONTROL=1 leaves the gate out.
@@ -41,6 +41,7 @@ def check(rig):
     rig.run(TOOLS / "bin/etcdutl", "snapshot", "restore", "backup", *place)
     rig.start_etcd()
     rig.start_api()
+    rig.accept_restore()
     for _ in range(3):
         time.sleep(7)
         print(" ", faults := use())

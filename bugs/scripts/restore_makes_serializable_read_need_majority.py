@@ -38,9 +38,11 @@ def check(rig):
         healthy(port)
     time.sleep(8)
     need(until(lambda: read(SIDE) == b"kept", 20), "the cache does not follow the restore")
-    rig.kill(*members[1:])
+    # It may have turned to another member while its own was down, and needs a majority to turn again.
+    used = int(json.loads(get(FULL, "/tidemark/status")[1])["upstream"].rpartition(":")[2])
+    rig.kill(*(member for member, port in zip(members, ports) if port != used))
     answer = read(SIDE)
-    need(read(ports[0]) == b"kept", "etcd does not answer either")
+    need(read(used) == b"kept", "etcd does not answer either")
     return ["etcd answers the serializable read, and the cache does not"] * (answer != b"kept")
 
 

@@ -1,7 +1,9 @@
 """A watch gets 410 as an ERROR event, also in protobuf and over a WebSocket (docs/http-api.md, "Errors" and "WebSockets").
 
-etcd is restored with the manual's flags under a running cache. A client then resumes a watch of events, which the cache passes on.
-CONTROL=1: the client talks to kube-apiserver.
+etcd is restored under a running cache. A client then resumes a watch of events, which the cache passes on. Cases (both by default):
+  bumped    with the manual's flags, so that kube-apiserver refuses it
+  unbumped  with none, so that the cache does
+CONTROL=1: the client talks to kube-apiserver, and the restore always has the flags.
 """
 
 from rig import *
@@ -15,7 +17,7 @@ FORMS = {
 }
 
 
-def check(rig):
+def check(rig, is_bumped):
     rig.start()
     rig.settle(MAPS)
     rig.etcdctl("snapshot", "save", "backup")
@@ -25,7 +27,7 @@ def check(rig):
     peer = f"http://127.0.0.1:{PEER}"
     place = ("--data-dir", "etcd", "--initial-cluster", f"default={peer}", "--initial-advertise-peer-urls", peer)
     apart = ("--bump-revision", 1000000000, "--mark-compacted", "--initial-cluster-token", "restored")
-    rig.run(TOOLS / "bin/etcdutl", "snapshot", "restore", "backup", *place, *apart)
+    rig.run(TOOLS / "bin/etcdutl", "snapshot", "restore", "backup", *place, *(apart if is_bumped or PORT == API else ()))
     rig.start_etcd()
     rig.start_api()
     need(until(lambda: rig.call(CACHE, MAPS).headers["Tidemark-Revision"], 40), "the cache does not list again")
@@ -43,4 +45,12 @@ def check(rig):
     return faults
 
 
-main(check)
+def bumped(rig):
+    return check(rig, True)
+
+
+def unbumped(rig):
+    return check(rig, False)
+
+
+main(bumped, unbumped)

@@ -1,11 +1,12 @@
 """An expired token gets a 410 with a token that goes on from the same key (http-api.md, Pages), also after a restore of etcd.
 
-A client has the first page of a list. etcd is restored with no flags, and the cache notices. The client asks for the next page, and gets a 410 with a new token.
-That token must work on the same connection. CONTROL=1 has etcd pass the old history's last revision first.
+A client has the first page of a list. etcd is restored with no flags, and the cache notices. The client asks for the next page, and must get a 410 with no token,
+which could not work. Once the restore is accepted, a token that has expired gets one with a new token, which must work.
+CONTROL=1 has etcd pass the old history's last revision first.
 """
 
 import http.client, json, os, shutil, subprocess
-from etcdrig import ETCDS, FULL, TOOLS, Kv, etcd, etcdctl, get, main, metric, names, need, pod, until, url
+from etcdrig import ETCDS, FULL, TOOLS, Kv, accept_restore, etcd, etcdctl, get, main, metric, names, need, pod, until, url
 from rig import ask
 
 PORT, PODS, CONTROL = ETCDS[0], "/registry/pods/", os.environ.get("CONTROL") == "1"
@@ -40,6 +41,12 @@ def check(rig):
         need(until(lambda: metric(FULL, "tidemark_cache_window_floor") > 28, 20), "the window did not move on")
 
     connection = http.client.HTTPConnection("127.0.0.1", FULL, timeout=30)
+    refusal = ask(connection, f"/api/v1/pods?limit=1&continue={token}")
+    if refusal.status != 410 or refusal.json()["metadata"].get("continue"):
+        return [f"before the acceptance, the old token got {refusal.status} {refusal.body[:200]!r}"]
+    accept_restore(rig, FULL)
+    if CONTROL:
+        etcdctl(PORT, "compact", put("last"))
     first = ask(connection, f"/api/v1/pods?limit=1&continue={token}")
     need(first.status == 410, f"the old token got {first.status}")
     if not (token := first.json()["metadata"].get("continue")):

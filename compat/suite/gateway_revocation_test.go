@@ -226,6 +226,8 @@ func TestGatewayPassesOnOnlyTheNewHistorysResumesAndPagesAfterARestoreOfEtcd(t *
 	_, refusal := fetch(t, z.client, "GET", resume, "")
 	assert.Regexp(t, `^\{"type":"ERROR",.*"code":410`, refusal)
 
+	acceptRestore(t, etcd)
+	cache.AwaitOutput("served from revisions again")
 	create(1)
 	ourPage, _ = begin(maps)
 	theirPage, resume = begin(events)

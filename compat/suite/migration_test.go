@@ -155,6 +155,9 @@ func TestImportAndExportKeepEveryKeyAndLease(t *testing.T) {
 			exportTo(t, next, store)
 			requireReadOnly(t, store, held.ID, "read-only")
 			theirs := harness.PlainEtcdClient(t, next.Endpoint)
+			note, err := theirs.Delete(harness.Context(t), "tidemark_etcd_history")
+			require.NoError(t, err)
+			require.EqualValues(t, 1, note.Deleted, "caches learn from it that the bump was checked")
 			exported := allKeys(t, theirs)
 			require.Len(t, exported.Kvs, len(original.Kvs))
 			for i, pair := range exported.Kvs {

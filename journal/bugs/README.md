@@ -125,7 +125,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A hand-off's bookmark covered a revision that the client had only part of](hand_off_bookmark_inside_revision.md)
 - [An etcd watch from a later history stayed silent for ever](etcd_watch_from_other_history_waits.md)
 - [A new history started below an earlier one whose clock was ahead](new_history_reissues_revisions.md)
-- [A cache that starts after a restore of etcd resumes across it](later_cache_resumes_across_etcd_restore.md) (**open**)
+- [A cache that starts after a restore of etcd resumes across it](later_cache_resumes_across_etcd_restore.md)
+- [A cache that starts after all of etcd's disks were rolled back resumes across that](later_cache_resumes_across_rolled_back_etcd.md) (**open**)
 - [A starting cache dropped a pod that was emptied at a member of 0.4.0](starting_cache_drops_emptied_pod.md)
 - [An edge dropped a pod that was emptied at a member of 0.4.0](edge_drops_emptied_pod.md)
 - [In front of etcd, an emptied pod looks deleted after a compaction](compaction_hides_emptied_pod.md) (**open**)
@@ -137,7 +138,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, any call vouched for an old watch](any_call_vouches_for_old_watch.md)
 - [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)
 - [After a restore of etcd, a Range at a reused revision was answered from the new history](range_at_reused_revision.md)
-- [After a restore of etcd, a new list lets an old one on its connection go on](other_read_vouches_for_old_revision.md) (**open**)
+- [After a restore of etcd, a new list lets an old one on its connection go on](other_read_vouches_for_old_revision.md)
 - [After a restore of etcd, a watch outside the prefix resumed with a gap](passed_on_watch_crosses_restore.md)
 - [A pause of the store let a watch resume across a removed declaration](brief_outage_hides_old_definition.md)
 - [The search for misplaced objects skipped those below a directory of many keys](search_skips_objects_beside_flat_keys.md)
@@ -172,7 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A passed-on resume or later page crossed a restore of etcd that the cache had noticed](passed_on_reads_cross_noticed_restore.md)
 - [In front of kube-apiserver, memory resumed from a lost revision that the cache had never seen](lagging_cache_resumes_across_noticed_restore.md)
 - [For two minutes after a restore by the manual, watches from new lists got 410](lawful_restore_expires_new_lists.md)
-- [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md) (**open**)
+- [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md)
 - [A cache misses that all members went back past a write outside its prefix](old_disk_passes_after_write_outside_prefix.md) (**open**)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 - [A serializable read outside the prefix missed a write that the cache had acknowledged](passed_on_read_misses_own_write.md)
@@ -345,8 +346,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Needless "too old"
 
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
-- [After a restore, watches of other passed-on kinds that lie in another etcd get 410](restore_expires_other_kinds_of_other_etcd.md) (**open**)
-- [After a restore, a cache without the main etcd answers 410 to watches of kinds in another etcd](cut_off_cache_expires_other_etcd.md) (**open**)
+- [After a restore, watches of other passed-on kinds that lie in another etcd get 410](restore_expires_other_kinds_of_other_etcd.md)
+- [After a restore, a cache without the main etcd answers 410 to watches of kinds in another etcd](cut_off_cache_expires_other_etcd.md)
 - [While definitions differed, a wide read at an edge could never watch](edge_refuses_wide_watch_while_definitions_differ.md)
 - [After the way back from an import, a running cache refused every resume](way_back_from_import_expires_resumes.md)
 - [An idle store compacted a revision that had just been current](idle_store_compacts_current_revision.md)
@@ -381,7 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md) (**open**)
 - [An idle owner gets 410 after a compaction in a member's first 100 ms](new_member_forgets_idle_owner.md) (**open**)
 - [A cache that was paused expires watches with nothing to read](paused_cache_expires_quiet_watch.md)
-- [For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410](proper_restore_expires_new_revisions.md) (**open**)
+- [For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410](proper_restore_expires_new_revisions.md)
 - [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
 - [The member of an interrupted overrule does not join a later one](abandoned_overrule_misses_the_next.md)
 - [One damaged pod made all idle nodes list again](damaged_pod_expires_idle_nodes.md)
@@ -430,7 +431,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
 - [A server's certificate with a critical policy was refused](server_with_critical_policy_is_refused.md)
 - [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
-- [After a restore of etcd, a serializable read needs a majority](restore_makes_serializable_read_need_majority.md) (**open**)
+- [After a restore of etcd, a serializable read needs a majority](restore_makes_serializable_read_need_majority.md)
 - [A cache never got ready if its kubeconfig had an address in brackets as the server name](bracketed_name_in_kubeconfig.md)
 - [Two of Kubernetes' resources could not be declared by group and plural](declared_kind_is_unreadable.md)
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
@@ -453,7 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache went on refusing reads after the only misplaced key was deleted](refusal_outlasts_misplaced_key.md)
 - [Overwrites took the live data to twice the quota](overwrites_pass_quota.md)
 - [A passed-on watch of events was broken off after its state](watch_of_events_breaks_off.md)
-- [After a restore, a watch in protobuf or over a WebSocket gets 410 as its status](restore_refuses_watch_by_status.md) (**open**)
+- [After a restore, a watch in protobuf or over a WebSocket gets 410 as its status](restore_refuses_watch_by_status.md)
 - [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
 - [A cache with `--prefix /services/` did not start](prefix_named_services_stops_cache.md)
 - [kube-apiserver's prefix without a slash leaves the cache empty](etcd_prefix_without_slash.md)

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The cache took the last revision that it had followed for the end of the lost history.
 
-**Fix.** [The rule for passed-on watches](passed_on_reads_cross_noticed_restore.md) now holds for resumes from memory too. What that leaves is [open](lone_cache_missed_end_of_history.md).
+**Fix.** [The rule for passed-on watches](passed_on_reads_cross_noticed_restore.md) now holds for resumes from memory too. What that left was [fixed later](lone_cache_missed_end_of_history.md).
 
 **Test.** `right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw_too` in `crates/gateway` failed without the fix. The script is `bugs/scripts/lagging_cache_resumes_across_noticed_restore.py`.
 

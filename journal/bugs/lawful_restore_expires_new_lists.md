@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [The doubt about unseen revisions](passed_on_reads_cross_noticed_restore.md) followed every restore, also one whose histories share no revision.
 
-**Fix.** It does not if the store names the new history, or if that begins a million revisions or more above the last that the cache saw. A smaller jump is [an open bug](proper_restore_expires_new_revisions.md).
+**Fix.** It does not if the store names the new history, or if that begins a million revisions or more above the last that the cache saw. A smaller jump was [dealt with later](proper_restore_expires_new_revisions.md).
 
 **Test.** `after_a_restore_that_raised_the_revision_a_new_one_resumes_on_any_connection` in `crates/gateway` failed without the fix. The script is `bugs/scripts/lawful_restore_expires_new_lists.py`.
 

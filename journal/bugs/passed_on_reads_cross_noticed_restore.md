@@ -12,7 +12,7 @@ A second page with kube-apiserver's own token was served in any case, so one lis
 **Fix.** The rule now covers such tokens, and also every lower revision and every one that etcd has not reached. Nobody knows where the old history ended. So for two minutes after clients can be served again it covers all revisions,
 and from then on those that etcd has used by that time. An empty `continue` counts as none, so that such a first page is noted as a list.
 
-A client that stays away for longer, with a revision that the cache never saw and that etcd has reached since, is part of [an open bug](lone_cache_missed_end_of_history.md).
+A client that stays away for longer, with a revision that the cache never saw and that etcd has reached since, was part of [another bug](lone_cache_missed_end_of_history.md).
 
 **Test.** `TestGatewayPassesOnOnlyTheNewHistorysResumesAndPagesAfterARestoreOfEtcd` in `compat/suite` and `right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw_too` in `crates/gateway` failed without the fix.
 The script is `bugs/scripts/passed_on_reads_cross_noticed_restore.py`.

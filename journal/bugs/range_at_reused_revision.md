@@ -19,4 +19,4 @@ Status: fixed.
 - A cache that starts after the restore gets a read at revision 3. In one run the client has that revision from the present history, and in the other from the lost one. [The two runs in full](later_cache_resumes_across_etcd_restore.md).
 - One connection reads a first page at revision 3 of the lost history, and a first page of the same keys at revision 3 of the new one. It then asks for a second page. In one run that goes on with the first list, and in the other with the second.
 
-For keys outside its prefix, the cache does not see the revision of an answer. There a connection's read of the same keys at any reused revision counts. That and the second pair are [an open bug](other_read_vouches_for_old_revision.md).
+For keys outside its prefix, the cache does not see the revision of an answer. There a connection's read of the same keys at any reused revision counts. That and the second pair were [fixed later](other_read_vouches_for_old_revision.md).

@@ -1,6 +1,6 @@
 # After a restore of etcd, a serializable read needs a majority
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -10,6 +10,6 @@ Status: open.
 **Cause.** [The fix for reads that miss a write](passed_on_read_misses_own_write.md) (5fa6ae25) brought it, and stays because its bug was a wrong answer. `Write::may_be_missing_from` compares an answer with the last acknowledged write, even if that was of a replaced history.
 So the read is asked again linearizably, until the cache acknowledges another write.
 
-**Test.** `bugs/scripts/restore_makes_serializable_read_need_majority.py`. It depends on reading within those seconds, so it is marked `sometimes`.
+**Fix.** A write that was acknowledged in an earlier era no longer counts.
 
-**Tried and failed.** Nothing was built: it was found too shortly before the release.
+**Test.** `a_restored_etcd_owes_nothing_to_a_write_of_the_lost_history`, and `bugs/scripts/restore_makes_serializable_read_need_majority.py`. The script now spares the member that the cache uses. It used to spare the first, which the cache may have left while that was down.

@@ -1,8 +1,6 @@
 # After a restore, a watch in protobuf or over a WebSocket gets 410 as its status
 
-Status: open.
-
-Restart a client that keeps repeating the refused watch.
+Status: fixed.
 
 **Found by** the model that [fixed it for JSON](restore_strands_kube_rs.md), and left these forms.
 
@@ -11,6 +9,6 @@ The code treats CBOR in the same way. The script does not try that, and no stock
 
 **Cause.** The cache refuses such a resume before it passes it on, and that part of it writes only plain JSON.
 
-**Test.** `bugs/scripts/restore_refuses_watch_by_status.py` shows it.
+**Fix.** The gateway has the cache write the ERROR event, in JSON, protobuf or CBOR, and complete a WebSocket's handshake first. After a proper restore the refusal is kube-apiserver's own.
 
-**Tried and failed.** Nothing was built. A fix has to encode the event in each format, and answer the WebSocket's handshake.
+**Test.** `bugs/scripts/restore_refuses_watch_by_status.py`, with and without the flags, and `the_event_comes_in_the_clients_first_encoding` in the cache.

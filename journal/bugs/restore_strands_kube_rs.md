@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [The refusal of such a resume](passed_on_resume_crosses_restore.md) had the HTTP status 410. kube-rs lists again only after an ERROR event, which is what kube-apiserver sends.
 
-**Fix.** A watch in JSON gets 200 and that event. One in protobuf or CBOR, and a WebSocket, still get the status, on which client-go lists again too. That is [an open bug](restore_refuses_watch_by_status.md).
+**Fix.** A watch in JSON gets 200 and that event. One in protobuf or CBOR, and a WebSocket, still get the status, on which client-go lists again too. That was [fixed later](restore_refuses_watch_by_status.md).
 
 **Test.** The tests of restores in `crates/gateway/tests/gateway/fallback.rs` now ask for the event, and four failed without the fix. The script is `bugs/scripts/restore_strands_kube_rs.py`.
 

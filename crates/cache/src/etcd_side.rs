@@ -9,6 +9,7 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{KeyRange, Reader, Revision};
+use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Index, Need};
 use tidemark_net::{Caller, WaitingConnection};
 use tidemark_proto::etcdserverpb::ResponseHeader;
@@ -121,8 +122,22 @@ impl Backend for EtcdSide {
         self.cache.mirror.first_revision()
     }
 
-    fn is_reissued(&self, revision: Revision) -> bool {
-        self.cache.mirror.is_reissued(revision)
+    fn check_restores(&self) -> Result<(), Error> {
+        match self.cache.mirror.restore_verdict() {
+            Verdict::Trusted => Ok(()),
+            Verdict::Reused => Err(Error::Compacted),
+            Verdict::Unexplained | Verdict::Unchecked => Err(Error::Unhealthy),
+        }
+    }
+
+    /// Calls reach a restored etcd as soon as the cache has noticed. The verdict comes a moment later,
+    /// and the new era only with the cache's new window.
+    async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
+        match &self.cache.mirror {
+            mirror if mirror.names_history() => Ok(()),
+            mirror if mirror.has_checked_upstream() => self.ready_to_watch().await,
+            _ => self.barrier_for_watches().await,
+        }
     }
 
     async fn evacuated_since(&self, arrived: Instant) {

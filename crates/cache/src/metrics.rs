@@ -8,6 +8,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tidemark_kube::Status;
+use tidemark_mirror::restores::Verdict;
 
 use crate::Cache;
 use crate::tallies::Tallies;
@@ -82,6 +83,11 @@ impl Collector for Exporter {
                 "stray_members",
                 "Members of upstream that serve a history which this cache does not follow.",
                 &gauge(now.strays.len()),
+            ),
+            (
+                "revisions_refused",
+                "1 while a restore of etcd keeps the cache from serving watches and pages from a revision.",
+                &gauge(usize::from(now.revisions != Verdict::Trusted)),
             ),
             (
                 "live_bytes",

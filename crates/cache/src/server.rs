@@ -13,6 +13,7 @@ use serde_json::json;
 use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
 use tidemark_mirror::Need;
+use tidemark_mirror::restores::Verdict;
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 
@@ -209,6 +210,11 @@ async fn check_ready(
         false => Err(Unproven::Filling),
     };
     proof.map_err(|why| why.to_string())?;
+    // Its watchers would get nothing. This also halts a rolling upgrade at its first cache.
+    let verdict = cache.mirror.restore_verdict();
+    if let (Verdict::Unexplained, Some(why)) = (verdict, verdict.explanation()) {
+        return Err(why.to_owned());
+    }
     if cache.http().definitions.hold_up_reads() {
         return Err("the cache is comparing its collections with those of other caches".to_owned());
     }

@@ -36,8 +36,8 @@ fn values_returned(asks: bool, range_end: &[u8]) -> usize {
 pub struct Footprint {
     /// The keys of every compare and operation.
     pub keys: Vec<KeyRange>,
-    /// The revisions that its reads name, with their keys.
-    pub past_reads: Vec<(i64, KeyRange)>,
+    /// The revisions that its reads name.
+    pub past_reads: Vec<i64>,
     pub writes: bool,
     /// The most values that its answer can hold.
     pub values_returned: usize,
@@ -107,8 +107,7 @@ impl Footprint {
             match request {
                 Request::RequestRange(range) => {
                     let keys = KeyRange::from_etcd(&range.key, &range.range_end);
-                    (self.past_reads)
-                        .extend((range.revision > 0).then(|| (range.revision, keys.clone())));
+                    (self.past_reads).extend((range.revision > 0).then_some(range.revision));
                     self.keys.push(keys);
                     let limit = usize::try_from(range.limit).ok().filter(|&limit| limit > 0);
                     let values = values_returned(!range.count_only, &range.range_end);

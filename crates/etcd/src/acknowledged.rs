@@ -55,8 +55,9 @@ impl Acknowledged {
         }
     }
 
-    pub fn latest(&self) -> Option<Write> {
-        *self.latest.lock()
+    /// The latest write, unless it is from before `era`. A restored etcd owes that one nothing.
+    pub fn latest(&self, era: u64) -> Option<Write> {
+        self.latest.lock().filter(|Write((_, of), _)| *of >= era)
     }
 
     /// The latest write, if a view of `history` at `revision` may lack it.
@@ -100,4 +101,18 @@ pub async fn require(
 /// Whether a serializable read may have failed only because the server that got it lags.
 pub fn is_due_to_lag(failure: &Status) -> bool {
     failure.message() == LAGS || Error::FutureRevision.is(failure)
+}
+
+#[test]
+fn a_restored_etcd_owes_nothing_to_a_write_of_the_lost_history() {
+    let header = ResponseHeader {
+        cluster_id: 7,
+        revision: 50,
+        ..ResponseHeader::default()
+    };
+    let acknowledged = Acknowledged::default();
+    let field = header.encode_length_delimited_to_vec();
+    acknowledged.note(1, &[&[0; PREFIX_BYTES][..], &[0x0a], &field].concat());
+    assert!(acknowledged.latest(1).is_some());
+    assert!(acknowledged.latest(2).is_none());
 }

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidemark_history::{KeyRange, Reader, Revision};
-use tidemark_kv::TxnOutcome;
+use tidemark_kv::{Error, TxnOutcome};
 use tidemark_net::{Caller, WaitingConnection};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_slices::source::Cataloged;
@@ -70,9 +70,14 @@ pub trait Backend: Send + Sync + 'static {
         Revision(1)
     }
 
-    /// Whether a replaced history had this revision too, so that it does not say what a client holds.
-    fn is_reissued(&self, _revision: Revision) -> bool {
-        false
+    /// Fails while no revision that a client names can be served, because etcd may use it twice.
+    fn check_restores(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Waits until that check and [`Backend::first_revision`] cover the server that calls go to.
+    async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
+        Ok(())
     }
 
     /// Completes when the watches that were asked for at `arrived` should resume on another server.

@@ -14,7 +14,6 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
-use crate::reissued::ReissuedReads;
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -67,7 +66,6 @@ pub struct Front<B> {
     pub range_streams: Budget,
     pub unsent_calls: Budget,
     pub acknowledged: Acknowledged,
-    pub reissued_reads: ReissuedReads,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
     last_compaction: Mutex<(HistoryKey, Revision)>,
@@ -98,7 +96,6 @@ impl<B: Backend> Front<B> {
             range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
             acknowledged: Acknowledged::default(),
-            reissued_reads: ReissuedReads::default(),
             last_compaction: Mutex::default(),
         }
     }
@@ -145,7 +142,7 @@ impl<B: Backend> Front<B> {
         };
         let floor = self.view().floor;
         let is_past = (self.backend.first_revision()..floor).contains(&revision);
-        (is_past && !self.backend.is_reissued(revision)).then(|| upstream.clone())
+        (is_past && self.backend.check_restores().is_ok()).then(|| upstream.clone())
     }
 
     /// The oldest revision that may still be asked for, whatever the window holds.

@@ -422,10 +422,7 @@ impl<B: Backend> Call<B> {
     }
 
     fn onward_route(&self, run: u64) -> Route {
-        // Only a cache that has had a probe answered knows what it is in front of.
-        let is_at_etcd = !self.front.backend.names_history() && self.front.view().identity.0 != 0;
         Route {
-            connection: is_at_etcd.then(|| crate::reissued::first_connection(self)),
             hops: self.route.hops + 1,
             run,
             client: Some(budget::client_number(&self.peer)),

@@ -14,7 +14,6 @@ const RUN: &str = "tidemark-run";
 const OTHER_RUN: &str = "tidemark-other-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const CLIENT: &str = "tidemark-client";
-const CONNECTION: &str = "tidemark-connection";
 const HAS_LEADER: &str = "hasleader";
 /// No sensible chain of caches is this long, so a request that gets here is going round in circles.
 const MAX_HOPS: u32 = 8;
@@ -38,8 +37,6 @@ pub struct Route {
     pub spares_secrets: bool,
     /// Whose share of the server's resources it counts against, if not the caller's own.
     pub client: Option<u64>,
-    /// Names the connection over which the first cache got it. Only caches in front of etcd send it.
-    pub connection: Option<u64>,
     /// How many servers have passed it on.
     pub hops: u32,
     /// When the client stops waiting.
@@ -65,9 +62,6 @@ impl Route {
             client: headers
                 .contains_key(CLIENT)
                 .then(|| number(headers, CLIENT)),
-            connection: headers
-                .contains_key(CONNECTION)
-                .then(|| number(headers, CONNECTION)),
             hops,
             deadline: None,
         })
@@ -83,9 +77,6 @@ impl Route {
             self.client
                 .map(|client| (HeaderName::from_static(CLIENT), client.into())),
         );
-        if let Some(connection) = self.connection {
-            headers.insert(CONNECTION, connection.into());
-        }
         for (name, id) in [(HISTORY, self.history), (RUN, self.run)] {
             if id != 0 {
                 headers.insert(name, id.into());

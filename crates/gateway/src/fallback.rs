@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use http::request::Parts;
-use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::Memory;
-use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::{Attributes, Verb, is_true, option};
 use crate::refusal::Refusal;
 use crate::turns::{Limits, Taker, Turn, Turns};
@@ -83,7 +81,7 @@ pub fn is_streamed_list(request: &Parts, verb: Verb) -> bool {
 }
 
 /// Whether the store has come as far as `revision`.
-pub async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Refusal> {
+async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Refusal> {
     if revision <= memory.state().map_or(0, |state| state.position().revision) {
         return Ok(true);
     }
@@ -101,19 +99,6 @@ pub async fn store_revision(memory: &dyn Memory) -> Option<i64> {
         .await
         .ok()?
         .ok()
-}
-
-/// The current revision of the store that holds the collection at `path`, which a consistent list bears.
-pub async fn revision_at_apiserver(servers: &ApiServers, path: &str) -> Option<i64> {
-    let path = format!("{path}?limit=1");
-    let asking = servers.ask(Query::get(&path, JSON));
-    let list: Value = timeout(REVISION_PATIENCE, asking)
-        .await
-        .ok()?
-        .ok()?
-        .json()
-        .ok()?;
-    list["metadata"]["resourceVersion"].as_str()?.parse().ok()
 }
 
 /// The request to pass on in place of a streamed list that names a revision. From memory its state

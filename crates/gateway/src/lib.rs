@@ -16,6 +16,7 @@ mod gateway;
 mod kinds;
 mod memory;
 mod metrics;
+mod named_revision;
 mod options;
 mod pages;
 mod passed_watch;
@@ -23,7 +24,6 @@ pub mod protobuf;
 mod redirects;
 mod refusal;
 mod replay;
-mod restore;
 mod rights;
 mod showing;
 mod turns;
@@ -32,9 +32,9 @@ mod visit;
 pub use apiservers::{Reach, ServerReport};
 pub use attributes::is_long_running;
 pub use body::holding;
-pub use gateway::{Gateway, MayCrossRestore, Report, Withdrawn};
+pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
-pub use memory::{Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
+pub use memory::{Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
 pub use options::{Authorizer, Options};
 pub use showing::{
     Archive, Ending, List, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,

@@ -128,11 +128,11 @@ pub trait Memory: Send + Sync + 'static {
     /// How often the cache has seen the store's history replaced.
     fn restores(&self) -> u64;
 
-    /// After a restore, whether the replaced history may have reached the revisions of this one.
-    fn may_share_revisions(&self) -> bool;
+    /// Why no revision that a client names can be served, as of the latest probe of the store.
+    fn doubt_about_revisions(&self) -> Option<Doubt>;
 
-    /// Whether the store was restored, and this revision may be one of the replaced history.
-    fn may_be_from_before_restore(&self, revision: i64) -> bool;
+    /// Answers any watch with the event "too old", in the client's format.
+    fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body>;
 
     /// Notes in the store which defaults kube-apiserver applies, and returns the revision at which
     /// they last changed, or zero. If `have_changed`, that is now, whatever the store says. There is
@@ -149,6 +149,15 @@ pub trait Memory: Send + Sync + 'static {
 
     /// What a continue token says, if a cache issued it.
     fn own_token(&self, token: &str) -> Option<OwnToken>;
+}
+
+/// etcd has been restored, or may have been, so that one revision may name two states.
+#[derive(Clone, Copy)]
+pub struct Doubt {
+    /// What has happened, and what ends it.
+    pub why: &'static str,
+    /// Whether that is certain, so that clients have to list again. Otherwise they should wait.
+    pub are_reused: bool,
 }
 
 /// In the extensions of a refusal by [`Memory::read`]: kube-apiserver fails to show the whole kind,

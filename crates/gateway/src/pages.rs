@@ -8,7 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::request::Parts;
 use serde_json::json;
 
-use crate::attributes::{Attributes, continue_token};
+use crate::attributes::Attributes;
 use crate::memory::OwnToken;
 
 /// `request` with kube-apiserver's form of `token`, if that is a place in the list that `read` asks
@@ -35,11 +35,4 @@ pub fn with_their_token(
     let mut request = request.clone();
     request.uri = format!("{}?{query}", request.uri.path()).parse().ok()?;
     Some(request)
-}
-
-/// The revision of the list that `request` continues, if its token is kube-apiserver's and names one.
-pub fn revision_in_their_token(request: &Parts) -> Option<i64> {
-    let token = URL_SAFE_NO_PAD.decode(continue_token(request)?).ok()?;
-    let token: serde_json::Value = serde_json::from_slice(&token).ok()?;
-    token["rv"].as_i64().filter(|revision| *revision > 0)
 }

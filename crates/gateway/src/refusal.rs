@@ -16,8 +16,8 @@ pub enum Refusal {
     Forbidden,
     /// The list was begun by a cache, and cannot go on as it began.
     ContinueExpired,
-    /// The watch may be from before a restore of the store. kube-rs lists again only if an event says so.
-    ResumeExpired { as_event: bool },
+    /// The revision that it names cannot be served, for this reason. A watch is told so in an event.
+    Expired(&'static str),
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),
     /// kube-apiserver gave no review in time. A read is then left to it, as the caller.
@@ -56,9 +56,7 @@ impl fmt::Display for Refusal {
             ),
             Self::ContinueExpired => formatter
                 .write_str("the continue token can no longer be used; start a new list without it"),
-            Self::ResumeExpired { .. } => formatter.write_str(
-                "too old resource version: it may be from before a restore of the store; list and watch on one connection",
-            ),
+            Self::Expired(why) => write!(formatter, "too old resource version: {why}"),
             Self::BrokenBody => formatter.write_str("the body of the request ended early"),
             Self::Loop => formatter.write_str(
                 "--kubeconfig or --apiservers names a Tidemark cache, and must name kube-apiserver",
@@ -86,9 +84,7 @@ impl From<Refusal> for Response<Body> {
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
             Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized"),
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),
-            Refusal::ContinueExpired | Refusal::ResumeExpired { .. } => {
-                (StatusCode::GONE, "Expired")
-            }
+            Refusal::ContinueExpired | Refusal::Expired(_) => (StatusCode::GONE, "Expired"),
             Refusal::OutcomeUnknown(_) => (StatusCode::BAD_GATEWAY, "InternalError"),
             Refusal::BrokenBody => (StatusCode::BAD_REQUEST, "BadRequest"),
             Refusal::Loop => (StatusCode::LOOP_DETECTED, "InternalError"),
@@ -104,13 +100,7 @@ impl From<Refusal> for Response<Body> {
             status["details"] = json!({ "retryAfterSeconds": seconds });
             response = response.header(RETRY_AFTER, seconds);
         }
-        let body = match refusal {
-            Refusal::ResumeExpired { as_event: true } => {
-                response = response.status(StatusCode::OK);
-                Body::from(format!("{{\"type\":\"ERROR\",\"object\":{status}}}\n"))
-            }
-            _ => Body::from(format!("{status}\n")),
-        };
+        let body = Body::from(format!("{status}\n"));
         response.body(body).expect("the headers are valid")
     }
 }

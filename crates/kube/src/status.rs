@@ -253,6 +253,13 @@ impl Status {
         render::status_body(self, encoding)
     }
 
+    /// The event that ends a watch with this status.
+    pub fn event(&self, encoding: Encoding) -> Vec<u8> {
+        let mut event = Vec::new();
+        render::error_event(&mut event, self, encoding);
+        event
+    }
+
     pub(crate) fn to_json(&self) -> Vec<u8> {
         let mut status = json!({
             "kind": "Status",

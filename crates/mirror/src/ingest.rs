@@ -224,24 +224,15 @@ impl<'a> Ingest<'a> {
     /// Publishes a history that does not continue the last one.
     fn serve(&mut self, mut history: History<Index>, course: &Course) {
         let names_history = self.upstream.proof.names_history();
-        let (mut oldest, last_replaced) = (
-            course.oldest(names_history),
-            course.last_replaced(names_history),
-        );
+        let mut oldest = course.oldest(names_history);
         if self.upstream.members.may_hide_restore() {
             oldest = oldest.max(self.start.revision);
-        }
-        if last_replaced > oldest {
-            tracing::warn!(
-                through = last_replaced.0,
-                "the store is using revisions again that it had used before; until it is past them, a watch resumes only on the connection that listed"
-            );
         }
         let floor = history.draft().floor;
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
             is_extensible.then(|| Backfill::new(self.upstream, self.start, oldest, floor));
-        (self.mirror.reach).open(oldest, last_replaced, floor, is_extensible);
+        (self.mirror.reach).open(oldest, floor, is_extensible);
         // An edge sees only some of the events.
         if !matches!(self.phase, Phase::Edge(_)) {
             history.keep_track_of_forgotten();

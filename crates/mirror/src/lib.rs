@@ -19,6 +19,7 @@ mod proof;
 mod reach;
 mod refill;
 mod report;
+pub mod restores;
 pub mod selection;
 mod settings;
 mod slices;

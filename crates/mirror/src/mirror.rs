@@ -80,7 +80,7 @@ impl Mirror {
         // A new era's reach is set before its window is published, so it is read after the era.
         let (era, reach) = (self.history().view().indexes.era, self.reach.extent());
         // The revision may be from a replaced history that had the same identity.
-        if revision < reach.first || revision <= reach.last_replaced {
+        if revision < reach.first {
             return None;
         }
         self.old_states.get(era, keys, revision).await

@@ -77,12 +77,10 @@ pub struct Course {
 }
 
 /// How far the feeds have come.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Followed {
     /// That of the latest feed.
     identity: HistoryId,
-    /// The highest revision under that identity.
-    last: Revision,
     /// Where the latest feed ended.
     through: Revision,
 }
@@ -139,16 +137,6 @@ impl Course {
         }
     }
 
-    /// The highest revision that a replaced history is known to have used, and that this one may use
-    /// again. Histories with names of their own share no revisions.
-    pub fn last_replaced(&self, names_history: bool) -> Revision {
-        match names_history {
-            true if self.is_renamed() => Revision(0),
-            true => self.replaced.unwrap_or_default().last,
-            false => self.highest_end().unwrap_or_default(),
-        }
-    }
-
     /// The furthest end of a replaced history that can have revisions in common with this one. A store
     /// that counted from the clock has none with the etcd that it was imported from.
     fn highest_end(&self) -> Option<Revision> {
@@ -166,12 +154,7 @@ impl Course {
 
     /// Call after each feed, with the revision that it came to.
     pub fn note_followed(&mut self, identity: HistoryId, through: Revision) {
-        let same = self.followed.filter(|it| it.identity == identity);
-        self.followed = Some(Followed {
-            identity,
-            last: through.max(same.unwrap_or_default().last),
-            through,
-        });
+        self.followed = Some(Followed { identity, through });
     }
 
     pub fn step(&mut self, input: Input) -> Step {
@@ -324,7 +307,7 @@ mod tests {
     fn a_history_that_counted_from_the_clock_shares_no_revision_with_etcds() {
         let mut course = Course::new(true);
         let clock = 1_800_000_000_000_000;
-        let mut doubted = Vec::new();
+        let mut ends = Vec::new();
         // etcd, its import, an older etcd, and an export that is older than the store.
         let histories = [
             (7, 5, 20),
@@ -341,10 +324,10 @@ mod tests {
             });
             course.step(probed);
             course.step(probed);
-            doubted.push(course.last_replaced(identity == 8).0);
+            ends.push(course.highest_end().unwrap_or_default().0);
             course.note_followed(HistoryId(identity), Revision(end));
         }
-        assert_eq!(doubted, [0, 0, 20, clock + 9]);
+        assert_eq!(ends, [0, 20, 20, clock + 9]);
     }
 
     #[test]

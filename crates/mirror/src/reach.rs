@@ -22,8 +22,6 @@ pub struct Extent {
     pub wanted: Option<Revision>,
     /// Nothing from before this is served, since it may be of a replaced history.
     pub first: Revision,
-    /// The highest revision that is known to have been used by a replaced history.
-    pub last_replaced: Revision,
     /// The window's floor when it was first published.
     pub began: Revision,
     /// The window is not extended to before this.
@@ -64,17 +62,10 @@ impl Reach {
     }
 
     /// Call before publishing a window that does not continue the last.
-    pub fn open(
-        &self,
-        first: Revision,
-        last_replaced: Revision,
-        floor: Revision,
-        is_extensible: bool,
-    ) {
+    pub fn open(&self, first: Revision, floor: Revision, is_extensible: bool) {
         self.0.send_replace(Extent {
             wanted: None,
             first,
-            last_replaced,
             began: floor,
             oldest: first,
             is_extensible,

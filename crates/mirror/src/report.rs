@@ -7,6 +7,7 @@ use tidemark_kube::Collection;
 
 use crate::Mirror;
 use crate::index::{foreign_topic, malformed_topic};
+use crate::restores::Verdict;
 use crate::timing::duration_of;
 use crate::upstream::Upstream;
 
@@ -54,6 +55,9 @@ pub struct Report {
     /// Whether those are so many that the cache would find no majority at its next start.
     #[serde(default)]
     pub cannot_restart: bool,
+    /// See [`Mirror::restore_verdict`].
+    #[serde(default)]
+    pub revisions: Verdict,
 }
 
 impl Report {
@@ -101,6 +105,7 @@ impl Report {
             strays: members.strays().map(|it| it.address()).collect(),
             cannot_restart: 2 * departed.len() >= members.count(),
             departed,
+            revisions: mirror.restore_verdict(),
             members: members.learned(),
         }
     }

@@ -25,6 +25,7 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(tend_connections(upstream.clone(), random));
     tasks.spawn(stay_connected(upstream.clone()));
     tasks.spawn(learn_members(upstream.clone()));
+    tasks.spawn(watch_for_restores(upstream.clone()));
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });
     tasks.spawn(crate::ingest::run(mirror, history));
@@ -39,7 +40,7 @@ async fn send_probes(upstream: Arc<Upstream>) -> anyhow::Error {
         let probe = proof.begin_probe();
         upstream.metrics.probes.inc();
         congestion.lock().note_probe_sent(Instant::now());
-        let answer = match members.probe(probe).await {
+        let mut answer = match members.probe(probe).await {
             Ok(answer) => answer,
             Err(unsuitable) => return unsuitable.into(),
         };
@@ -49,6 +50,7 @@ async fn send_probes(upstream: Arc<Upstream>) -> anyhow::Error {
             );
         }
         congestion.lock().note_probe_answered(Instant::now());
+        upstream.restores.check(members, probe, &mut answer).await;
         proof.answer(probe, answer, |era| members.vouch(era, connections));
         proof.probe_wanted().await;
     }
@@ -65,6 +67,10 @@ async fn tend_connections(upstream: Arc<Upstream>, mut random: SmallRng) -> anyh
 async fn stay_connected(upstream: Arc<Upstream>) -> anyhow::Error {
     let vouch = || upstream.proof.request_probe();
     match upstream.members.stay_connected(vouch).await {}
+}
+
+async fn watch_for_restores(upstream: Arc<Upstream>) -> anyhow::Error {
+    match upstream.restores.keep_reading(&upstream.members).await {}
 }
 
 async fn learn_members(upstream: Arc<Upstream>) -> anyhow::Error {

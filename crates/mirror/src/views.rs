@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
 use crate::proof::Prefix;
+use crate::restores::Verdict;
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::timing::{NOT_YET_PAUSE, REFILL_TIMEOUT, STALENESS_CHECK, duration_of};
@@ -98,19 +99,17 @@ impl Mirror {
         self.reach.extent().first
     }
 
-    /// Whether a replaced history may have reached this one's revisions, if only with writes that the
-    /// mirror never saw. A restore as the manual describes it jumps much further than that.
-    pub fn may_share_revisions(&self) -> bool {
-        const MOST_UNSEEN_REVISIONS: i64 = 1_000_000;
-        let reach = self.reach.extent();
-        reach.last_replaced > Revision(0)
-            && reach.first.0 - reach.last_replaced.0 < MOST_UNSEEN_REVISIONS
+    /// Whether a revision that a client names may be one of a history that a restore of etcd has
+    /// replaced. Ask after getting the view that is to be served.
+    pub fn restore_verdict(&self) -> Verdict {
+        self.upstream.restores.verdict()
     }
 
-    /// Whether a replaced history had this revision too, so that it does not say what a client holds.
-    pub fn is_reissued(&self, revision: Revision) -> bool {
-        let reach = self.reach.extent();
-        (reach.first..=reach.last_replaced).contains(&revision)
+    /// Whether that verdict covers the server that calls are passed on to. The next probe's does.
+    pub fn has_checked_upstream(&self) -> bool {
+        self.upstream
+            .restores
+            .covers_upstream(&self.upstream.members)
     }
 
     /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's

@@ -95,6 +95,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Restore(options) => operate::restore(options).await,
         Command::Import(options) => migrate::import(options).await,
         Command::Export(options) => migrate::export(options).await,
+        Command::AcceptRestore(options) => migrate::accept_restore(options).await,
         Command::Overrule(options) => operate::overrule(options).await,
         Command::Resolve(options) => resolve::run(options).await,
         Command::Member(command) => operate::member(command).await,

@@ -358,7 +358,15 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
             report.departed.join(", ")
         )
     });
-    report.strays.iter().map(stray).chain(departed).collect()
+    let restore = report.revisions.explanation().map(str::to_owned);
+    Vec::from_iter(
+        report
+            .strays
+            .iter()
+            .map(stray)
+            .chain(departed)
+            .chain(restore),
+    )
 }
 
 /// Values that cannot be read are mentioned only if there are any.

@@ -8,10 +8,12 @@ use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
-    Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, Supply, is_long_running,
+    Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, Supply,
+    is_long_running,
 };
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
+use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
 use tidemark_mirror::{Need, Settings, View};
 use tidemark_net::Peer;
@@ -231,13 +233,16 @@ impl Memory for GatewayMemory {
             .saturating_sub(tidemark_mirror::Era::FIRST.0)
     }
 
-    fn may_share_revisions(&self) -> bool {
-        self.cache.mirror.may_share_revisions()
+    fn doubt_about_revisions(&self) -> Option<Doubt> {
+        let verdict = self.cache.mirror.restore_verdict();
+        verdict.explanation().map(|why| Doubt {
+            why,
+            are_reused: verdict == Verdict::Reused,
+        })
     }
 
-    fn may_be_from_before_restore(&self, revision: i64) -> bool {
-        let (mirror, revision) = (&self.cache.mirror, Revision(revision));
-        self.restores() > 0 && (revision < mirror.first_revision() || mirror.is_reissued(revision))
+    fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body> {
+        (self.cache.http()).end_watch(peer, request, Status::expired(message))
     }
 
     async fn record_defaults(

@@ -37,8 +37,6 @@ pub struct Call {
     pub rights: Rights,
     /// Cancelled when a gateway no longer lets memory answer this watch.
     pub withdrawn: Option<Withdrawn>,
-    /// See [`tidemark_gateway::MayCrossRestore`].
-    pub may_cross_restore: bool,
 }
 
 impl Call {

@@ -68,6 +68,7 @@ pub async fn list(
 ) -> Result<Response<Body>, Status> {
     // Also for a first page, since a cache that is cut off would let its client go on from there.
     if let Freshness::Exact(revision) = freshness {
+        call.require_trusted_revisions()?;
         call.require_same_definition(revision).await?;
     }
     let (view, snapshot) = match (continued, freshness) {
@@ -76,6 +77,9 @@ pub async fn list(
         }
         _ => call.snapshot(freshness).await?,
     };
+    if let Freshness::Exact(_) = freshness {
+        call.require_trusted_revisions()?;
+    }
     let (identity, revision) = (view.identity, snapshot.revision);
     call.hand_out(revision).await?;
     let bad =

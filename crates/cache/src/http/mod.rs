@@ -6,6 +6,7 @@ mod call;
 mod definitions;
 mod delimited;
 mod encoding;
+mod error_event;
 mod full_caches;
 mod list;
 mod objects;

@@ -28,14 +28,12 @@ impl Call {
                 outcome => Some(outcome?),
             };
             if let Some(found) = found.filter(|(view, _)| view.identity == identity) {
-                match self.require_same_history(revision) {
-                    // Its refusal comes with a token, as every other does.
-                    Err(too_old) if too_old.code == 410 => {}
-                    outcome => return outcome.map(|()| found),
-                }
+                return Ok(found);
             }
         }
         let latest = self.fresh_view(Need::Changes).await?;
+        // A token for the rest of the list would be refused too.
+        self.require_trusted_revisions()?;
         self.hand_out(latest.revision()).await?;
         Err(Status::continue_expired(&Continue {
             identity: latest.identity,

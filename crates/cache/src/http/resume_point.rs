@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tidemark_history::Revision;
 use tidemark_kube::Status;
+use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::{Need, Snapshot, View};
 use tokio::time::{sleep, timeout};
@@ -66,6 +67,19 @@ impl HoldBack {
 }
 
 impl Call {
+    /// Fails while a restore of etcd leaves in doubt which state a client's revision names. Ask after
+    /// getting the view that is to be served.
+    pub fn require_trusted_revisions(&self) -> Result<(), Status> {
+        let verdict = self.api.mirror.restore_verdict();
+        match verdict.explanation() {
+            None => Ok(()),
+            Some(why) if verdict == Verdict::Reused => {
+                Err(Status::expired(format!("too old resource version: {why}")))
+            }
+            Some(why) => Err(self.retry_later(why)),
+        }
+    }
+
     /// Whether `revision`, which `view` has reached, is known to hold at most one event for this read.
     pub fn is_resume_point(&self, view: &View, revision: Revision) -> bool {
         let read = &self.read;

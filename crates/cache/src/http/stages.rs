@@ -14,7 +14,7 @@ use super::full_caches::{PassedOn, WideRead};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
-use super::{Call, HttpApi, ShownKind, encoding, list, response, watch};
+use super::{Call, HttpApi, ShownKind, encoding, error_event, list, response, watch};
 use crate::Gzip;
 
 /// Marks the response of a watch.
@@ -131,6 +131,19 @@ impl HttpApi {
         response
     }
 
+    /// Answers a watch of any kind with one ERROR event, which is the only form that all clients act on.
+    pub(crate) fn end_watch(&self, peer: &Peer, request: &Parts, status: Status) -> Response<Body> {
+        let outcome = Handshake::of(request).map(|websocket| {
+            self.metrics.count_refusal(&status);
+            let (content_type, event) =
+                error_event::encode(&status, header(request, ACCEPT), websocket.is_some());
+            let mut response = response(content_type, event);
+            response.extensions_mut().insert(Watching { websocket });
+            response
+        });
+        self.deliver(peer, request, outcome)
+    }
+
     fn classify(&self, catalog: &Catalog, request: &Parts) -> Result<Request, Status> {
         let uri = &request.uri;
         Request::parse(
@@ -166,10 +179,6 @@ impl HttpApi {
             transfer: Transfer::new(client, peer.connection.clone()),
             viewed: Instant::now().into(),
             withdrawn: request.extensions.get().cloned(),
-            may_cross_restore: request
-                .extensions
-                .get::<tidemark_gateway::MayCrossRestore>()
-                .is_some(),
         })
     }
 

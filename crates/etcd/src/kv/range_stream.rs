@@ -29,7 +29,7 @@ use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply, ResponseWriter};
-use crate::reissued::Origin;
+use crate::old_revisions::Origin;
 
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
@@ -49,9 +49,15 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let (mut request, keys) = range_request(&mut call).await?;
     let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
-        origin.pass_on(&call.front, &keys, request.revision).await?;
+        origin
+            .check_passed_on(&*call.front.backend, request.revision)
+            .await?;
         // Only the last message would show that upstream lacks an acknowledged write.
-        request.serializable &= call.front.acknowledged.latest().is_none();
+        request.serializable &= call
+            .front
+            .acknowledged
+            .latest(call.front.backend.era())
+            .is_none();
         return pass_on(&call, &*upstream, request).await;
     }
     let memory = call
@@ -72,7 +78,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
     let past = (request.revision > 0).then(|| request.clone());
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
-        origin.answer(front, &keys, request.revision, view.revision())?;
+        origin.check(&*front.backend, request.revision)?;
         let selection = select(front, view, &request)?;
         let summary = selection.summary(front.header(view.identity, view.revision()));
         Ok((selection, summary))

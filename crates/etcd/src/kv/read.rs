@@ -21,7 +21,7 @@ use crate::budget::Claim;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
-use crate::reissued::Origin;
+use crate::old_revisions::Origin;
 
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 pub const SMALL_KEYS: usize = 2048;
@@ -33,9 +33,11 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let (mut request, keys) = range_request(&mut call).await?;
     let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
-        origin.pass_on(&call.front, &keys, request.revision).await?;
+        origin
+            .check_passed_on(&*call.front.backend, request.revision)
+            .await?;
         if request.serializable {
-            call.must_include = call.front.acknowledged.latest();
+            call.must_include = call.front.acknowledged.latest(call.front.backend.era());
             let reply = pass_on_range(&call, &*upstream, request.clone(), &keys).await;
             if !must_ask_again(&mut call, &reply) {
                 return reply;
@@ -52,7 +54,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let visits = Cost::of_range(&view, &request).visits();
     let past = (request.revision > 0).then(|| request.clone());
     let reply = respond(&call, view, visits, move |front, view| {
-        origin.answer(front, &keys, request.revision, view.revision())?;
+        origin.check(&*front.backend, request.revision)?;
         range_answer(
             front,
             view,
@@ -102,7 +104,7 @@ pub async fn txn<B: Backend>(
 ) -> Reply {
     call.authorize_all(&footprint)?;
     let origin = Origin::of(call);
-    let revisions = || footprint.past_reads.iter().map(|(revision, _)| *revision);
+    let revisions = || footprint.past_reads.iter().copied();
     let (oldest, newest) = (
         revisions().min().unwrap_or(0),
         revisions().max().unwrap_or(0),
@@ -116,14 +118,11 @@ pub async fn txn<B: Backend>(
             .find_map(|keys| call.front.upstream_for(keys)),
     };
     if let Some(upstream) = upstream {
-        for keys in footprint.keys.iter().filter(|_| newest <= 0) {
-            origin.note_passed_on(&call.front, keys);
-        }
         if request.success.is_empty() && request.failure.is_empty() {
             return Box::pin(pass_on_compares(call, &*upstream, request)).await;
         }
         if is_serializable(&request) {
-            call.must_include = call.front.acknowledged.latest();
+            call.must_include = call.front.acknowledged.latest(call.front.backend.era());
             let reply = write::pass_on(call, &*upstream, request.clone(), &footprint).await;
             if !must_ask_again(call, &reply) {
                 return reply;
@@ -146,12 +145,7 @@ pub async fn txn<B: Backend>(
     let visits = Cost::of_txn(&view, &request)?.visits();
     let past = (oldest > 0).then(|| request.clone());
     let reply = respond(call, view, visits, move |front, view| {
-        for keys in footprint.keys.iter().filter(|_| newest <= 0) {
-            origin.note(front, keys, view.revision());
-        }
-        for (revision, keys) in &footprint.past_reads {
-            origin.check(front, keys, *revision)?;
-        }
+        origin.check(&*front.backend, oldest)?;
         // A large read gets a later view, in which its ranges may have grown.
         Cost::of_txn(view, &request)?;
         txn_answer(

@@ -17,7 +17,7 @@ use crate::backend::{Authority, Backend, Upstream};
 use crate::budget::Claim;
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
-use crate::reissued::Origin;
+use crate::old_revisions::Origin;
 use crate::{access, bulk, waiting_line};
 
 /// An answer of up to this many values is small enough to be held whole.
@@ -103,8 +103,8 @@ pub async fn pass_on<B: Backend>(
     request: impl Message + 'static,
     footprint: &Footprint,
 ) -> Reply {
-    for (revision, keys) in &footprint.past_reads {
-        (Origin::of(call).check_passed_on(&call.front, keys, *revision)).await?;
+    if let Some(&oldest) = footprint.past_reads.iter().min() {
+        (Origin::of(call).check_passed_on(&*call.front.backend, oldest)).await?;
     }
     let _turn = match footprint.values_returned {
         0 => None,

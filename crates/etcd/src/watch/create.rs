@@ -62,27 +62,26 @@ impl<B: Backend> WatchStream<B> {
         let backend = &self.call.front.backend;
         // Our store starts a new history above the old, unless it is told otherwise. A restored etcd
         // starts below, and nobody knows how far the lost history went.
-        let may_be_below = !backend.names_history() || backend.is_reissued(head);
-        after > head + MAX_AHEAD || (after > head && backend.era() > 1 && may_be_below)
+        after > head + MAX_AHEAD || (after > head && backend.era() > 1 && !backend.names_history())
     }
 
-    /// A cache that follows this one has a history of its own to go by.
-    fn may_be_of_replaced(&self, request: &WatchCreateRequest, after: Revision) -> bool {
-        let (front, connection) = (
-            &self.call.front,
-            crate::reissued::first_connection(&self.call),
-        );
-        if request.start_revision == 0 || self.call.route.from_cache || front.backend.era() == 1 {
-            return false;
+    /// It fails if that cannot be told yet. A cache that follows this one has a history of its own to go by.
+    fn may_be_of_replaced(
+        &self,
+        request: &WatchCreateRequest,
+        after: Revision,
+    ) -> Result<bool, Error> {
+        let front = &self.call.front;
+        if request.start_revision == 0 || self.call.route.from_cache {
+            return Ok(false);
         }
-        let keys = KeyRange::from_etcd(&request.key, &request.range_end);
+        match front.backend.check_restores() {
+            Err(Error::Compacted) => return Ok(true),
+            outcome => outcome?,
+        }
         // The window refuses this for the keys that it holds.
-        let is_early =
-            front.upstream_for(&keys).is_some() && after < front.backend.first_revision();
-        is_early
-            || front
-                .reissued_reads
-                .doubts(&*front.backend, connection, &keys, after)
+        let keys = KeyRange::from_etcd(&request.key, &request.range_end);
+        Ok(front.upstream_for(&keys).is_some() && after < front.backend.first_revision())
     }
 
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {
@@ -145,6 +144,9 @@ impl<B: Backend> WatchStream<B> {
             }
             None => (self.follow(&request, keys, identity, after), created),
             Some(upstream) => {
+                if request.start_revision != 0 {
+                    self.call.front.backend.ready_to_pass_on_revisions().await?;
+                }
                 // Upstream's own "now" may lie in the past, if that member lags or is cut off.
                 let onward = WatchCreateRequest {
                     start_revision: if request.start_revision == 0 {
@@ -220,7 +222,7 @@ impl<B: Backend> WatchStream<B> {
             .await?;
         if request.start_revision != 0 && Revision(request.start_revision) < compacted {
             self.cancel_as_too_old(id, compacted).await?;
-        } else if self.seems_replaced(after, head) || self.may_be_of_replaced(&request, after) {
+        } else if self.seems_replaced(after, head) || self.may_be_of_replaced(&request, after)? {
             self.cancel_as_too_old(id, head + 1).await?;
         }
         Ok(())

@@ -42,8 +42,7 @@ struct Scripted {
     era: AtomicU64,
     /// etcd replaces its history under the same identity.
     follows_etcd: AtomicBool,
-    /// The last revision that a replaced history is known to have used too.
-    reissued_through: AtomicI64,
+    reuses_revisions: AtomicBool,
     evacuated: CancellationToken,
     reached_back: CancellationToken,
     /// Ends a reach-back at its next poll, without a wake.
@@ -88,8 +87,11 @@ impl Backend for Scripted {
     fn names_history(&self) -> bool {
         !self.follows_etcd.load(SeqCst)
     }
-    fn is_reissued(&self, revision: Revision) -> bool {
-        revision.0 <= self.reissued_through.load(SeqCst)
+    fn check_restores(&self) -> Result<(), tidemark_etcd::Error> {
+        match self.reuses_revisions.load(SeqCst) {
+            true => Err(tidemark_etcd::Error::Compacted),
+            false => Ok(()),
+        }
     }
     fn era(&self) -> u64 {
         self.era.load(SeqCst)
@@ -146,7 +148,7 @@ impl Server {
             store_revision: AtomicI64::default(),
             era: 1.into(),
             follows_etcd: AtomicBool::default(),
-            reissued_through: i64::MIN.into(),
+            reuses_revisions: false.into(),
             evacuated: CancellationToken::new(),
             reached_back: CancellationToken::new(),
             reached_back_silently: AtomicBool::default(),

@@ -261,14 +261,14 @@ async fn a_stream_that_waits_at_the_barrier_through_a_refill_is_sent_elsewhere()
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
-    // Behind our own store, the new history lies below the old while its head is a reissued revision.
-    for (follows_etcd, reissued_through) in [(true, i64::MIN), (false, 11)] {
+async fn after_a_replacement_a_watch_from_beyond_the_store_is_too_old_and_any_if_revisions_are_reused()
+ {
+    for reuses_revisions in [false, true] {
         let mut server = Server::at(10);
         let backend = server.backend.clone();
         backend.era.store(2, SeqCst);
-        backend.follows_etcd.store(follows_etcd, SeqCst);
-        backend.reissued_through.store(reissued_through, SeqCst);
+        backend.follows_etcd.store(true, SeqCst);
+        backend.reuses_revisions.store(reuses_revisions, SeqCst);
         backend.store_revision.store(11, SeqCst);
         let (requests, mut responses) = server.watch(&[]).await;
         for start in [12, 13, 1000] {
@@ -278,8 +278,7 @@ async fn after_a_replacement_only_a_watch_from_beyond_the_store_is_too_old() {
         sleep(Duration::from_secs(1)).await;
         server.put("acknowledged", 1);
         let mut expected = vec![(0, false), (1, false), (1, true), (2, false), (2, true)];
-        if !follows_etcd {
-            // The first starts at a reissued revision, which its client has not read.
+        if reuses_revisions {
             expected.insert(1, (0, true));
         }
         for expected in expected {

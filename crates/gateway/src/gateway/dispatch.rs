@@ -4,26 +4,26 @@ use std::future::pending;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
-use http::header::{ACCEPT, UPGRADE, VIA, WARNING};
+use http::header::{VIA, WARNING};
 use http::request::Parts;
-use http::{Method, Response, StatusCode};
+use http::{Response, StatusCode};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::{Gateway, MayCrossRestore, Withdrawn};
+use super::{Gateway, Withdrawn};
 use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::Followed;
 use crate::caller::Credential;
 use crate::fallback::{
-    URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent,
-    revision_at_apiserver, store_revision, wait_for_return,
+    URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, wait_for_return,
 };
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way};
 use crate::memory::{KindFailing, OwnToken};
-use crate::pages::{revision_in_their_token, with_their_token};
+use crate::named_revision::require_trusted_revision;
+use crate::pages::with_their_token;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 use crate::turns::{Taker, Turn};
@@ -92,7 +92,6 @@ impl Gateway {
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());
         }
-        self.note_visit_since_restore(visit);
         let outcome = match visit.read {
             Some(read) if let Some(why) = form::obstacle(request, read) => Outcome::pass_on(why),
             Some(read) if self.is_store_down.load(Relaxed) => {
@@ -132,15 +131,8 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
-        if !matches!(why, "not authenticated" | "not allowed")
-            && self.may_cross_restore(visit).await?
-        {
-            return Err(match PassedWatch::of(request) {
-                Some(_) => Refusal::ResumeExpired {
-                    as_event: reads_json_lines(request),
-                },
-                None => Refusal::ContinueExpired,
-            });
+        if !matches!(why, "not authenticated" | "not allowed") {
+            require_trusted_revision(&*self.memory, request).await?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -202,84 +194,6 @@ impl Gateway {
                 _held: (stream, turn),
             })
         }))
-    }
-
-    fn note_visit_since_restore(&self, visit: &Visit<'_>) {
-        let (restores, request) = (self.memory.restores(), visit.request);
-        if restores == 0 {
-            return;
-        }
-        if !self.servers.is_none_ready() {
-            let position = self.memory.state().map(|state| state.position());
-            (self.unseen_end).note_client(restores, position.map(|it| it.revision));
-        }
-        // Of a read that memory would not understand, only a watch can be told from a list.
-        let may_list = || match visit.read {
-            Some(read) => read.lists_objects,
-            None => PassedWatch::of(request)
-                .map_or(request.method == Method::GET, |it| it.begins_with_state),
-        };
-        if may_list() && continue_token(request).is_none() {
-            self.lists_since_restore.note(restores, visit.peer, request);
-        }
-    }
-
-    /// Whether it is a resume, or a later page of kube-apiserver's, that may continue a replaced history.
-    async fn may_cross_restore(&self, visit: &Visit<'_>) -> Result<bool, Refusal> {
-        let (restores, request) = (self.memory.restores(), visit.request);
-        if restores == 0 {
-            return Ok(false);
-        }
-        let revision = match PassedWatch::of(request) {
-            Some(watch) if watch.begins_with_state => None,
-            Some(_) => option(request, "resourceVersion").and_then(|it| it.parse().ok()),
-            None => revision_in_their_token(request),
-        };
-        // A WebSocket or an impersonated read is about a kind too.
-        let read = revision.and_then(|_| {
-            let mut plain = request.clone();
-            plain.headers.clear();
-            Attributes::of(&plain)
-        });
-        let Some(revision) = revision.filter(|_| {
-            !(read.as_ref()).is_some_and(|read| self.routes.is_in_other_store(read))
-                && !(self.lists_since_restore).has_list_for(restores, visit.peer, request)
-        }) else {
-            return Ok(false);
-        };
-        let is_doubted = self.memory.may_share_revisions()
-            && self.unseen_end.may_include(restores, revision)
-            || self.memory.may_be_from_before_restore(revision)
-            || !self.store_has_reached(revision).await?;
-        Ok(is_doubted && !Box::pin(self.reads_events_of_other_store(read.as_ref())).await)
-    }
-
-    /// Events often have an etcd of their own. They are never served from memory, so nothing else
-    /// has found out where they lie.
-    async fn reads_events_of_other_store(&self, read: Option<&Attributes>) -> bool {
-        let path = match read.map(|read| (&*read.group, &*read.plural)) {
-            Some(("", "events")) => "/api/v1/events",
-            Some(("events.k8s.io", "events")) => "/apis/events.k8s.io/v1/events",
-            _ => return false,
-        };
-        let comparing = async {
-            let before = store_revision(&*self.memory).await?;
-            let theirs = revision_at_apiserver(&self.servers, path).await?;
-            Some(!(before..=store_revision(&*self.memory).await?).contains(&theirs))
-        };
-        comparing.await == Some(true)
-    }
-
-    /// The store may be away only for this cache, and kube-apiserver then knows how far it is.
-    async fn store_has_reached(&self, revision: i64) -> Result<bool, Refusal> {
-        match has_reached(&*self.memory, revision).await {
-            Err(unknown) if !self.is_store_down.load(Relaxed) => {
-                let current =
-                    Box::pin(revision_at_apiserver(&self.servers, "/api/v1/namespaces")).await;
-                Ok(revision <= current.ok_or(unknown)?)
-            }
-            outcome => outcome,
-        }
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.
@@ -405,14 +319,10 @@ impl Gateway {
             Route::Unlisted => return self.wait_for_turn("not listed yet", caller, read).await,
             Route::Undecided => return self.without_route(caller, read).await,
         };
-        let may_cross = read.verb == Verb::Watch && Box::pin(self.may_cross_restore(visit)).await?;
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
             // A child, so that the watchers of a kind do not contend for one lock at each event.
             watch.extensions.insert(Withdrawn(until.child_token()));
-            if may_cross {
-                watch.extensions.insert(MayCrossRestore);
-            }
             watch
         });
         let asked = watch.as_ref().unwrap_or(request);
@@ -470,19 +380,11 @@ impl Gateway {
         let (Some(read), Some(token)) = (visit.read, self.own_token(visit.request)) else {
             return Ok(None);
         };
-        let prefix = (self.routes.prefix_for_page(read, token.revision))
-            .filter(|_| !self.memory.may_be_from_before_restore(token.revision));
+        let prefix = self.routes.prefix_for_page(read, token.revision);
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)
     }
-}
-
-/// Whether a watch's client expects events as lines of JSON, and no WebSocket or binary encoding.
-fn reads_json_lines(request: &Parts) -> bool {
-    let accept = request.headers.get(ACCEPT).and_then(|it| it.to_str().ok());
-    let is_binary = accept.is_some_and(|it| it.contains("protobuf") || it.contains("cbor"));
-    !is_binary && !request.headers.contains_key(UPGRADE)
 }
 
 /// Any other status means that the cache does not understand an option, a format or a stored

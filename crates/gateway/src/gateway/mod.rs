@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport};
-use crate::attributes::{Attributes, Verb, option};
+use crate::attributes::{Attributes, Verb, is_watch, option};
 use crate::audit::AuditLog;
 use crate::caller::Credential;
 use crate::fallback::Fallback;
@@ -29,7 +29,6 @@ use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::redirects::Redirects;
 use crate::refusal::Refusal;
-use crate::restore::{ListsSinceRestore, UnseenEnd};
 use crate::rights::Rights;
 use crate::visit::Visit;
 use crate::{Memory, Options};
@@ -49,8 +48,6 @@ pub struct Gateway {
     fallback: Fallback,
     cancellations: Cancellations,
     redirects: Redirects,
-    lists_since_restore: ListsSinceRestore,
-    unseen_end: UnseenEnd,
     audit: AuditLog,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
@@ -76,11 +73,6 @@ pub struct Report {
 /// the first point from which its client can resume. Only the writer of the stream knows those.
 #[derive(Clone)]
 pub struct Withdrawn(pub CancellationToken);
-
-/// In the extensions of a resume that memory must end as too old. Memory itself doubts only the
-/// revisions of a replaced history that the cache has seen.
-#[derive(Clone)]
-pub struct MayCrossRestore;
 
 impl Gateway {
     /// Reads the credentials, and starts following kube-apiserver and its kinds. `port_authorities`
@@ -130,8 +122,6 @@ impl Gateway {
             fallback: Fallback::default(),
             cancellations: Cancellations::default(),
             redirects: Redirects::default(),
-            lists_since_restore: ListsSinceRestore::default(),
-            unseen_end: UnseenEnd::default(),
             audit,
             is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,
@@ -209,12 +199,17 @@ impl Gateway {
         }
         let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {
-            let is_expired = matches!(refusal, Refusal::ResumeExpired { .. });
-            let mut response = Response::from(refusal);
-            let status = if is_expired {
-                http::StatusCode::GONE
-            } else {
-                response.status()
+            let (status, mut response) = match refusal {
+                Refusal::Expired(_) if is_watch(&request) => {
+                    let event = self
+                        .memory
+                        .expire_watch(peer, &request, refusal.to_string());
+                    (http::StatusCode::GONE, event)
+                }
+                refusal => {
+                    let response = Response::from(refusal);
+                    (response.status(), response)
+                }
             };
             let why = status.canonical_reason().unwrap_or_default();
             self.metrics

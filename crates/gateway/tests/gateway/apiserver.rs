@@ -44,10 +44,6 @@ pub struct Script {
     pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
-    /// The same for the cache's own list of events.
-    pub events_offset: i64,
-    /// Added to that of pods besides `revision_offset`.
-    pub pods_offset: i64,
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
@@ -232,9 +228,6 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
         "apiservices" => (200, json!({"items": script.api_services})),
         "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
-        "events" if query == "limit=1" => {
-            (200, page(&[], REVISION + script.events_offset, request))
-        }
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),
         "extension-apiserver-authentication" => {
             let data = json!({
@@ -280,7 +273,7 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
             (400, json!({}))
         }
         "pods" => {
-            let revision = REVISION + script.revision_offset + script.pods_offset;
+            let revision = REVISION + script.revision_offset;
             let mut page = page(&script.pods, revision, request);
             page["metadata"]["remainingItemCount"] = script.more_pods.into();
             (200, page)

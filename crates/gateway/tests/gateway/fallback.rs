@@ -6,12 +6,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use http_body_util::BodyExt;
-use tidemark_gateway::Gateway;
+use tidemark_gateway::{Doubt, Gateway};
 use tidemark_net::Peer;
 use tokio::task::JoinSet;
 
 use crate::apiserver::{PODS, REVIEWS, Seen};
-use crate::memory::{REVISION, UNSEEN_REVISION};
 use crate::world::{World, eventually, get, source, uncertified, within_a_minute};
 
 const ONE_POD: &str = "/api/v1/namespaces/a/pods/p1";
@@ -316,131 +315,63 @@ async fn outcome(response: http::Response<axum::body::Body>) -> String {
 }
 
 #[tokio::test]
-async fn no_resume_or_page_is_left_to_kube_apiserver_at_a_revision_that_was_used_twice() {
+async fn nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_in_doubt() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    assert_eq!(
-        outcome(get(&gateway, &ann, PODS, &[]).await).await,
-        "memory"
-    );
+    let ask = async |uri: &str| outcome(get(&gateway, &ann, uri, &[]).await).await;
+    assert_eq!(ask(PODS).await, "memory");
     world.script.lock().reviews_fail = true;
-    for (options, refusal) in [
-        ("watch=1&resourceVersion=7", "ERROR 410"),
-        ("continue=ours-at-pods/a/p1", "410"),
+    let passed_on = &*world.servers[0].url;
+    for (uri, refusal) in [
+        ("pods?watch=1&resourceVersion=7", Some("ERROR 410")),
+        ("pods?continue=ours-at-pods/a/p1", Some("410")),
+        ("events?watch=1&resourceVersion=7", Some("ERROR 410")),
+        ("watch/events?resourceVersion=7000", Some("ERROR 410")),
+        ("events?continue=theirs", Some("410")),
+        ("events?resourceVersion=7&limit=1", Some("410")),
+        (
+            "events?resourceVersion=7&resourceVersionMatch=Exact",
+            Some("410"),
+        ),
+        ("events", None),
+        ("events?resourceVersion=7", None),
+        ("events?resourceVersion=0&limit=1", None),
+        ("events?watch=1&resourceVersion=0", None),
+        (
+            "events?watch=1&resourceVersion=7&sendInitialEvents=true",
+            None,
+        ),
     ] {
-        for (was_restored, expected) in [(false, &*world.servers[0].url), (true, refusal)] {
-            world.memory.0.lock().was_restored = was_restored;
-            let answer = get(&gateway, &ann, &format!("{PODS}?{options}"), &[]).await;
-            assert_eq!(outcome(answer).await, expected, "{options}");
+        let uri = format!("/api/v1/{uri}");
+        world.memory.0.lock().doubt = None;
+        assert_eq!(ask(&uri).await, passed_on, "{uri}");
+        for (are_reused, refusal) in [(true, refusal), (false, refusal.and(Some("429")))] {
+            let why = "restored";
+            world.memory.0.lock().unnoticed_doubt = Some(Doubt { why, are_reused });
+            // A list on the same connection proves nothing.
+            ask("/api/v1/events").await;
+            assert_eq!(ask(&uri).await, refusal.unwrap_or(passed_on), "{uri}");
         }
+        world.memory.0.lock().unnoticed_doubt = None;
     }
 }
 
 #[tokio::test]
-async fn after_a_restore_a_watch_is_passed_on_only_if_its_connection_has_listed_its_objects_since()
-{
-    const EVENTS: &str = "/api/v1/events?labelSelector=a";
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    let resume = format!("{EVENTS}&watch=1&resourceVersion=7");
-    get(&gateway, &ann, EVENTS, &[]).await;
-    world.memory.0.lock().was_restored = true;
-    get(&gateway, &ann, "/api/v1/events?labelSelector=b", &[]).await;
-    get(&gateway, &ann, &format!("{EVENTS}&continue=theirs"), &[]).await;
-    assert_eq!(
-        outcome(get(&gateway, &ann, &resume, &[]).await).await,
-        "ERROR 410"
-    );
-    get(&gateway, &ann, EVENTS, &[]).await;
-    assert_eq!(
-        outcome(get(&gateway, &ann, &resume, &[]).await).await,
-        world.servers[0].url
-    );
-    let other = world.certified("ann");
-    assert_eq!(
-        outcome(get(&gateway, &other, &resume, &[]).await).await,
-        "ERROR 410"
-    );
-}
-
-/// kube-apiserver may have been ahead of the cache when the old history ended.
-#[tokio::test]
-async fn right_after_a_restore_that_holds_for_revisions_that_the_cache_never_saw_too() {
+async fn a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     world.memory.0.lock().was_restored = true;
-    for (kind, way) in [("/api/v1/events", &*world.servers[0].url), (PODS, "memory")] {
-        let resume = format!("{kind}?watch=1&resourceVersion={UNSEEN_REVISION}");
-        // The mock of memory refuses with a status.
-        let refusal = if way == "memory" { "410" } else { "ERROR 410" };
-        assert_eq!(
-            outcome(get(&gateway, &ann, &resume, &[]).await).await,
-            refusal
-        );
-        get(&gateway, &ann, kind, &[]).await;
-        assert_eq!(outcome(get(&gateway, &ann, &resume, &[]).await).await, way);
-    }
-}
-
-#[tokio::test]
-async fn after_a_restore_that_raised_the_revision_a_new_one_resumes_on_any_connection() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    world.memory.0.lock().was_restored = true;
-    world.memory.0.lock().has_jumped = true;
-    let resume = format!("{PODS}?watch=1&resourceVersion={UNSEEN_REVISION}");
-    assert_eq!(
-        outcome(get(&gateway, &ann, &resume, &[]).await).await,
-        "memory"
-    );
-}
-
-#[tokio::test]
-async fn after_a_restore_a_cache_that_is_cut_off_asks_kube_apiserver_how_far_the_store_is() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    world.memory.0.lock().was_restored = true;
-    world.memory.0.lock().has_jumped = true;
-    world.memory.0.lock().is_filling = true;
     world.memory.0.lock().is_cut_off = true;
-    let resume = format!("/api/v1/events?watch=1&resourceVersion={UNSEEN_REVISION}");
-    for (current, way) in [
-        (UNSEEN_REVISION - 1, "ERROR 410"),
-        (UNSEEN_REVISION, &world.servers[0].url),
-    ] {
-        world.script.lock().revision_offset = current - REVISION;
-        assert_eq!(outcome(get(&gateway, &ann, &resume, &[]).await).await, way);
-    }
-}
-
-#[tokio::test]
-async fn a_restore_expires_no_resume_of_events_that_lie_in_another_etcd() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    world.memory.0.lock().was_restored = true;
-    let resume = "/api/v1/events?watch=1&resourceVersion=7";
-    for (offset, way) in [(0, "ERROR 410"), (-1, &world.servers[0].url)] {
-        world.script.lock().events_offset = offset;
+    let reused = Doubt {
+        why: "restored",
+        are_reused: true,
+    };
+    for (doubt, way) in [(None, &*world.servers[0].url), (Some(reused), "ERROR 410")] {
+        world.memory.0.lock().doubt = doubt;
         for headers in [&[][..], &[("impersonate-user", "bob")]] {
-            assert_eq!(
-                outcome(get(&gateway, &ann, resume, headers).await).await,
-                way
-            );
+            let resume = "/api/v1/events?watch=1&resourceVersion=7";
+            let answer = get(&gateway, &ann, resume, headers).await;
+            assert_eq!(outcome(answer).await, way);
         }
-    }
-}
-
-#[tokio::test]
-async fn no_resume_crosses_a_restore_although_only_its_kind_is_ahead_at_kube_apiserver() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    world.memory.0.lock().was_restored = true;
-    let resume = "/api/v1/pods?watch=1&resourceVersion=7";
-    // Each watch cache of a kube-apiserver that still holds the replaced history has its own revision.
-    for (of_all, of_pods) in [(0, 0), (1, 0), (0, 1)] {
-        world.script.lock().revision_offset = of_all;
-        world.script.lock().pods_offset = of_pods;
-        let answer = get(&gateway, &ann, resume, &[("impersonate-user", "bob")]).await;
-        assert_eq!(outcome(answer).await, "ERROR 410", "{of_all} {of_pods}");
     }
 }

@@ -9,16 +9,13 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Ending, Kind, KindName, MayCrossRestore, Memory, OwnToken, Position, Showing, State, Supply,
-    Withdrawn,
+    Doubt, Ending, Kind, KindName, Memory, OwnToken, Position, Showing, State, Supply, Withdrawn,
 };
 use tidemark_net::Peer;
 
 use crate::world::eventually;
 
 pub const REVISION: i64 = 100;
-/// After a restore, the only one that the old history is not known to have used.
-pub const UNSEEN_REVISION: i64 = 50;
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -26,8 +23,9 @@ pub struct Contents {
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
-    /// Whether the restore has raised the revision far above the old history.
-    pub has_jumped: bool,
+    pub doubt: Option<Doubt>,
+    /// What `doubt` becomes with the next probe.
+    pub unnoticed_doubt: Option<Doubt>,
     pub defaults_changed_at: i64,
     /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
     pub lags_with_news: bool,
@@ -76,9 +74,6 @@ impl Memory for FakeMemory {
             request.uri.query(),
             pods.iter().find(|pod| pod["metadata"]["name"] == name),
         ) {
-            _ if request.extensions.get::<MayCrossRestore>().is_some() => {
-                Response::builder().status(410).body(Body::empty())
-            }
             (Some("unknownOption=1"), _) => response.status(400).body(Body::empty()),
             (Some("continue=ours"), _) => response.status(500).body(Body::empty()),
             (Some("watch=1"), _) => {
@@ -133,6 +128,8 @@ impl Memory for FakeMemory {
 
     async fn store_revision(&self) -> anyhow::Result<i64> {
         anyhow::ensure!(!self.0.lock().is_cut_off, "the store does not answer");
+        let mut contents = self.0.lock();
+        contents.doubt = contents.unnoticed_doubt.take().or(contents.doubt);
         Ok(REVISION)
     }
 
@@ -140,12 +137,13 @@ impl Memory for FakeMemory {
         self.0.lock().was_restored.into()
     }
 
-    fn may_share_revisions(&self) -> bool {
-        !self.0.lock().has_jumped
+    fn doubt_about_revisions(&self) -> Option<Doubt> {
+        self.0.lock().doubt
     }
 
-    fn may_be_from_before_restore(&self, revision: i64) -> bool {
-        self.0.lock().was_restored && revision != UNSEEN_REVISION
+    fn expire_watch(&self, _: &Peer, _: &Parts, message: String) -> Response<Body> {
+        let event = json!({"type": "ERROR", "object": {"code": 410, "message": message}});
+        Response::new(event.to_string().into())
     }
 
     async fn record_defaults(&self, _: &str, _: bool) -> anyhow::Result<Option<i64>> {

@@ -235,10 +235,7 @@ impl Renderer {
 
     /// The ERROR event that ends a watch.
     pub fn error(&self, out: &mut Vec<u8>, status: &Status) {
-        match self.format.encoding {
-            Encoding::Json => json::error(out, status),
-            Encoding::Protobuf => protobuf::error(out, status),
-        }
+        error_event(out, status, self.format.encoding);
     }
 
     fn write_bookmark(&self, out: &mut Vec<u8>, revision: Revision, ends_state: bool) {
@@ -312,6 +309,13 @@ fn type_of(collection: &Collection, shape: Shape) -> (&str, &str) {
         Shape::Object => (&collection.api_version, &collection.kind),
         Shape::Metadata => (META_V1, PARTIAL),
         Shape::Table(_) => (META_V1, "Table"),
+    }
+}
+
+pub(crate) fn error_event(out: &mut Vec<u8>, status: &Status, encoding: Encoding) {
+    match encoding {
+        Encoding::Json => json::error(out, status),
+        Encoding::Protobuf => protobuf::error(out, status),
     }
 }
 

@@ -20,7 +20,7 @@ mod watch;
 pub use backfill::{Backfill, Found, Past};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
-pub use members::{Answer, Members};
+pub use members::{Answer, Members, Server, ServerId};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
@@ -42,6 +42,7 @@ use tonic::{Code, Status};
 
 use crate::index::{Index, View};
 use crate::proof::Proof;
+use crate::restores::Restores;
 use crate::slices::Slices;
 use crate::throttle::Congestion;
 use crate::{Metrics, Settings};
@@ -56,6 +57,7 @@ pub struct Upstream {
     pub history: Reader<Index>,
     pub members: Members,
     pub proof: Proof,
+    pub(crate) restores: Restores,
     pub congestion: Mutex<Congestion>,
     pub metrics: Metrics,
     /// The size of the state that the refill is reading, if upstream has said.
@@ -74,6 +76,7 @@ impl Upstream {
         Ok(Self {
             members: Members::new(&settings, history.clone(), slices, dialer, home)?,
             proof: Proof::new(settings.max_waiting_reads),
+            restores: Restores::default(),
             catalog: history.view().indexes.catalog.clone(),
             settings,
             history,
@@ -121,7 +124,7 @@ pub fn revision_in(
 }
 
 /// A key among `keys` for the calls that need just any one. Being absent, it keeps the answer small.
-fn absent_key(keys: &KeyRange) -> Bytes {
+pub fn absent_key(keys: &KeyRange) -> Bytes {
     [&keys.start[..], b"tidemark-probe"].concat().into()
 }
 

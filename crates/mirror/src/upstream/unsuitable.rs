@@ -30,10 +30,10 @@ pub enum Unsuitable {
     )]
     SeveralMembers { url: String },
     #[error(
-        "{url} tells its version only to etcd's role root, and does not serve /version on this port, so \
-         freshness cannot be proven; give this cache's user that role, or drop etcd's --listen-client-http-urls"
+        "{url} tells its status only to etcd's role root, so a restore could not be noticed; give this \
+         cache's user that role, or upgrade etcd to its latest patch release"
     )]
-    HiddenVersion { url: String },
+    HiddenStatus { url: String },
     #[error(
         "{url} speaks etcd's protocol but does not keep its rules, as is the case with kine: {breach}; \
          give --upstream etcd or Tidemark's store"

@@ -77,6 +77,8 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
         !has_frozen_leases || store.has_frozen_leases().await?,
         "the store's alarm was lowered during the copy, so leases may have been renewed: start again"
     );
+    // Caches would otherwise find an etcd that was restored, and nothing that says how.
+    etcd.accept_restore().await?;
     let last_steps = async {
         ensure_above(target, verifier.check_since(compared).await?)?;
         verifier.check_leases().await?;

@@ -5,6 +5,7 @@
 //! then. Last, they make the source refuse writes, and look at what it has done since. A write that
 //! was not stopped therefore either fails the command or is refused.
 
+mod accept;
 mod export;
 mod fence;
 mod import;
@@ -12,5 +13,6 @@ mod lone_store;
 mod remote;
 mod verify;
 
+pub use accept::{AcceptRestore, accept_restore};
 pub use export::{Export, export};
 pub use import::{Import, import};

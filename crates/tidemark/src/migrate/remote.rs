@@ -116,6 +116,11 @@ impl Remote {
         Self::connect(self.cluster.clone()).await
     }
 
+    /// Tells its caches that no client holds a revision of a lost history, and returns its revision.
+    pub async fn accept_restore(&self) -> anyhow::Result<i64> {
+        tidemark_mirror::restores::accept_restore(&self.channel).await
+    }
+
     pub fn kv(&self) -> KvClient<Channel> {
         KvClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }

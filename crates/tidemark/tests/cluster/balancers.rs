@@ -156,6 +156,7 @@ async fn a_write_is_taken_by_a_cache_that_answered_an_earlier_probe() {
 async fn an_observer_does_not_wait_at_a_stray_etcd() {
     let mut cluster = Cluster::start(3, 0).await;
     split_off(&cluster).await;
+    leave_note(&cluster.stores[1]).await;
     let as_etcd = async |at: usize| {
         let behind = cluster.stores[at].patient_etcd().channel;
         let proxy = go_between(&cluster, move |request| match request.uri().path() {

@@ -24,6 +24,7 @@ async fn behind(
     event: Option<fn(KeyValue) -> Event>,
 ) -> (Cluster, i64) {
     let mut cluster = Cluster::start(1, 0).await;
+    leave_note(&cluster.stores[0]).await;
     let store = cluster.stores[0].etcd();
     let written = store.put(KEY, pod("a", "n1").to_string()).await;
     let request = RangeRequest {

@@ -387,12 +387,13 @@ async fn after_a_restore_of_etcd_only_the_new_history_has_old_pages() {
         list.status == 200 && !list.text().contains("lost")
     })
     .await;
+    assert_eq!(cache.http().get(&replaced_page).await.status, 410);
+    accept_restore(&cluster).await;
     let store = member.etcd();
     outlast(&store, cache, replaced).await;
     let (page, revision) = second_page(cache, PODS).await;
     outlast(&store, cache, revision).await;
     assert_eq!(cache.http().names(&page).await, ["b"]);
-    assert_eq!(cache.http().get(&replaced_page).await.status, 410);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -174,11 +174,15 @@ async fn a_compaction_is_forgotten_with_the_history_that_it_was_made_in() {
     etcd.compact(lost).await;
     store.restore_disk(&backup);
     store.start();
-    until("the older history", async || revision().await == Some(kept)).await;
+    until("the older history", async || {
+        revision().await.is_some_and(|it| it < lost)
+    })
+    .await;
 
-    // The old history had this revision too, so only a client that has read it may watch from it.
-    assert_eq!(etcd.list("/registry/").await.1, kept);
-    let mut watch = etcd.watch("/registry/", kept + 1).await;
+    accept_restore(&cluster).await;
+    let listed = etcd.list("/registry/").await.1;
+    assert!(listed < lost);
+    let mut watch = etcd.watch("/registry/", listed + 1).await;
     store.etcd().put_pod("new", "n1").await;
     let response = watch.next().await;
     assert_eq!((response.compact_revision, response.events.len()), (0, 1));
@@ -252,38 +256,19 @@ async fn a_fill_that_begins_in_tidemarks_own_way_can_end_in_etcds() {
     assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
 }
 
-/// As etcd 3.6.9 answers a user who is not root. `page` replaces the answer to `/version`.
-async fn start_without_status(page: Option<&'static str>) -> Cluster {
+/// So etcd 3.6.9 answers a user who is not root. The cache could not notice a restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_may_not_ask_for_the_status_stops_and_names_the_cure() {
     let mut cluster = Cluster::start(1, 0).await;
-    start_cache_behind(&mut cluster, &[], move |request| {
-        match (request.uri().path(), page) {
-            (path, _) if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
-            (path, _) if path.ends_with("/Status") => refuse(Status::permission_denied("")),
-            ("/version", Some(page)) => {
-                let page = tonic::body::Body::new(page.to_owned());
-                Break(ready(http::Response::new(page)).boxed())
-            }
-            _ => Continue(request),
-        }
+    start_cache_behind(&mut cluster, &[], |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        path if path.ends_with("/Status") => refuse(Status::permission_denied("")),
+        _ => Continue(request),
     })
     .await;
-    cluster
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cache_that_may_not_ask_for_the_status_still_checks_the_version() {
-    let cluster = start_without_status(None).await;
-    cluster.stores[0].etcd().put_pod("a", "n1").await;
-    cluster.ready().await;
-    assert_eq!(cluster.caches[0].http().names(PODS).await, ["a"]);
-
-    let old = r#"{"etcdserver":"3.6.0","etcdcluster":"3.6.0"}"#;
-    for (page, reason) in [(old, "3.6.9"), ("", "role root")] {
-        let cluster = start_without_status(Some(page)).await;
-        let cache = &cluster.caches[0];
-        assert!(!cache.exited().await.success());
-        assert!(cache.log().contains(reason), "{}", cache.log());
-    }
+    let cache = &cluster.caches[0];
+    assert!(!cache.exited().await.success());
+    assert!(cache.log().contains("role root"), "{}", cache.log());
 }
 
 /// Such a cache has no event and no state to compare a new connection with.

@@ -75,6 +75,7 @@ async fn a_fetch_of_an_old_state_ends_with_its_history() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_streamed_list_of_one_history_is_not_followed_by_the_events_of_another() {
     let mut cluster = Cluster::start(1, 0).await;
+    leave_note(&cluster.stores[0]).await;
     let is_waiting = Arc::new(AtomicBool::new(false));
     let noted = is_waiting.clone();
     start_cache_behind(&mut cluster, &[], move |request| {

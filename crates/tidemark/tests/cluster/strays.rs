@@ -408,6 +408,7 @@ async fn what_a_balancer_leads_to_a_stray_etcd_is_not_confirmed() {
     }
     let mut cluster = Cluster::start(3, 0).await;
     split_off(&cluster).await;
+    leave_note(&cluster.stores[1]).await;
     let members = Vec::from_iter(cluster.stores.iter().map(|it| it.etcd().channel));
     let next = Arc::new(AtomicUsize::new(1));
     let connection = Balanced(OnceLock::new(), next.clone());

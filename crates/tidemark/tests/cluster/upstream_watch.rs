@@ -24,6 +24,7 @@ use crate::harness::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn progress_that_comes_before_created_skips_no_event() {
     let mut cluster = Cluster::start(1, 0).await;
+    leave_note(&cluster.stores[0]).await;
     let store = cluster.stores[0].etcd();
     store.put_pod("a", "n1").await;
     let channel = store.channel.clone();
@@ -82,6 +83,7 @@ async fn a_feed_that_is_far_behind_etcd_catches_up_with_several_watches_and_skip
         ServedThreeAtOnce,
     }
     let mut cluster = Cluster::start(1, 0).await;
+    leave_note(&cluster.stores[0]).await;
     let store = cluster.stores[0].etcd();
     let first = store.put_pod("a", "n1").await;
     let (channel, waiting) = (store.channel.clone(), Arc::new(watch::Sender::new(())));

@@ -51,7 +51,7 @@ pub struct Definitions {
     is_denied: AtomicBool,
     /// A client waits for the next look at the record.
     wanted: Notify,
-    /// The lists under a disputed meaning or at a reissued revision, each with its connection. Only
+    /// The lists under a disputed meaning, each with its connection. Only
     /// those are known to be ours.
     listed: Mutex<HashSet<(u64, CollectionId, Era, Revision)>>,
     /// The same for an edge's lists that full caches have answered, each with the way there.
@@ -164,7 +164,10 @@ impl HttpApi {
     /// Whether caches write `key` by themselves. It then holds none of the users' data.
     pub fn is_own_key(key: &[u8]) -> bool {
         let is_record = |prefix: &str| key.starts_with(prefix.as_bytes()) && !key.contains(&b'/');
-        *key == *Self::ADVANCE_KEY || is_record(KEY_PREFIX) || is_record(DEFAULTS_KEY_PREFIX)
+        *key == *Self::ADVANCE_KEY
+            || *key == *tidemark_mirror::restores::NOTE_KEY
+            || is_record(KEY_PREFIX)
+            || is_record(DEFAULTS_KEY_PREFIX)
     }
 }
 
@@ -259,7 +262,7 @@ impl Call {
     /// Call before the client is sent a list at `revision`.
     pub async fn hand_out(&self, revision: Revision) -> Result<(), Status> {
         self.wait_until_cleared(revision).await?;
-        if self.validity()?.is_disputed || self.api.mirror.is_reissued(revision) {
+        if self.validity()?.is_disputed {
             let mut listed = self.api.definitions.listed.lock();
             if listed.len() >= MAX_REMEMBERED_LISTS {
                 listed.clear();
@@ -279,18 +282,6 @@ impl Call {
             false => Err(Status::expired(format!(
                 "too old resource version: {revision} may have been served under another definition of {}",
                 self.read.collection().resource()
-            ))),
-        }
-    }
-
-    /// Fails if the client may have been served `revision` in a history that has been replaced.
-    pub fn require_same_history(&self, revision: Revision) -> Result<(), Status> {
-        match self.may_cross_restore
-            || self.api.mirror.is_reissued(revision) && !self.has_listed(revision)
-        {
-            false => Ok(()),
-            true => Err(Status::expired(format!(
-                "too old resource version: the store was restored, and may have used {revision} twice; list and watch on one connection"
             ))),
         }
     }

@@ -173,6 +173,8 @@ async fn resume(
                 return Err(call.retry_later(Unproven::Stale));
             }
         }
+        // It is asked again below. A refusal should not first fetch older events.
+        call.require_trusted_revisions()?;
         call.require_same_definition(revision).await?;
         // This comes first, because the history may be replaced while it waits.
         let view = call.view_back_to(need, oldest_needed).await?;
@@ -201,7 +203,7 @@ async fn resume(
         }
         // The window may have been replaced during that wait, so the resume is judged again.
     };
-    call.require_same_history(revision)?;
+    call.require_trusted_revisions()?;
     hand_off.note_resume(call.transfer.connection.id());
     changes_after(call, &view, after, start, bookmarks)
 }

@@ -1,6 +1,7 @@
 //! The upstream servers, and which of them to ask.
 
 mod balanced;
+mod believed;
 mod connection;
 mod continuity;
 mod learning;
@@ -28,6 +29,7 @@ use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+pub use self::believed::{Server, ServerId};
 pub use self::connection::greet;
 pub use self::member::{Answer, Member};
 use self::probing::Believed;

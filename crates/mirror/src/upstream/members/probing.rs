@@ -10,7 +10,7 @@ use tidemark_history::HistoryId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Members;
-use super::connection::Connection;
+use super::connection::{Connection, Run};
 use super::member::{Answer, Member};
 use super::roster::Roster;
 use super::vote::{Election, Lineage, Predecessors, Vote};
@@ -37,6 +37,7 @@ pub(super) struct Reply {
 #[derive(Clone)]
 pub(super) struct Believed {
     pub connection: Arc<Connection>,
+    pub run: Run,
     pub identity: HistoryId,
     pub roster: Option<Arc<Roster>>,
     pub predecessors: Predecessors,
@@ -263,6 +264,7 @@ impl Members {
         self.preferred.store(member.position, Relaxed);
         let believed = Believed {
             connection: reply.connection.clone(),
+            run: reply.answer.run,
             identity: reply.answer.identity,
             roster: reply.roster.clone(),
             predecessors: reply.connection.predecessors.lock().clone(),

@@ -2,19 +2,28 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, stream};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use serde_json::json;
+use tidemark_mirror::restores::{Mark, NOTE_KEY, Note};
+use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_proto::etcdserverpb::{RangeRequest, StatusRequest};
 use tokio::net::TcpListener;
 use tonic::Status;
 use tonic::body::Body;
+use tonic::codec::EncodeBody;
+use tonic::transport::Channel;
+use tonic_prost::ProstEncoder;
 use tower::ServiceExt;
 
-use super::{Cluster, Etcd};
+use super::{Cluster, Etcd, Node, eventually, tidemark, until};
 
 /// How many streams it allows on one connection.
 pub const MAX_STREAMS: u32 = 200;
+
+const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 
 pub type Answer = BoxFuture<'static, http::Response<Body>>;
 
@@ -54,6 +63,9 @@ pub async fn go_between(
                 async move {
                     match own {
                         Break(answer) => Ok(answer.await),
+                        Continue(request) if request.uri().path() == STATUS => {
+                            Ok(status_of_etcd(channel).await)
+                        }
                         Continue(request) => channel.oneshot(request).await,
                     }
                 }
@@ -64,6 +76,24 @@ pub async fn go_between(
         }
     });
     url
+}
+
+/// The store's status, with the Raft index of an etcd that has counted its revisions from 1. The
+/// store's own index would pass for that of a restored etcd.
+async fn status_of_etcd(channel: Channel) -> http::Response<Body> {
+    let mut status = match MaintenanceClient::new(channel)
+        .status(StatusRequest {})
+        .await
+    {
+        Ok(status) => status.into_inner(),
+        Err(failure) => return failure.into_http(),
+    };
+    status.raft_index = status.header.unwrap().revision as u64 + 3;
+    let message = stream::iter([Ok(status)]);
+    let encoder = ProstEncoder::new(Default::default());
+    let body = EncodeBody::new_server(encoder, message, None, Default::default(), None);
+    let response = http::Response::builder().header("content-type", "application/grpc");
+    response.body(Body::new(body)).unwrap()
 }
 
 /// Refuses a call with `status`.
@@ -84,4 +114,42 @@ pub async fn start_as_if_on_etcd(cache_arguments: &[&str]) -> Cluster {
     .await;
     cluster.ready().await;
     cluster
+}
+
+/// Runs `tidemark accept-restore` on a store that passes for etcd, and waits until its caches have heard.
+pub async fn accept_restore(cluster: &Cluster) {
+    let as_etcd = go_between(cluster, Continue).await;
+    (tidemark(["accept-restore", "--etcd-servers", &as_etcd]).await).success();
+    for cache in &cluster.caches {
+        let is_trusting = async || cache.metric("tidemark_cache_revisions_refused").await == 0.0;
+        until("the acceptance", is_trusting).await;
+    }
+}
+
+/// Gives a store that is to pass for etcd the note that an earlier cache would have left. A cache then
+/// takes no revision for its own, and trusts the store's own status too.
+pub async fn leave_note(store: &Node) {
+    let etcd = store.patient_etcd();
+    let any = RangeRequest {
+        key: "any".into(),
+        ..Default::default()
+    };
+    let at = eventually("a read", async || {
+        etcd.try_range(any.clone()).await.ok()?.header
+    })
+    .await;
+    let note = Note {
+        mark: Mark {
+            cluster_id: at.cluster_id,
+            raft_index: 0,
+            revision: at.revision,
+        },
+        is_renewed: true,
+        ..Note::default()
+    };
+    let (key, note) = (
+        str::from_utf8(&NOTE_KEY).unwrap().to_owned(),
+        json!(note).to_string(),
+    );
+    etcd.put_eventually(&key, &note).await;
 }

@@ -16,7 +16,10 @@ use std::time::Duration;
 
 pub use cluster::{Builder, Cluster};
 pub use etcd::{Etcd, Watch, prefix_end};
-pub use go_between::{MAX_STREAMS, go_between, refuse, start_as_if_on_etcd, start_cache_behind};
+pub use go_between::{
+    MAX_STREAMS, accept_restore, go_between, leave_note, refuse, start_as_if_on_etcd,
+    start_cache_behind,
+};
 pub use http::{Events, Http, Reply};
 pub use node::Node;
 pub use process::{Output, Process, tidemark};

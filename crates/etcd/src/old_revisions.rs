@@ -1,0 +1,47 @@
+//! Refuses a client's revision if it may be one of a replaced history.
+
+use tidemark_history::Revision;
+use tidemark_kv::Error;
+use tonic::Status;
+
+use crate::backend::Backend;
+use crate::call::Call;
+
+/// Who names a revision.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// A cache that follows this one has a history of its own to go by.
+    is_cache: bool,
+}
+
+impl Origin {
+    pub fn of<B: Backend>(call: &Call<B>) -> Self {
+        Self {
+            is_cache: call.route.from_cache,
+        }
+    }
+
+    /// Checks a read at `revision`, once it has its view. Zero or less names no revision.
+    pub fn check(self, backend: &impl Backend, revision: i64) -> Result<(), Error> {
+        if self.is_cache || revision <= 0 {
+            return Ok(());
+        }
+        backend.check_restores()?;
+        match backend.era() > 1 && Revision(revision) < backend.first_revision() {
+            true => Err(Error::Compacted),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for a read that upstream is to answer.
+    pub async fn check_passed_on(
+        self,
+        backend: &impl Backend,
+        revision: i64,
+    ) -> Result<(), Status> {
+        if revision > 0 {
+            backend.ready_to_pass_on_revisions().await?;
+        }
+        Ok(self.check(backend, revision)?)
+    }
+}

@@ -1,0 +1,41 @@
+//! Keeps a watch or a list that is passed on from continuing across a restore of etcd, of which
+//! kube-apiserver knows nothing.
+
+use http::Method;
+use http::request::Parts;
+
+use crate::Memory;
+use crate::attributes::{continue_token, option};
+use crate::fallback::store_revision;
+use crate::passed_watch::PassedWatch;
+use crate::refusal::Refusal;
+
+/// Fails if `request` goes on from a revision while that may name two states.
+pub async fn require_trusted_revision(memory: &dyn Memory, request: &Parts) -> Result<(), Refusal> {
+    if !names_revision(request) {
+        return Ok(());
+    }
+    // kube-apiserver may have found the restored etcd first. A cache that is cut off knows no better
+    // than kube-apiserver does, and keeps its last verdict.
+    Box::pin(store_revision(memory)).await;
+    match memory.doubt_about_revisions() {
+        None => Ok(()),
+        Some(doubt) if doubt.are_reused => Err(Refusal::Expired(doubt.why)),
+        Some(doubt) => Err(Refusal::RetryLater(doubt.why.into())),
+    }
+}
+
+/// Whether its answer has to fit a state that the client holds. "Not older than" asks for no such thing.
+fn names_revision(request: &Parts) -> bool {
+    let is_set =
+        |name| option(request, name).is_some_and(|it| it.bytes().any(|digit| digit != b'0'));
+    if let Some(watch) = PassedWatch::of(request) {
+        return !watch.begins_with_state && is_set("resourceVersion");
+    }
+    let is_exact = || match option(request, "resourceVersionMatch").as_deref() {
+        None | Some("") => is_set("limit"),
+        Some(rule) => rule == "Exact",
+    };
+    request.method == Method::GET
+        && (continue_token(request).is_some() || (is_set("resourceVersion") && is_exact()))
+}

@@ -1,0 +1,219 @@
+//! Decides whether etcd has been restored so that one revision may name two states.
+//!
+//! Every revision takes an entry of etcd's Raft log, so the revision minus the Raft index, its *lead*,
+//! never rises. A restore keeps the revision and begins a new log. This is the decision alone, with no
+//! socket and no clock. journal/restores-of-etcd.md has the argument.
+
+use serde::{Deserialize, Serialize};
+
+/// The manual asks for a bump of 1,000,000,000. The rest is for the new log's entries that make no revision.
+const PROPER_BUMP: i64 = 900_000_000;
+/// The note is renewed this often, so that every backup holds one from near its own revision.
+const RENEWAL_REVISIONS: i64 = 100_000;
+
+/// Whether a revision that a client names can be taken for one of the present history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// It can.
+    #[default]
+    Trusted,
+    /// etcd was restored without a proper bump. Clients have to list again.
+    Reused,
+    /// etcd was restored before any cache kept a note, so only the operator knows how.
+    Unexplained,
+    /// etcd has not answered a reading since the cache connected to it.
+    Unchecked,
+}
+
+impl Verdict {
+    /// What has happened and what ends it, unless revisions are trusted.
+    pub fn explanation(self) -> Option<&'static str> {
+        match self {
+            Self::Trusted => None,
+            Self::Reused => Some(
+                "etcd has gone back to an earlier state and may use revisions twice, so every watch or page from a revision is refused; \
+                 restore it again with --bump-revision, or restart its clients and run `tidemark accept-restore`",
+            ),
+            Self::Unexplained => Some(
+                "etcd was restored at some time, and holds no note that says how, so every watch or page from a revision has to wait; \
+                 run `tidemark accept-restore` once no client has been running since before that restore",
+            ),
+            Self::Unchecked => Some("the cache has yet to check whether etcd was restored"),
+        }
+    }
+}
+
+/// A point in one Raft log. No later point of that log has a higher lead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// etcd's own, which a restore may keep.
+    pub cluster_id: u64,
+    /// The committed index.
+    pub raft_index: i64,
+    /// At least the revision at that index.
+    pub revision: i64,
+}
+
+/// What caches keep in etcd, and so in each of its backups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Where the log stood just before the note was written.
+    pub mark: Mark,
+    /// The highest revision that a client may hold, of this history or of a lost one.
+    pub highest: i64,
+    /// Whether the verdict is [`Verdict::Reused`].
+    pub is_reused: bool,
+    /// Whether a cache wrote it. Where only the operator may, it can be of any age.
+    pub is_renewed: bool,
+    /// How often the operator has said that no client holds a lost revision.
+    pub acceptances: u64,
+}
+
+/// What one run of one server has answered to a linearizable read, to `Status`, and to another such read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// What the first read found.
+    pub note: Option<Note>,
+    /// The revision in the status, which is at least the first read's. etcd reads it before the index.
+    pub revision: i64,
+    /// The index in the status, with the revision of the last read.
+    pub mark: Mark,
+}
+
+impl Reading {
+    /// At most the log's true lead, and so at most the revision that the log began with.
+    fn lead(&self) -> i64 {
+        self.revision - self.mark.raft_index
+    }
+
+    /// Whether it cannot come from later in the log of `mark`.
+    fn breaks(&self, mark: Mark) -> bool {
+        self.mark.cluster_id != mark.cluster_id
+            || self.revision < mark.revision
+            // A member that lags can have a higher lead, but not with a higher revision.
+            || (self.revision > mark.revision && self.lead() > mark.revision - mark.raft_index)
+    }
+
+    /// Whether its log cannot have begun empty. Such a log is at revision 1 after three entries: its
+    /// first member, its first leader, and that member's address.
+    fn shows_any_restore(&self) -> bool {
+        self.breaks(Mark {
+            raft_index: 3,
+            revision: 1,
+            ..self.mark
+        })
+    }
+
+    /// The note by which the operator accepts etcd as it is.
+    pub fn acceptance(&self) -> Note {
+        Note {
+            mark: self.mark,
+            highest: self.mark.revision,
+            is_reused: false,
+            is_renewed: false,
+            acceptances: self.note.map_or(0, |it| it.acceptances) + 1,
+        }
+    }
+}
+
+/// What one cache remembers between readings.
+#[derive(Clone, Debug, Default)]
+pub struct Judge {
+    verdict: Verdict,
+    mark: Option<Mark>,
+    /// As in [`Note::highest`].
+    highest: i64,
+    /// As of the last note that it read.
+    acceptances: u64,
+    /// One that it has judged already. It stays in etcd if no cache may write.
+    broken_note: Option<Note>,
+    has_lost_writes: bool,
+}
+
+impl Judge {
+    /// As of the last reading.
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    /// Notes a revision of the history that was read last.
+    pub fn saw(&mut self, revision: i64) {
+        self.highest = self.highest.max(revision);
+    }
+
+    /// Notes that the next reading comes from a server that lacks writes which the cache has seen.
+    pub fn saw_lost_writes(&mut self) {
+        self.has_lost_writes = true;
+    }
+
+    /// Notes an answer of Tidemark's store, which gives each history revisions of its own. An etcd
+    /// that takes its place is then judged as a restore.
+    pub fn saw_store(&mut self, cluster_id: u64, revision: i64) {
+        self.saw(revision);
+        self.verdict = Verdict::Trusted;
+        self.mark = Some(Mark {
+            cluster_id,
+            raft_index: 0,
+            revision,
+        });
+    }
+
+    /// Takes a reading that began after the last one had ended. Returns the note to write, if one is due.
+    pub fn judge(&mut self, reading: &Reading) -> Option<Note> {
+        let sound = reading.note.filter(|it| !reading.breaks(it.mark));
+        let broken = reading.note.filter(|_| sound.is_none());
+        if sound.is_some_and(|it| it.acceptances > self.acceptances) {
+            *self = Self::default();
+        }
+        let is_restored = std::mem::take(&mut self.has_lost_writes)
+            || self.mark.is_some_and(|it| reading.breaks(it))
+            || (broken.is_some() && broken != self.broken_note);
+        self.verdict = match (self.verdict, sound) {
+            (_, Some(note)) if note.is_reused => Verdict::Reused,
+            _ if is_restored && self.is_proper(reading, sound, broken) => Verdict::Trusted,
+            _ if is_restored => Verdict::Reused,
+            (Verdict::Unexplained, Some(_)) => Verdict::Trusted,
+            (_, None) if self.mark.is_none() && reading.shows_any_restore() => Verdict::Unexplained,
+            (verdict, _) => verdict,
+        };
+        self.saw(reading.mark.revision);
+        self.saw(reading.note.map_or(0, |it| it.highest));
+        self.acceptances = reading.note.map_or(0, |it| it.acceptances);
+        self.broken_note = broken;
+        // At the same revision a restore does not show yet, and a new mark would hide it for good.
+        if is_restored || (self.mark).is_none_or(|it| reading.revision > it.revision) {
+            self.mark = Some(reading.mark);
+        }
+        self.note_to_write(reading, sound)
+    }
+
+    /// Whether the new history lies above all that a client can hold of a lost one.
+    fn is_proper(&self, reading: &Reading, sound: Option<Note>, broken: Option<Note>) -> bool {
+        // Nobody may have seen how far the lost history came, so only a large bump is safe.
+        let near_backup = match broken {
+            Some(note) if note.is_renewed => Some(note.mark.revision),
+            _ => self.mark.map(|_| self.highest),
+        };
+        let is_bumped = near_backup.is_some_and(|it| reading.lead() - it >= PROPER_BUMP);
+        let highest = self.highest.max(broken.map_or(0, |it| it.highest));
+        // Whoever wrote a sound note has checked the bump.
+        (is_bumped || sound.is_some()) && reading.lead() > highest
+    }
+
+    fn note_to_write(&self, reading: &Reading, sound: Option<Note>) -> Option<Note> {
+        let is_reused = self.verdict == Verdict::Reused;
+        let is_current = sound.is_some_and(|it| {
+            it.is_renewed
+                && it.is_reused == is_reused
+                && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
+        });
+        (!is_current && self.verdict != Verdict::Unexplained).then_some(Note {
+            mark: reading.mark,
+            highest: self.highest,
+            is_reused,
+            is_renewed: true,
+            acceptances: self.acceptances,
+        })
+    }
+}

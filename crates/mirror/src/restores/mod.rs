@@ -1,0 +1,190 @@
+//! Keeps the verdict on restores of etcd up to date: takes readings, has them judged, and writes the note.
+
+mod judge;
+mod note;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::judge::{Judge, Mark, Note, Reading, Verdict};
+pub use self::note::{NOTE_KEY, accept_restore};
+use crate::barrier::Probe;
+use crate::timing::PROBE_TIMEOUT;
+use crate::upstream::{Answer, Members, Server, ServerId, absent_key};
+
+/// How soon a cache hears of an acceptance, or of a restore that only another cache could notice.
+const READING_INTERVAL: Duration = Duration::from_secs(1);
+/// Each refused write takes an entry of etcd's log, and a line of its own log.
+const REFUSED_WRITE_PAUSE: Duration = Duration::from_secs(30);
+/// More than etcd has members. A connection that is forgotten is only read once more.
+const REMEMBERED_SERVERS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Restores {
+    state: Mutex<State>,
+    /// Every resume asks for it, so it is kept apart from the state's lock.
+    verdict: watch::Sender<Verdict>,
+}
+
+#[derive(Default)]
+struct State {
+    judge: Judge,
+    /// Changes whenever the readings under way become outdated.
+    round: u64,
+    /// The servers whose readings have been judged, the latest last.
+    judged: VecDeque<ServerId>,
+    /// The server that answers probes, for as long as it is none of those.
+    unchecked: Option<ServerId>,
+    /// Watches that began before revisions were found to be reused have yet to be ended.
+    must_start_over: bool,
+    next_write: Option<Instant>,
+}
+
+impl Restores {
+    pub fn verdict(&self) -> Verdict {
+        *self.verdict.borrow()
+    }
+
+    /// Whether the verdict covers the server that calls are passed on to.
+    pub fn covers_upstream(&self, members: &Members) -> bool {
+        (members.believed_server())
+            .is_some_and(|it| it.is_up() && self.state.lock().judged.contains(&it.id))
+    }
+
+    /// Call before anybody acts on `answer`, so that no view of a restored etcd comes before its verdict.
+    pub async fn check(&self, members: &Members, probe: Probe, answer: &mut Answer) {
+        if answer.names_history {
+            return self.change(|state| {
+                (state.round, state.unchecked) = (state.round + 1, None);
+                state.judge.saw_store(answer.identity.0, answer.revision.0);
+            });
+        }
+        let server = members.believed_server().expect("one has just answered");
+        if self.change(|state| state.meet(&server, probe, answer)) {
+            self.read(members, &server).await;
+        }
+        self.change(|state| {
+            state.unchecked = Some(server.id).filter(|id| !state.judged.contains(id));
+            if std::mem::take(&mut state.must_start_over) {
+                members.start_over(&server, probe, answer);
+            }
+        });
+    }
+
+    pub async fn keep_reading(&self, members: &Members) -> Infallible {
+        loop {
+            sleep(READING_INTERVAL).await;
+            let is_met = |server: &Server| {
+                let state = self.state.lock();
+                state.unchecked == Some(server.id) || state.judged.contains(&server.id)
+            };
+            if let Some(server) = members.believed_server().filter(is_met) {
+                self.read(members, &server).await;
+            }
+        }
+    }
+
+    async fn read(&self, members: &Members, server: &Server) {
+        let round = self.state.lock().round;
+        let take = || note::read(server.channel(), absent_key(&members.keys), server.probe());
+        let reading = async {
+            let first = take().await?;
+            // A false alarm would make a whole fleet poll, so a second reading has to raise it too.
+            let is_alarming = self.state.lock().would_raise_alarm(&first.0);
+            match is_alarming {
+                true => take().await,
+                false => Ok(first),
+            }
+        };
+        let reading = timeout(PROBE_TIMEOUT, reading).await;
+        let (reading, version) = match reading.unwrap_or_else(|late| Err(late.into())) {
+            Ok(found) => found,
+            Err(why) => return tracing::debug!("cannot check whether etcd was restored: {why}"),
+        };
+        let Some(note) = self.change(|state| state.take_reading(round, server.id, &reading)) else {
+            return;
+        };
+        let writing = timeout(PROBE_TIMEOUT, note::write(server.channel(), note, version));
+        if let Ok(Err(refusal)) = writing.await {
+            let next = Instant::now() + REFUSED_WRITE_PAUSE;
+            if self.state.lock().next_write.replace(next).is_none() {
+                tracing::warn!(
+                    key = ?NOTE_KEY,
+                    "cannot write the note by which caches judge a restore of etcd, so even a proper one may need `tidemark accept-restore`: {}",
+                    refusal.message()
+                );
+            }
+        }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let verdict = match state.unchecked {
+            Some(_) => Verdict::Unchecked,
+            None => state.judge.verdict(),
+        };
+        if verdict != self.verdict() {
+            let was = self.verdict.send_replace(verdict);
+            match verdict.explanation() {
+                Some(why) if verdict == Verdict::Unchecked => tracing::warn!("{why}"),
+                Some(why) => tracing::error!("{why}"),
+                None => tracing::info!(?was, "watches and pages are served from revisions again"),
+            }
+        }
+        result
+    }
+}
+
+impl State {
+    /// Notes what a probe has shown, and says whether its server is new and has to be read first.
+    fn meet(&mut self, server: &Server, probe: Probe, answer: &Answer) -> bool {
+        // Otherwise that revision may be the new history's own.
+        if self.unchecked.is_none() {
+            self.judge.saw(probe.known.0);
+        }
+        if answer.is_replaced || answer.identity != probe.identity {
+            self.round += 1;
+            self.judged.clear();
+            if server.has_lost_writes(probe) {
+                self.judge.saw_lost_writes();
+            }
+        }
+        self.unchecked != Some(server.id) && !self.judged.contains(&server.id)
+    }
+
+    fn would_raise_alarm(&self, reading: &Reading) -> bool {
+        let mut trial = self.judge.clone();
+        trial.judge(reading);
+        ![Verdict::Trusted, self.judge.verdict()].contains(&trial.verdict())
+    }
+
+    /// Has a reading judged that began in `round`, and returns the note to write.
+    fn take_reading(&mut self, round: u64, server: ServerId, reading: &Reading) -> Option<Note> {
+        // One that another has overtaken would look like a step back.
+        if round != self.round {
+            return None;
+        }
+        self.round += 1;
+        self.unchecked.take_if(|it| *it == server);
+        self.judged.retain(|it| *it != server);
+        if self.judged.len() == REMEMBERED_SERVERS {
+            self.judged.pop_front();
+        }
+        self.judged.push_back(server);
+        let was = self.judge.verdict();
+        let note = self.judge.judge(reading);
+        if self.judge.verdict() != was {
+            self.must_start_over = self.judge.verdict() == Verdict::Reused;
+            self.next_write = None;
+        }
+        note.filter(|_| self.next_write.is_none_or(|it| it <= Instant::now()))
+    }
+}

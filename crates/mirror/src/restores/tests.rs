@@ -1,0 +1,250 @@
+//! The judge against a model of etcd.
+
+use super::Verdict::{Reused, Trusted, Unexplained};
+use super::{Judge, Mark, Note, Reading, Verdict};
+
+const BUMP: i64 = 1_000_000_000;
+
+#[derive(Clone, Copy)]
+struct Etcd {
+    cluster_id: u64,
+    raft_index: i64,
+    revision: i64,
+    note: Option<Note>,
+    caches_may_write: bool,
+}
+
+impl Etcd {
+    /// One that has taken 1,000 writes.
+    fn new() -> Self {
+        Self {
+            cluster_id: 1,
+            raft_index: 1004,
+            revision: 1001,
+            note: None,
+            caches_may_write: true,
+        }
+    }
+
+    fn write(&mut self, times: i64) {
+        (self.raft_index, self.revision) = (self.raft_index + times, self.revision + times);
+    }
+
+    fn restored(self, bump: i64) -> Self {
+        Self {
+            raft_index: 3,
+            revision: self.revision + bump,
+            ..self
+        }
+    }
+
+    fn reading(&self) -> Reading {
+        Reading {
+            note: self.note,
+            revision: self.revision,
+            mark: Mark {
+                cluster_id: self.cluster_id,
+                raft_index: self.raft_index,
+                revision: self.revision,
+            },
+        }
+    }
+
+    fn judged_by(&mut self, cache: &mut Judge) -> Verdict {
+        if let Some(note) = cache
+            .judge(&self.reading())
+            .filter(|_| self.caches_may_write)
+        {
+            self.note = Some(note);
+            self.write(1);
+        }
+        cache.verdict()
+    }
+
+    fn judged_by_new_cache(&mut self) -> Verdict {
+        self.judged_by(&mut Judge::default())
+    }
+
+    fn accept(&mut self) {
+        self.note = Some(self.reading().acceptance());
+        self.write(1);
+    }
+}
+
+/// A backup of an etcd that has a note, and a cache that has seen 500 writes more.
+fn backup_and_cache() -> (Etcd, Judge) {
+    let (mut etcd, mut cache) = (Etcd::new(), Judge::default());
+    etcd.judged_by(&mut cache);
+    let backup = etcd;
+    etcd.write(500);
+    assert_eq!(etcd.judged_by(&mut cache), Trusted);
+    (backup, cache)
+}
+
+#[test]
+fn one_log_raises_no_alarm_and_its_note_is_renewed_only_now_and_then() {
+    let (mut etcd, mut cache, mut notes) = (Etcd::new(), Judge::default(), Vec::new());
+    for round in 0..250 {
+        etcd.write(1000 * (round % 3));
+        etcd.raft_index += round % 2;
+        assert_eq!(etcd.judged_by(&mut cache), Trusted);
+        assert_eq!(etcd.judged_by_new_cache(), Trusted);
+        notes.push(etcd.note);
+    }
+    notes.dedup();
+    assert_eq!(notes.len(), 3);
+}
+
+#[test]
+fn a_member_that_lacks_only_entries_without_a_revision_raises_none() {
+    let (mut etcd, mut cache) = (Etcd::new(), Judge::default());
+    etcd.judged_by(&mut cache);
+    let mut lagging = etcd;
+    etcd.raft_index += 50;
+    etcd.judged_by(&mut cache);
+    assert_eq!(lagging.judged_by(&mut cache), Trusted);
+}
+
+#[test]
+fn a_cache_that_starts_later_notices_and_its_record_outlasts_the_evidence() {
+    let mut etcd = backup_and_cache().0.restored(0);
+    etcd.write(5000);
+    assert_eq!(etcd.judged_by_new_cache(), Reused);
+    etcd.raft_index += 1_000_000;
+    assert_eq!(etcd.judged_by_new_cache(), Reused);
+}
+
+#[test]
+fn only_a_bump_as_large_as_the_manuals_is_proper() {
+    for (bump, verdict) in [(0, Reused), (1_000_000, Reused), (BUMP, Trusted)] {
+        for is_running_cache_first in [true, false] {
+            let (backup, running) = backup_and_cache();
+            let (mut etcd, mut caches) = (backup.restored(bump), [running, Judge::default()]);
+            caches.rotate_left(usize::from(!is_running_cache_first));
+            for turn in 0..4 {
+                assert_eq!(etcd.judged_by(&mut caches[turn % 2]), verdict, "{bump}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_acceptance_or_a_proper_restore_ends_the_refusal_for_every_cache() {
+    for ending in [Etcd::accept, |it: &mut Etcd| *it = it.restored(BUMP)] {
+        let (backup, mut running) = backup_and_cache();
+        let mut etcd = backup.restored(0);
+        assert_eq!(etcd.judged_by(&mut running), Reused);
+        ending(&mut etcd);
+        assert_eq!(etcd.judged_by_new_cache(), Trusted);
+        assert_eq!(etcd.judged_by(&mut running), Trusted);
+    }
+}
+
+#[test]
+fn a_cache_that_slept_through_a_restore_and_its_acceptance_raises_no_new_alarm() {
+    let (backup, mut sleeper) = backup_and_cache();
+    let mut etcd = backup.restored(0);
+    etcd.accept();
+    sleeper.saw_lost_writes();
+    assert_eq!(etcd.judged_by(&mut sleeper), Trusted);
+}
+
+#[test]
+fn an_acceptance_in_the_backup_does_not_cover_its_restore() {
+    let mut etcd = Etcd::new();
+    etcd.accept();
+    assert_eq!(etcd.restored(0).judged_by_new_cache(), Reused);
+}
+
+#[test]
+fn a_running_cache_tells_the_others_what_only_it_can_notice() {
+    let (backup, mut running) = backup_and_cache();
+    let mut first = backup.restored(BUMP);
+    first.write(10);
+    assert_eq!(first.judged_by(&mut running), Trusted);
+    let mut with_other_writes = backup;
+    with_other_writes.write(5000);
+    let mut comparer = backup_and_cache().1;
+    comparer.saw_lost_writes();
+    for (mut etcd, mut witness) in [
+        (backup, backup_and_cache().1),
+        (with_other_writes, comparer),
+        (backup.restored(BUMP), running),
+    ] {
+        let mut later = Judge::default();
+        assert_eq!(etcd.judged_by(&mut later), Trusted);
+        assert_eq!(etcd.judged_by(&mut witness), Reused);
+        assert_eq!(etcd.judged_by(&mut later), Reused);
+    }
+}
+
+#[test]
+fn a_restore_shows_although_the_cache_has_seen_nothing_after_the_backup() {
+    let (mut etcd, mut cache) = (Etcd::new(), Judge::default());
+    etcd.caches_may_write = false;
+    etcd.judged_by(&mut cache);
+    let mut etcd = etcd.restored(0);
+    etcd.judged_by(&mut cache);
+    etcd.write(1);
+    assert_eq!(etcd.judged_by(&mut cache), Reused);
+}
+
+#[test]
+fn caches_that_cannot_write_come_to_the_same_verdict_and_keep_it() {
+    for (bump, verdict) in [(0, Reused), (BUMP, Trusted)] {
+        let (backup, mut running) = backup_and_cache();
+        let mut etcd = backup.restored(bump);
+        etcd.caches_may_write = false;
+        for _ in 0..3 {
+            assert_eq!(etcd.judged_by(&mut running), verdict);
+            assert_eq!(etcd.judged_by_new_cache(), verdict);
+            etcd.write(7);
+        }
+        etcd.accept();
+        assert_eq!(etcd.judged_by(&mut running), Trusted);
+    }
+}
+
+#[test]
+fn a_note_that_nobody_renews_proves_no_bump() {
+    let mut etcd = Etcd::new();
+    etcd.accept();
+    etcd.write(BUMP);
+    assert_eq!(etcd.restored(0).judged_by_new_cache(), Reused);
+}
+
+#[test]
+fn a_restore_from_before_the_first_note_waits_for_the_operator_or_a_witness() {
+    for (bump, verdict) in [(0, Reused), (BUMP, Trusted)] {
+        let (mut etcd, mut later) = (Etcd::new().restored(bump), Judge::default());
+        for _ in 0..2 {
+            assert_eq!(etcd.judged_by(&mut later), Unexplained);
+        }
+        let mut accepted = etcd;
+        accepted.accept();
+        assert_eq!(accepted.judged_by(&mut later.clone()), Trusted);
+        assert_eq!(etcd.judged_by(&mut backup_and_cache().1), verdict);
+        assert_eq!(etcd.judged_by(&mut later), verdict);
+    }
+}
+
+#[test]
+fn another_cluster_with_a_copy_of_the_note_reuses_revisions() {
+    let mut copy = backup_and_cache().0;
+    copy.cluster_id = 2;
+    copy.write(100);
+    assert_eq!(copy.judged_by_new_cache(), Reused);
+}
+
+#[test]
+fn after_the_store_an_export_is_trusted_and_the_old_etcd_is_not() {
+    let clock = 1_800_000_000_000_000;
+    let (mut old, mut cache) = backup_and_cache();
+    cache.saw_store(9, clock);
+    let mut exported = Etcd::new().restored(clock);
+    exported.accept();
+    assert_eq!(exported.judged_by(&mut cache.clone()), Trusted);
+    assert_eq!(old.judged_by(&mut cache), Reused);
+    cache.saw_store(9, clock);
+    assert_eq!(cache.verdict(), Trusted);
+}

@@ -1,0 +1,142 @@
+//! An etcd that goes back to an earlier state uses revisions for the second time. Here it goes back to an
+//! older disk, which a running cache notices. compat/suite restores real etcd, which any cache notices.
+
+use serde_json::Value;
+use tidemark_proto::etcdserverpb::RangeRequest;
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+
+/// Puts an older disk under a cache, and writes until a revision of the lost history has been used
+/// again. Returns the revision, and a page's token from then.
+async fn restore_and_pass(cache_arguments: &[&str]) -> (Cluster, i64, String) {
+    let cluster = start_as_if_on_etcd(cache_arguments).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    for name in ["a", "b"] {
+        member.etcd().put_pod(name, "n1").await;
+    }
+    cache.http().names(PODS).await;
+    member.stop().await;
+    let backup = member.copy_disk();
+    member.start();
+    member.ready().await;
+    let (store, mut page) = (member.etcd(), Value::Null);
+    for nth in 0..100 {
+        let lost = pod("lost", "n1").to_string();
+        store.put_eventually(&pod_key("lost"), &lost).await;
+        if nth == 10 || nth == 99 {
+            let listed = eventually("a page", async || {
+                Some(cache.http().get(&format!("{PODS}?limit=1")).await)
+                    .filter(|it| it.status == 200)
+            });
+            let listed = listed.await.json();
+            page = if nth == 10 { listed } else { page };
+        }
+    }
+    member.stop().await;
+    member.restore_disk(&backup);
+    member.start();
+    member.ready().await;
+    until("the restore", async || {
+        let list = cache.http().get(PODS).await;
+        list.status == 200 && !list.text().contains("lost")
+    })
+    .await;
+    let held = revision_of(&page);
+    while member.etcd().put_pod("new", "n1").await < held + 3 {}
+    let token = page["metadata"]["continue"].as_str().unwrap().to_owned();
+    (cluster, held, token)
+}
+
+/// Checks that every kind of request that names `revision` is told "too old".
+async fn assert_refused(cache: &Node, revision: i64) {
+    // Reads on the same connection, of the same keys, prove nothing.
+    let client = cache.patient_client(&cache.etcd_url);
+    for key in [&*pod_key("new"), "/other/a"] {
+        client.list(key).await;
+        let read = RangeRequest {
+            key: key.to_owned().into(),
+            revision,
+            ..Default::default()
+        };
+        let refusal = client.try_range(read).await.unwrap_err();
+        assert!(refusal.message().contains("compacted"), "{refusal}");
+        let response = client.watch(key, revision + 1).await.next().await;
+        assert!(response.compact_revision > revision, "{response:?}");
+    }
+    let watch = format!("{PODS}?watch=true&resourceVersion={revision}");
+    let refusal = cache.http().watch(&watch).await.next().await;
+    assert_eq!(refusal["object"]["code"], 410, "{refusal}");
+    let exact = format!("{PODS}?resourceVersion={revision}&resourceVersionMatch=Exact");
+    assert_eq!(cache.http().get(&exact).await.status, 410);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_served_from_a_revision_until_the_operator_accepts_the_restore() {
+    let (cluster, held, token) = restore_and_pass(&[]).await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let listed = cache.http().get(PODS).await.json();
+    for revision in [held, revision_of(&listed)] {
+        assert_refused(cache, revision).await;
+    }
+    let page = cache.http().get(&format!("{PODS}?continue={token}")).await;
+    assert_eq!(page.status, 410);
+    // A token for the rest of the list would be refused too.
+    assert!(page.json()["metadata"]["continue"].is_null());
+
+    let streamed = "sendInitialEvents=true&resourceVersionMatch=NotOlderThan";
+    let streamed = format!("{PODS}?watch=true&{streamed}&fieldSelector=metadata.name=last");
+    let mut informer = cache
+        .http()
+        .watch(&format!("{streamed}&allowWatchBookmarks=true"))
+        .await;
+    assert_eq!(informer.next().await["type"], "BOOKMARK");
+    let written = cache.etcd().put_pod("last", "n1").await;
+    assert_eq!(name_of(&informer.next().await["object"]), "last");
+
+    let status = tidemark([
+        "status",
+        "--endpoints",
+        &member.url,
+        "--cache-urls",
+        &cache.url,
+    ])
+    .await;
+    for said in [status.stdout + &status.stderr, cache.log()] {
+        assert!(said.contains("tidemark accept-restore"), "{said}");
+    }
+    assert_eq!(cache.metric("tidemark_cache_revisions_refused").await, 1.0);
+
+    accept_restore(&cluster).await;
+    let watch = format!("{PODS}?watch=true&resourceVersion={}", written - 1);
+    let event = cache.http().watch(&watch).await.next().await;
+    assert_eq!(name_of(&event["object"]), "last");
+    let mut other = cache.etcd().watch("/other/", written + 1).await;
+    cache.etcd().put("/other/a", "").await;
+    assert_eq!(other.events(1).await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revision_that_has_left_the_window_is_not_passed_on() {
+    let (cluster, held, _) = restore_and_pass(&["--window-age=1s"]).await;
+    let cache = &cluster.caches[0];
+    until("the window to move on", async || {
+        cache.metric("tidemark_cache_window_floor").await > held as f64
+    })
+    .await;
+    assert_refused(cache, held).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_refusal_holds_at_a_cache_that_starts_later_and_at_one_behind_it() {
+    let (mut cluster, held, _) = restore_and_pass(&[]).await;
+    cluster.caches[0].restart().await;
+    let upstream = cluster.caches[0].etcd_url.clone();
+    cluster.add_cache(&upstream, &[]).start();
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        assert_refused(cache, held).await;
+    }
+    accept_restore(&cluster).await;
+}
