@@ -62,6 +62,16 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses watches from a revision, because etcd was restored; restore it with --bump-revision, or run `tidemark accept-restore`"}
+      - alert: TidemarkCollectionsRefused
+        expr: tidemark_cache_collections_refused > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses its prefix or lacks its record of collections; tidemark status says which tidemark collections command ends that"}
+      - alert: TidemarkCollectionsDiffer
+        expr: tidemark_cache_collections_differ > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The --collections of {{ $labels.instance }} differ from the store's; run tidemark collections apply, or restart it without them"}
       - alert: TidemarkUnreadableValues
         expr: tidemark_cache_malformed_values + tidemark_cache_foreign_values > 0
         labels: {severity: page}

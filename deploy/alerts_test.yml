@@ -83,6 +83,25 @@ tests:
           - exp_labels: {severity: page, instance: upgraded}
             exp_annotations: {summary: "upgraded refuses a member of a release before 0.5.0, which `tidemark status` names; restart that one with this release"}
 
+  - name: A refused prefix pages soon, and another file is given the time of a rollout
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_cache_collections_refused{instance="second"}', values: "1x20"}
+      - {series: 'tidemark_cache_collections_refused{instance="first"}', values: "0x20"}
+      - {series: 'tidemark_cache_collections_differ{instance="forgotten"}', values: "1x20"}
+      - {series: 'tidemark_cache_collections_differ{instance="next"}', values: "0x10 1x9"}
+    alert_rule_test:
+      - alertname: TidemarkCollectionsRefused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: second}
+            exp_annotations: {summary: second refuses its prefix or lacks its record of collections; tidemark status says which tidemark collections command ends that}
+      - alertname: TidemarkCollectionsDiffer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: forgotten}
+            exp_annotations: {summary: "The --collections of forgotten differ from the store's; run tidemark collections apply, or restart it without them"}
+
   - name: StrayMember ignores the moment in which a restore is voted on
     interval: 30s
     input_series:

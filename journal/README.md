@@ -33,6 +33,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |
 | [edges-in-trouble](edges-in-trouble.md) | Keeping one slice, one index or one full cache from stopping an edge |
 | [prefix-check](prefix-check.md) | Telling a mistyped prefix from an empty one |
+| [definitions-in-the-feed](definitions-in-the-feed.md) | One record of collections under the prefix, in place of leases between caches |
 | [wide-reads](wide-reads.md) | What an edge does with a controller |
 | [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
 | [trust](trust.md) | Trusting members and contents, and not addresses and connections |

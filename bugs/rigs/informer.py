@@ -3,8 +3,28 @@
 from __future__ import annotations
 
 import json
+import subprocess
 
-from alone import get, need
+from alone import TIDEMARK, Rig, get, need, url
+
+
+def change_record(rig: Rig, *words: str) -> bool:
+    """Runs `tidemark collections`, and says whether the store took the change.
+
+    A build before 0.6.0 has no such command and needs none, since each of its caches goes by its own flags.
+    """
+    argv = [str(TIDEMARK), "collections", *words, "--endpoints", url(*rig.stores)]
+    done = subprocess.run(argv, cwd=rig.dir, capture_output=True, text=True, timeout=60)
+    print(done.stdout + done.stderr, end="")
+    return done.returncode == 0 or "unrecognized subcommand" in done.stderr
+
+
+def apply(rig: Rig, file: str) -> None:
+    need(change_record(rig, "apply", file), f"{file} was not applied")
+
+
+def move(rig: Rig, old: str, new: str) -> None:
+    need(change_record(rig, "move", "--from", old, "--to", new), f"the clients were not moved to {new}")
 
 
 def listed(port: int, path: str) -> tuple[set[str], str] | None:

@@ -8,7 +8,7 @@ from __future__ import annotations
 import struct
 
 from alone import *
-from informer import faults_of_resume, listed
+from informer import apply, faults_of_resume, listed
 
 LIBRARY = """
 #define _GNU_SOURCE
@@ -50,10 +50,12 @@ def change_definition_while_stopped(rig: Rig, clocks: list[int]) -> list[str]:
     old.send_signal(signal.SIGSTOP)
     time.sleep(0.1)
     stopped = time.monotonic_ns()
+    apply(rig, "status.toml")
     rig.cache(FULL2, "--collections", "status.toml")
     time.sleep(1.2)
     with open(rig.dir / "lost", "r+b") as lost:
         for clock in clocks * (os.environ.get("CONTROL") != "1"):
             os.pwrite(lost.fileno(), struct.pack("q", time.monotonic_ns() - stopped), 8 * clock)
     old.send_signal(signal.SIGCONT)
-    return faults_of_resume("after the wake", FULL2, TASKS, listed(FULL, TASKS))
+    stale, fresh = listed(FULL, TASKS + "&resourceVersion=0"), listed(FULL, TASKS)
+    return faults_of_resume("from a stale list", FULL2, TASKS, stale) + faults_of_resume("after the wake", FULL2, TASKS, fresh)

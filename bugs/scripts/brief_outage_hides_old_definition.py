@@ -1,12 +1,13 @@
 """A client that lists and then only watches ends up with what a new list gives, or is told "too old" (collections.md: Changing a definition).
 
-A declaration is removed, and the caches are restarted in turn. A client lists at the old cache after the new one has started. The old one
+A declaration is removed. A client lists just before that, at the old cache, after one with no file has started. The old one
 stops, and the client resumes at the new one while the store pauses for 2 s, as in an election. CONTROL=1: the store does not pause.
 """
 
 import threading
 
 from alone import *
+from informer import apply
 
 PATH = "/api/v1/configmaps?"
 
@@ -27,6 +28,8 @@ def check(rig):
     rig.cache(FULL2)
     rig.put("/registry/pods/a/any", pod("any"))
     names, revision = listed(FULL)
+    (rig.dir / "kinds.toml").write_text("")
+    apply(rig, "kinds.toml")
     old.terminate()
     old.wait()
     if os.environ.get("CONTROL") != "1":

@@ -1,12 +1,13 @@
 """A watch that goes on from before a change of its collection's definition gets 410 (docs/collections.md, Changing a definition).
 
-A declaration that changed pods is taken out of --collections, and the cache restarts. The store is paused for 2 s at that start,
+A declaration that changed pods is taken out of the collections, and the cache restarts. The store is paused for 2 s at that start,
 and 150 clients resume within 3 s. `--commit-delay 50ms` stands for a disk that is not instant. CONTROL=1: the store is not paused.
 """
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from alone import *
+from informer import apply
 
 PODS = "/api/v1/pods"
 
@@ -28,6 +29,8 @@ def check(rig):
     need(names == {"old"}, f"the first list has {names}")
     cache.terminate()
     cache.wait()
+    (rig.dir / "kinds.toml").write_text("")
+    apply(rig, "kinds.toml")
     if os.environ.get("CONTROL") != "1":
         store.send_signal(signal.SIGSTOP)
         threading.Timer(2, store.send_signal, [signal.SIGCONT]).start()

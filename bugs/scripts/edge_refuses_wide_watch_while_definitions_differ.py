@@ -1,4 +1,4 @@
-"""Right: while caches with two definitions run, the watches concerned go on "from a list on the same connection".
+"""Right: while caches with two files run, a watch goes on from a list.
 
 The operator changes a field's path, and has restarted the full cache but not yet another. A client lists at an edge, which passes the
 read on, and watches from that list on the same connection. CONTROL=1 gives the edge room for the kind, so that it answers itself.
@@ -10,6 +10,7 @@ import time
 
 from alone import EDGE
 from etcdrig import *
+from informer import apply
 
 TASKS = "/apis/e.com/v1/tasks?fieldSelector=spec.queue%3Dfast"
 
@@ -26,6 +27,7 @@ def check(rig):
         spec = {"old": "slow", "new": "slow", "pad": os.urandom(100_000).hex()}
         Kv(STORE).put(f"/registry/e.com/tasks/d/t{i}", json.dumps({"metadata": {"name": f"t{i}"}, "spec": spec}))
     rig.cache(FULL2, *declare(rig, "old"))
+    apply(rig, declare(rig, "new")[1])
     rig.cache(FULL, *declare(rig, "new"))
     room = "1GiB" if os.environ.get("CONTROL") == "1" else "1MiB"
     rig.cache(EDGE, *declare(rig, "new"), "--edge", "--full-caches", url(FULL), "--slice-bytes", room)

@@ -1,14 +1,14 @@
 """A client that lists and then only watches ends up with what a new list gives, or is told "too old" (collections.md: Changing a definition).
 
-The store reaches its quota while the caches are restarted in turn with another path for a field. Their counts in the record cannot grow from
-9 to 10, but a write that drops the other's meaning is shorter, and is taken. The dropped cache goes on sending bookmarks to its open watch.
-It is stopped, and the client resumes at the other. CONTROL=1: the store has room.
+The store reaches its quota just after a field has been given another path. One cache has an open watch from before that. It is stopped,
+and its client resumes at the other. CONTROL=1: the store has room.
 """
 
 import threading
 
 from alone import *
 from etcdrig import Kv
+from informer import apply
 
 KIND = '[[collection]]\ngroup = "example.com"\nversion = "v1"\nkind = "Task"\nplural = "tasks"\nowner = "host"\npaths = {{ host = "{}.host" }}\n'
 PATH = "/apis/example.com/v1/tasks?fieldSelector=host=n1"
@@ -54,6 +54,7 @@ def check(rig):
         rig.put(f"/registry/example.com/tasks/a/{name}", json.dumps({"spec": {"host": spec}, "status": {"host": status}}))
     caches = {FULL: rig.cache(FULL, "--collections", "spec.toml")}
     clients = {FULL: Client(FULL)}
+    apply(rig, "status.toml")
     caches[FULL2] = rig.cache(FULL2, "--collections", "status.toml")
     clients[FULL2] = Client(FULL2)
     kv, size, number = Kv(STORE), 1 << 18, 0
@@ -63,7 +64,6 @@ def check(rig):
     while not os.environ.get("CONTROL") and kv.call("KV/Put", f1="/f/1", f2=b"x" + kv.call("KV/Range", f1="/f/1").each(2)[0][5]):
         pass
     until(lambda: any(get(port, PATH)[0] == 429 for port in caches), 25, 0.2)
-    print(" ", kv.call("KV/Range", f1="tidemark_definitions1_registry").each(2)[0][5].decode()[-150:])
     left, kept = (FULL2, FULL) if get(FULL2, PATH)[0] == 429 else (FULL, FULL2)
     time.sleep(1)
     caches[left].terminate()

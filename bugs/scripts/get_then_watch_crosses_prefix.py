@@ -5,7 +5,7 @@ CONTROL=1: the change is made by --collections instead of --prefix.
 """
 
 from alone import *
-from informer import faults_of_resume, listed
+from informer import apply, faults_of_resume, listed, move
 
 WEB = "/api/v1/namespaces/a/pods?fieldSelector=metadata.name=web"
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -18,6 +18,7 @@ def check(rig):
     (rig.dir / "moved.toml").write_text('[[collection]]\nplural = "pods"\nprefix = "moved"\n')
     rig.cache(FULL)
     need(listed(FULL, WEB), "the first list was refused")
+    apply(rig, "moved.toml") if CONTROL else move(rig, "/registry/", "/moved/")
     rig.cache(FULL2, *(("--collections", "moved.toml") if CONTROL else ("--prefix", "/moved/")))
     time.sleep(7)
     status, body = get(FULL2, "/api/v1/namespaces/a/pods/web")

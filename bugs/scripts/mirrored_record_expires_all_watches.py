@@ -2,7 +2,7 @@
 
 A cache with --prefix /blue/ and no --tenant serves from etcd. The operator moves to a new etcd with `etcdctl make-mirror`, and restarts the cache there.
 That etcd uses the old one's revisions again, so the cache must refuse them until `tidemark accept-restore`.
-CONTROL=1: the copy of the key tidemark_definitions1_registry is deleted in the new etcd.
+CONTROL=1: the copy of the key /blue/tidemark%collections is deleted in the new etcd.
 """
 
 import time
@@ -29,7 +29,7 @@ def check(rig):
     time.sleep(1)
     rig.kill(mirror)
     if os.environ.get("CONTROL") == "1":
-        etcdctl(new, "del", "tidemark_definitions1_registry")
+        etcdctl(new, "del", "/blue/tidemark%collections")
     rig.stores = [new]
     rig.cache(FULL, "--prefix", "/blue/")
     accept_restore(rig, FULL)
@@ -39,7 +39,7 @@ def check(rig):
         body = get(FULL, f"{PODS}&watch=1&timeoutSeconds=1&resourceVersion={listed(FULL, PODS)[1]}")[1]
         refused += [json.loads(body)["object"]["message"]] if b'"ERROR"' in body else []
         time.sleep(2)
-    print(etcdctl(new, "get", "tidemark_definitions1_registry").stdout[:200])
+    print(etcdctl(new, "get", "/blue/tidemark%collections").stdout[:200])
     return [f"{len(refused)} of 5 watches from a fresh list fail: {refused[-1]}"] if refused else []
 
 

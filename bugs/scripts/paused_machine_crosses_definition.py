@@ -1,6 +1,6 @@
 """A client that lists and then only watches ends up with what a new list gives, or is refused.
 
-One cache's virtual machine is paused while another cache starts with a new --collections, and all its clocks stop.
+One cache's virtual machine is paused while the collections are changed, and all its clocks stop.
 CONTROL=1: they run on.
 """
 

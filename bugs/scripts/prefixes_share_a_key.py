@@ -12,7 +12,7 @@ MAPS = f"{DEFAULT}/configmaps"
 def check(rig):
     def start_and_list(prefix, gate):
         rig.api_flags = f"--etcd-prefix={prefix}", f"--feature-gates=MaxUnavailableStatefulSet={gate}"
-        rig.cache_flags = "--prefix", prefix
+        rig.cache_flags = "--prefix", prefix, "--tenant", prefix
         rig.start_api()
         rig.grant_cache_rights()
         rig.start_cache()

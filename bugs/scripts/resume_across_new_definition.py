@@ -1,6 +1,6 @@
 """A client that lists and then only watches ends up with what a new list gives, or is told "too old".
 
-The caches restart with a changed --collections file between the list and the resume. Cases (all by default):
+A changed file is applied, and the caches restart with it, between the list and the resume. Cases (all by default):
   paths     the owner field has moved within the object
   defaults  a field has got a default
   prefix    the kind's keys lie elsewhere
@@ -8,6 +8,7 @@ CONTROL=1: the file stays the same.
 """
 
 from alone import *
+from informer import apply
 
 KIND = (
     '[[collection]]\ngroup = "example.com"\nversion = "v1"\nkind = "Task"\nplural = "{0}"\nowner = "host"\nselectable = ["status.done"]\n'
@@ -36,6 +37,7 @@ def check(rig):
 
     def start(text):
         (rig.dir / "kinds.toml").write_text("".join((KIND + text(case)).format(case) for case in cases))
+        apply(rig, "kinds.toml")
         return [rig.cache(FULL, "--collections", "kinds.toml"), rig.cache(EDGE, "--collections", "kinds.toml", "--edge")]
 
     rig.store()

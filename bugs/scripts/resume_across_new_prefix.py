@@ -1,10 +1,10 @@
 """A client that lists and then only watches ends up with what a new list gives, or is told "too old". So does one that reads pages.
 
-The caches restart in turn with another --prefix, and then go back. CONTROL=1: the prefix stays the same.
+The clients are moved to another prefix, the caches restart in turn with it, and then all go back. CONTROL=1: the prefix stays the same.
 """
 
 from alone import *
-from informer import faults_of_resume, listed
+from informer import faults_of_resume, listed, move
 
 PODS = "/api/v1/pods?fieldSelector=spec.nodeName=n1"
 NEW = "/registry/" if os.environ.get("CONTROL") == "1" else "/moved/"
@@ -19,6 +19,8 @@ def check(rig):
     need(before, "the first list was refused")
 
     rig.kill(full)
+    if NEW != "/registry/":
+        move(rig, "/registry/", NEW)
     full = rig.cache(FULL, "--prefix", NEW)
     faults = faults_of_resume("from before the change", FULL, PODS, before)
     status, body = get(FULL, f"{PODS}&limit=1&continue={token}")
@@ -29,7 +31,10 @@ def check(rig):
     faults += faults_of_resume("from an edge that has not restarted yet", FULL, PODS, listed(EDGE, PODS))
 
     moved = listed(FULL, PODS)
+    need(moved, "the new prefix is not served")
     rig.kill(full, edge)
+    if NEW != "/registry/":
+        move(rig, NEW, "/registry/")
     rig.cache(EDGE, "--edge")
     return faults + faults_of_resume("after the change was undone", EDGE, PODS, moved)
 

@@ -1,6 +1,6 @@
 """A client that lists and then only watches ends up with what a new list gives, or is refused.
 
-One cache's machine is suspended while another cache starts with a new --collections. Its monotonic clock stops, as Linux's does.
+One cache's machine is suspended while the collections are changed. Its monotonic clock stops, as Linux's does.
 CONTROL=1: the clock runs on.
 """
 

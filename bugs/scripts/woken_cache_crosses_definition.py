@@ -1,10 +1,11 @@
 """A client that lists and then only watches ends up with what a new list gives, or is told "too old" (collections.md: Changing a definition).
 
-The caches are restarted in turn with another path for a field. One with the old file is paused while the first new one starts.
+A field is given another path. A cache with the old file is paused meanwhile, and while one with the new file starts.
 It wakes and serves a consistent list, and the client then watches from that at the new cache. CONTROL=1: it is not paused.
 """
 
 from alone import *
+from informer import apply
 
 KIND = '[[collection]]\ngroup = "example.com"\nversion = "v1"\nkind = "Task"\nplural = "tasks"\nowner = "host"\npaths = {{ host = "{}.host" }}\n'
 PATH = "/apis/example.com/v1/tasks?fieldSelector=host=n1"
@@ -27,6 +28,7 @@ def check(rig):
     listed(FULL)
     if os.environ.get("CONTROL") != "1":
         old.send_signal(signal.SIGSTOP)
+    apply(rig, "status.toml")
     rig.cache(FULL2, "--collections", "status.toml")
     listed(FULL2)
     time.sleep(1.2)

@@ -147,8 +147,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch resumed across a change of `--prefix`](resume_across_new_prefix.md)
 - [A watch resumed across a change of definition that could not be recorded](unrecorded_definition_resumes.md)
 - [A cache whose machine was suspended served under a definition that had been dropped](suspended_cache_crosses_definition.md)
-- [A cache whose clocks all stopped serves under a definition that has been dropped](paused_machine_crosses_definition.md) (**open**)
-- [In front of kube-apiserver, a watch resumes across a change of `--etcd-prefix`](gateway_resumes_across_new_prefix.md) (**open**)
+- [A cache whose clocks all stopped serves under a definition that has been dropped](paused_machine_crosses_definition.md)
+- [In front of kube-apiserver, a watch resumes across a change of `--etcd-prefix`](gateway_resumes_across_new_prefix.md)
 - [A watch from a get's revision crossed a change of `--prefix`](get_then_watch_crosses_prefix.md)
 - [After a restore, a cache served under a definition that the others no longer knew](restore_hides_second_definition.md)
 - [A watch resumes across the upgrade although the same file now selects otherwise](upgrade_resumes_across_new_selection.md)

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** A declaration was removed in a rolling restart, and the store paused for 2 s as the clients moved to the new cache. They resumed with no 410, and kept the wrong objects, in 3 of 3 runs.

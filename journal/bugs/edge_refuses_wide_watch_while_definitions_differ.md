@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of the operator's tools. The guard against [a resume across a new definition](resume_across_new_definition.md) had brought the bug, and no release has it.
 
 **How it showed.** During a change of `--collections`, a client listed at an edge, which passed the read on. Its watch from that list, on the same connection, got 410 every time, and so did later pages.

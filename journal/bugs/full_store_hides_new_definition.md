@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed** The store was at its quota while a cache restarted with another path for a field. A watch resumed across that with no 410.

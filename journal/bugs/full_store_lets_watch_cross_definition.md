@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of [the lease on the record of definitions](woken_cache_crosses_definition.md).
 
 **How it showed.** The store filled up while two definitions were in use. One cache's count could not grow from 9 to 10, but the other's shorter write, which dropped it, was taken. The dropped cache went on sending bookmarks, and its client resumed at the other with no 410, in 3 of 3 runs.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** In a rolling change of `--prefix`, a client got one pod at the restarted cache, which had served no list or watch. It watched that name from the pod's `resourceVersion` at an old cache, and got neither 410 nor `DELETED`, although a list there lacks the pod.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** On an empty store, a cache with a mistyped `--prefix` answered one list. After the first object it was unready and refused every read, but every resume at the healthy cache got 410 for as long as it ran.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of upgrades, by reading.
 
 **How it showed.** Two caches had different files, and the store was restored from a backup whose [record](resume_across_new_definition.md) had only the first. A client listed at the second and resumed at the first with no 410, in 3 of 3 runs.

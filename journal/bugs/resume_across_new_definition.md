@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of declared kinds.
 
 **How it showed** A client listed, the caches restarted with other `paths`, `defaults` or `prefix`, and the client resumed with no 410. It kept

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** the model that wrote [the record of definitions](resume_across_new_definition.md), which left this gap.
 
 **How it showed.** Caches restarted with another `--prefix`. A client resumed with no 410, and kept the objects of the old prefix. It also happened in a rolling restart, and on the way back. A continue token never crossed, because it holds a key under the old prefix.

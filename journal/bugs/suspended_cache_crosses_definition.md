@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** the model that wrote [the lease on the record of definitions](woken_cache_crosses_definition.md), which left this gap.
 
 **How it showed.** A cache was stopped together with its monotonic clock while another started with a new file. A client listed at it as it woke, resumed at the other with no 410, and kept the wrong objects. The script stops the clock with a preloaded library, and suspends no real machine.

@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** Caches with `--tenant /team/a/` and `--tenant /team_a/` declared the same kind. They disputed it for good, and each resume got 410.

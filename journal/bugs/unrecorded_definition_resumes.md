@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** the model that fixed [the same on a full store](full_store_hides_new_definition.md), which left this gap.
 
 **How it showed.** On a full store, two caches started with different definitions of a new kind, and a client resumed from one at the other. Where etcd denied the caches the record, a client resumed across a removed declaration, also if only the second cache was denied.

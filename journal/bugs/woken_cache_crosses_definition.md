@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+The fix and the tests below have since been replaced by [one record in the feed](../definitions-in-the-feed.md), and the script follows that.
+
 **Found by** a model tester of this release's fixes.
 
 **How it showed.** A cache with the old file was paused while the first new one started. A client listed at it as it woke, resumed at the new one with no 410, and kept a deleted object, in 2 of 2 runs.

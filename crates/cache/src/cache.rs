@@ -76,14 +76,12 @@ impl Cache {
             http: Arc::new(http),
         });
         let (housekeeping, advancing) = (cache.clone().keep_house(), cache.http.clone().advance());
-        let comparing = cache.http.clone().follow_definitions();
         let scheduling = cache.http.scheduler.clone().run();
         let upkeep = async {
             // Dropping the set stops them.
             let mut tasks = JoinSet::new();
             tasks.spawn(housekeeping);
             tasks.spawn(advancing);
-            tasks.spawn(comparing);
             tasks.spawn(scheduling);
             following.await
         };

@@ -90,6 +90,16 @@ impl Collector for Exporter {
                 &gauge(usize::from(now.revisions != Verdict::Trusted)),
             ),
             (
+                "collections_refused",
+                "1 if reads are refused for a second or moved prefix, or for want of a usable record of collections.",
+                &gauge(now.collections_refused.is_some().into()),
+            ),
+            (
+                "collections_differ",
+                "1 if --collections declares something else than the store's record.",
+                &gauge(now.collections_differ.is_some().into()),
+            ),
+            (
                 "live_bytes",
                 "Memory of the current state.",
                 &gauge(now.live_bytes),

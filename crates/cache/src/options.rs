@@ -32,7 +32,7 @@ pub struct Options {
     // cache's handshakes in seconds. See journal/moving-watchers.md.
     #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub shutdown_watch_termination_grace_period: Duration,
-    /// A TOML file that declares further collections and indexes
+    /// A TOML file that declares further collections and indexes, if the store has no record of them yet
     #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
     pub collections: Option<PathBuf>,
     /// How the cache behaves.
@@ -87,12 +87,6 @@ pub struct Settings {
     /// What it copies, and from where.
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
-    /// The first --prefix of this cache's tenant. Caches that share it serve the same clients, so
-    /// no watch resumes from one --prefix of theirs at another
-    // Nothing else tells a second tenant from a change of --prefix, so without it a cache takes every
-    // other prefix for a change. See journal/bugs/resume_across_new_prefix.md.
-    #[arg(long, default_value = "/registry/", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
-    pub tenant: String,
     /// The HTTP addresses of the full caches to which an edge passes on the reads that are too wide for it
     // It lets an edge answer a controller without copying the collection: the largest edge took 405 MB,
     // against 2,021 when it held such reads as slices. It is off because only the operator knows these

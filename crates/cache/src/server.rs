@@ -202,6 +202,11 @@ async fn check_ready(
     if cache.hand_off.is_evacuating() {
         return Err("the cache is sending its watchers to others".to_owned());
     }
+    // etcd's clients need no definitions.
+    let definitions = cache.mirror.definitions();
+    if !cache.http().serves_etcd() || !cache.mirror.has_window() {
+        definitions.check_ready()?;
+    }
     let proof = match cache.mirror.is_filled() {
         true => tokio::time::timeout(READINESS_TIMEOUT, cache.mirror.fresh_view(Need::Changes))
             .await
@@ -215,14 +220,8 @@ async fn check_ready(
     if let (Verdict::Unexplained, Some(why)) = (verdict, verdict.explanation()) {
         return Err(why.to_owned());
     }
-    if cache.http().definitions.hold_up_reads() {
-        return Err("the cache is comparing its collections with those of other caches".to_owned());
-    }
-    // etcd's clients need no definitions.
-    if let Some(why) = cache.http().definitions.denial()
-        && !cache.http().serves_etcd()
-    {
-        return Err(why);
+    if definitions.is_recording() && !cache.mirror.misses_objects() {
+        return Err("the cache is recording its collections in the store".to_owned());
     }
     gateway.map_or(Ok(()), |gateway| gateway.check_ready())
 }

@@ -60,18 +60,8 @@ pub const ADVANCE_GRACE: Duration = Duration::from_millis(20);
 /// After this long a list is answered, or a watch ended, at the revision that it has.
 pub const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
-// Comparing the definitions of collections.
-
-/// How often a cache reads the record of definitions, and says that it still has a disputed one.
-pub const DEFINITIONS_INTERVAL: Duration = Duration::from_secs(1);
-/// A disputed definition that no cache has spoken for in this time is out of use.
-pub const DEFINITIONS_SILENCE: Duration = Duration::from_secs(5);
-/// A cache serves new revisions for this long on one look at the record.
-pub const DEFINITIONS_LEASE: Duration = Duration::from_secs(4);
-/// It looks again when the lease is this old, however long the last look took.
-pub const DEFINITIONS_RENEWAL: Duration = Duration::from_millis(2500);
-pub const DEFINITIONS_TIMEOUT: Duration = Duration::from_secs(5);
-pub const DEFINITIONS_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// The longest that an answer which needs no view waits to hear of the store's collections.
+pub const DEFINITIONS_PATIENCE: Duration = Duration::from_secs(1);
 
 // Sending watchers to other caches.
 
@@ -115,11 +105,6 @@ const _: () = {
     assert!(millis(LONGEST_DRAIN) + millis(ADVANCE_TIMEOUT) < millis(SERVER_DRAIN_TIMEOUT));
     assert!(millis(MIN_SILENT_LIFETIME) < millis(SERVER_DRAIN_TIMEOUT));
     assert!(millis(CLOSING_GRACE) < millis(SERVER_DRAIN_TIMEOUT));
-    // In a dispute, a lease begins one look before the one that earns it.
-    assert!(2 * millis(DEFINITIONS_INTERVAL) < millis(DEFINITIONS_RENEWAL));
-    assert!(millis(DEFINITIONS_RENEWAL) < millis(DEFINITIONS_LEASE));
-    // A cache has stopped serving before others drop its definition, or serve under a new one.
-    assert!(millis(DEFINITIONS_LEASE) < millis(DEFINITIONS_SILENCE));
     // Nearly all of the time is left for the write itself.
     assert!(10 * millis(ADVANCE_GRACE) < millis(ADVANCE_TIMEOUT));
     // A watcher learns of a round only when its bookmark is due, and leaves in the round's second half.

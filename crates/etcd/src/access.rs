@@ -6,7 +6,9 @@ use tidemark_kv::Error;
 use tidemark_kv::secrets::SECRETS;
 use tidemark_net::Caller;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{DeleteRangeRequest, PutRequest, TxnRequest};
+use tidemark_proto::etcdserverpb::{Compare, DeleteRangeRequest, PutRequest, TxnRequest};
+
+use crate::records::RecordWrites;
 
 /// Refuses unless `allowed`.
 pub fn require(allowed: bool) -> Result<(), Error> {
@@ -41,6 +43,7 @@ pub struct Footprint {
     pub writes: bool,
     /// The most values that its answer can hold.
     pub values_returned: usize,
+    pub records: RecordWrites,
 }
 
 impl Footprint {
@@ -52,7 +55,7 @@ impl Footprint {
 
     pub fn of_put(request: &PutRequest) -> Self {
         let mut footprint = Self::default();
-        footprint.add_put(request);
+        footprint.add_put(request, &[]);
         footprint
     }
 
@@ -85,15 +88,17 @@ impl Footprint {
         self.values_returned = self.values_returned.saturating_add(values);
     }
 
-    fn add_put(&mut self, put: &PutRequest) {
+    fn add_put(&mut self, put: &PutRequest, conditions: &[Compare]) {
+        self.records.add_put(put, conditions);
         self.keys.push(KeyRange::key(&put.key));
         self.returns(put.prev_kv.into());
         self.writes = true;
     }
 
     fn add_delete(&mut self, delete: &DeleteRangeRequest) {
-        self.keys
-            .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
+        let keys = KeyRange::from_etcd(&delete.key, &delete.range_end);
+        self.records.add_delete(&keys);
+        self.keys.push(keys);
         self.returns(values_returned(delete.prev_kv, &delete.range_end));
         self.writes = true;
     }
@@ -102,8 +107,12 @@ impl Footprint {
         let compared = request.compare.iter();
         self.keys
             .extend(compared.map(|compare| KeyRange::from_etcd(&compare.key, &compare.range_end)));
-        let operations = request.success.iter().chain(&request.failure);
-        for request in operations.filter_map(|operation| operation.request.as_ref()) {
+        let success = request.success.iter().map(|it| (it, &request.compare[..]));
+        let operations = success.chain(request.failure.iter().map(|it| (it, &[][..])));
+        for (operation, conditions) in operations {
+            let Some(request) = &operation.request else {
+                continue;
+            };
             match request {
                 Request::RequestRange(range) => {
                     let keys = KeyRange::from_etcd(&range.key, &range.range_end);
@@ -113,7 +122,7 @@ impl Footprint {
                     let values = values_returned(!range.count_only, &range.range_end);
                     self.returns(values.clamp(1, limit.unwrap_or(usize::MAX)));
                 }
-                Request::RequestPut(put) => self.add_put(put),
+                Request::RequestPut(put) => self.add_put(put, conditions),
                 Request::RequestDeleteRange(delete) => self.add_delete(delete),
                 Request::RequestTxn(nested) => self.add(nested),
             }

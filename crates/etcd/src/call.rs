@@ -19,6 +19,7 @@ use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 use crate::grpc::{self, Head, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
+use crate::records::RecordWrites;
 use crate::route::{Route, allowed_runs};
 use crate::tally::Tally;
 use crate::unsent::not_serving;
@@ -121,6 +122,16 @@ impl<B: Backend> Call<B> {
             self.tally.concerns(&first.start);
         }
         Ok(())
+    }
+
+    /// Refuses unless the caller may do this to the records of collections.
+    pub fn authorize_records(&self, writes: &RecordWrites) -> Result<(), Status> {
+        let state = || {
+            Some(self.front.view())
+                .filter(|it| it.has_state)
+                .map(|it| it.head.clone())
+        };
+        writes.authorize(&self.peer.caller, &self.front.held, state)
     }
 
     /// Who decides this call now.

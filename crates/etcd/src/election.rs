@@ -17,6 +17,7 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Reply, ResponseWriter};
 use crate::pass_on::{ended, ended_by};
+use crate::records::RecordWrites;
 use crate::waiting_line::{self, Candidate, Changes};
 
 /// The piece in which an Observe stream leaves.
@@ -83,6 +84,7 @@ fn authorize_leader<B: Backend>(
         .clone()
         .ok_or_else(|| Status::unknown(r#""leader" field must be provided"#))?;
     call.authorize(&KeyRange::key(&leader.key))?;
+    call.authorize_records(&RecordWrites::of_key(&leader.key))?;
     let created = TargetUnion::CreateRevision(leader.rev);
     let still_leads = waiting_line::compare(leader.key.clone(), CompareTarget::Create, created);
     Ok((leader, still_leads))

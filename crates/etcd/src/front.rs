@@ -70,7 +70,7 @@ pub struct Front<B> {
     /// learn of one, and must refuse older revisions to the client that asked for it.
     last_compaction: Mutex<(HistoryKey, Revision)>,
     /// The keys that the backend's history holds.
-    held: KeyRange,
+    pub held: KeyRange,
 }
 
 impl<B: Backend> Front<B> {

@@ -9,6 +9,7 @@ use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::Reply;
+use crate::records::RecordWrites;
 use crate::waiting_line::{self, Candidate};
 
 pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
@@ -31,6 +32,7 @@ pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: UnlockRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::key(&request.key))?;
+    call.authorize_records(&RecordWrites::of_key(&request.key))?;
     call.delegate(request, async |store, request| {
         let outcome = waiting_line::run(&*store, [], [waiting_line::delete(request.key)]).await?;
         Ok(UnlockResponse {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::collection::{Collection, CollectionId};
+use crate::collection::{Collection, CollectionId, Denied};
 use crate::declaration::Declaration;
 use crate::definition::Definition;
 
@@ -115,6 +115,26 @@ impl Catalog {
             collections,
             declaration: None,
         })
+    }
+
+    /// Takes away every right that `file` does not give too, for the same keys. Those are the rights
+    /// of nodes, and the serving of secrets. Call it before any collection is shared.
+    pub fn restrict_to(&mut self, file: &Self) {
+        for collection in &mut self.collections {
+            let own = Arc::get_mut(collection).expect("it is not shared yet");
+            let same = file.find(&own.group, &own.version, &own.plural);
+            let same = same.filter(|it| it.meaning() == own.meaning());
+            let has_same_owner = |it: &Collection| {
+                it.owner_field() == own.owner_field()
+                    && it.owner_definition() == own.owner_definition()
+            };
+            own.denied = match same {
+                None if own.secret => Denied::Everybody,
+                Some(same) if same.shared || has_same_owner(same) => Denied::Nobody,
+                _ => Denied::Nodes,
+            };
+            own.shared &= same.is_some_and(|it| it.shared);
+        }
     }
 
     /// What it has beside the default collections. `None` if it was not made from those.

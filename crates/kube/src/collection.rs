@@ -37,6 +37,8 @@ pub struct Collection {
     pub namespaced: bool,
     /// Whether every node may read all of it.
     pub shared: bool,
+    /// Whom the cache's own file denies what the store's record grants.
+    pub denied: Denied,
     /// Whether it could hold a key under `/registry/secrets/`, so that reading it takes the grant.
     pub secret: bool,
     /// Whether its kind is none of Kubernetes' own.
@@ -74,6 +76,15 @@ pub struct Collection {
     pub(crate) unrouted: Vec<usize>,
     pub(crate) columns: Vec<Column>,
     pub(crate) converter: Converter,
+}
+
+/// See [`Catalog::restrict_to`](crate::Catalog::restrict_to).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Denied {
+    Nobody,
+    Nodes,
+    Everybody,
 }
 
 #[derive(Debug)]

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::CatalogError;
-use crate::collection::{Collection, CollectionId, Field, FieldId};
+use crate::collection::{Collection, CollectionId, Denied, Field, FieldId};
 use crate::convert::Converter;
 use crate::decoded::OUTLINE_VERSION;
 use crate::json::PathTree;
@@ -252,6 +252,7 @@ impl Definition {
             knows_prefix: true,
             namespaced,
             shared: self.shared,
+            denied: Denied::Nobody,
             is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
             is_behind_gateway: self.is_behind_gateway,
             has_null_devices: self.minor_release.is_some_and(|minor| minor < 35),

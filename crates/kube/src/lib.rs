@@ -51,7 +51,7 @@ mod table;
 mod token;
 
 pub use catalog::{Catalog, CatalogError, MAX_OWNED_KINDS};
-pub use collection::{Collection, CollectionId, ObjectName};
+pub use collection::{Collection, CollectionId, Denied, ObjectName};
 pub use declaration::Declaration;
 pub use decoded::{
     Decoded, Defect, ForeignEncoding, Malformed, Object, OtherObject, Term, TermKind, decode,

@@ -27,6 +27,11 @@ impl Meaning {
         self.built_in.as_ref() == Some(&self.text)
     }
 
+    /// Whether it says where a collection's keys lie, and not what one of its fields is.
+    pub fn is_of_collection(&self) -> bool {
+        self.field.is_none()
+    }
+
     /// Whether it decides what `selector` takes.
     pub fn concerns(&self, selector: &Selector) -> bool {
         self.collection == selector.collection().id

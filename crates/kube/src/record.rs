@@ -33,6 +33,10 @@ pub struct CollectionsRecord {
     pub collections: Declaration,
     /// An earlier revision may have been served under another prefix, or under a lost record.
     since: i64,
+    /// When the prefix took the place of its tenant's own. The meanings say which reads that concerns,
+    /// but a cache in front of kube-apiserver has none.
+    #[serde(default)]
+    claimed_at: i64,
     /// The latest meaning of each name that has ever had another than the built-in one.
     meanings: BTreeMap<String, Dated>,
 }
@@ -63,6 +67,7 @@ impl Default for CollectionsRecord {
             moved_to: None,
             collections: Declaration::default(),
             since: 0,
+            claimed_at: 0,
             meanings: BTreeMap::new(),
         }
     }
@@ -82,7 +87,7 @@ impl CollectionsRecord {
         let mut record: Self = serde_json::from_slice(value)?;
         // This also mends a record that was copied from a store at a later revision.
         let dates = record.meanings.values_mut().map(|it| &mut it.since);
-        for since in dates.chain([&mut record.since]) {
+        for since in dates.chain([&mut record.since, &mut record.claimed_at]) {
             *since = revision.0.min(*since);
         }
         Ok(record)
@@ -98,9 +103,12 @@ impl CollectionsRecord {
         Catalog::declared(prefix, self.collections.clone())
     }
 
-    /// No read of the prefix goes on from before this revision.
-    pub fn since(&self) -> Revision {
-        Revision(self.since)
+    /// No read of `catalog` goes on from before this revision.
+    pub fn since(&self, catalog: &Catalog) -> Revision {
+        match catalog.declaration() {
+            Some(_) => Revision(self.since),
+            None => Revision(self.since.max(self.claimed_at)),
+        }
     }
 
     /// No read that `meaning` concerns goes on from before this revision.
@@ -131,6 +139,27 @@ impl CollectionsRecord {
         Self {
             since: THIS_WRITE,
             ..self
+        }
+    }
+
+    /// The record to write if clients may have come from the tenant's own prefix until that write.
+    pub fn claimed(self) -> Self {
+        Self {
+            claimed_at: THIS_WRITE,
+            ..self
+        }
+    }
+
+    /// Whether no read goes on from before the write that is yet to store it.
+    pub fn is_renewed(&self) -> bool {
+        self.since == THIS_WRITE
+    }
+
+    /// Whether the name of `meaning` stands for just that already, with no further write.
+    pub fn admits(&self, meaning: &Meaning) -> bool {
+        match self.meanings.get(&meaning.name) {
+            Some(known) => known.text == meaning.text && known.since != THIS_WRITE,
+            None => meaning.is_built_in(),
         }
     }
 

@@ -2,9 +2,11 @@
 //! feed, and bounds the window.
 
 use std::collections::{HashSet, VecDeque};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
 use tidemark_history::{History, Revision};
 use tokio::time::{Instant, Interval, MissedTickBehavior, timeout};
@@ -43,6 +45,7 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
         };
         if is_new_era {
             mirror.window_lost.send_replace(None);
+            mirror.definitions().forget();
         }
         let mut ingest = Ingest::begin(&mirror, &mut history, &course, start);
         loop {
@@ -51,7 +54,7 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                 Ok(probed) = probed.wait_for(|it| it.era != start.era).map(|it| it.map(|it| *it)) => {
                     Input::Probed(probed)
                 }
-                input = ingest.follow() => input,
+                input = ingest.follow(&course) => input,
             };
             match course.step(input) {
                 Step::Stay | Step::Follow { .. } => unreachable!("{input:?} changed nothing"),
@@ -64,9 +67,13 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                     break;
                 }
                 Step::GiveUp { evacuates } => {
-                    tracing::warn!(
-                        "the store has compacted the changes that come next, or they are too large to hold; starting over, and sending watchers elsewhere"
-                    );
+                    match ingest.is_redefined {
+                        true => tracing::info!("the collections have changed; starting over"),
+                        false => tracing::warn!(
+                            "the store has compacted the changes that come next, or they are too large to hold; starting over, and sending watchers elsewhere"
+                        ),
+                    }
+                    (mirror.definitions().has_caused_restart).store(ingest.is_redefined, Relaxed);
                     // Its watchers may belong to a history that has just been replaced.
                     if evacuates && mirror.has_window() {
                         mirror.window_lost.send_replace(Some(Instant::now()));
@@ -91,7 +98,11 @@ struct Ingest<'a> {
     phase: Phase,
     start: Probed,
     began: Instant,
-    feed: BoxStream<'static, Result<Batch, Compacted>>,
+    feed: Peekable<BoxStream<'static, Result<Batch, Compacted>>>,
+    /// Whether the record of collections has been read. Nothing is served or applied until then.
+    is_open: bool,
+    /// The feed has come to a change of that record which the mirror cannot go on under.
+    is_redefined: bool,
     /// Every change up to here has been taken from the feed.
     through: Revision,
     /// `None` unless one is under way.
@@ -125,14 +136,16 @@ impl<'a> Ingest<'a> {
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let fetching = fetch_slices(upstream.clone(), slices.clone(), start);
-        let mut ingest = Self {
+        Self {
             mirror,
             upstream,
             history,
             phase: course.phase,
             start,
             began: Instant::now(),
-            feed: intake(upstream, slices, start).boxed(),
+            feed: intake(upstream, slices, start).boxed().peekable(),
+            is_open: false,
+            is_redefined: false,
             through: start.revision,
             refill: refills.then(|| Refill::begin(upstream, start)),
             copy: None,
@@ -143,23 +156,47 @@ impl<'a> Ingest<'a> {
             ages: VecDeque::new(),
             aged: Revision(0),
             keeps_past_until: Instant::now(),
+        }
+    }
+
+    /// Reads the record of collections, and begins to serve. The connections are being made meanwhile,
+    /// for the collections known so far, so this usually adds no round trip to a start.
+    async fn open(&mut self, course: &Course) {
+        let (mirror, upstream, start) = (self.mirror, self.upstream, self.start);
+        let checking_prefix = async {
+            Pin::new(&mut self.feed).peek().await;
+            std::future::pending().await
         };
+        let has_same_catalog = tokio::select! {
+            biased;
+            is_same = mirror.definitions().read(mirror, start.identity) => is_same,
+            never = checking_prefix => never,
+        };
+        if !has_same_catalog {
+            self.feed = intake(upstream, &mirror.slices, start).boxed().peekable();
+            self.refill = self.refill.take().map(|_| Refill::begin(upstream, start));
+            let fetching = fetch_slices(upstream.clone(), mirror.slices.clone(), start);
+            self._fetching_slices = AbortOnDropHandle::new(tokio::spawn(fetching));
+        }
         if course.phase.is_serving() {
-            let mut index = Index::assemble(upstream.catalog.clone(), Vec::new());
+            let mut index = Index::assemble(upstream.catalog(), Vec::new());
             index.era = start.era;
             let window = History::without_state(start.identity, start.revision, index);
-            ingest.serve(window, course);
+            self.serve(window, course);
         } else {
             // The old window is of no more use, and the new copy needs the room.
-            ingest.history.trim(ingest.history.draft().revision());
-            ingest.history.publish();
+            self.history.trim(self.history.draft().revision());
+            self.history.publish();
         }
         mirror.slices.with(|table| table.open(start));
-        ingest
+        self.is_open = true;
     }
 
     /// Applies the feed until something happens that the course has to decide on.
-    async fn follow(&mut self) -> Input {
+    async fn follow(&mut self, course: &Course) -> Input {
+        if !self.is_open {
+            self.open(course).await;
+        }
         let mut reach = self.mirror.reach.subscribe();
         loop {
             self.copy = self.finish_refill();
@@ -282,6 +319,10 @@ impl<'a> Ingest<'a> {
         let mut events = 0;
         let window_bytes = self.history.draft().window_bytes;
         while let Some(Ok(batch)) = next {
+            if !self.upstream.definitions.follow(&batch.changes) {
+                (self.is_redefined, next) = (true, Some(Err(Compacted)));
+                break;
+            }
             events += batch.changes.len();
             match self.phase {
                 Phase::Edge(_) => self.end_watches_of_dropped_slices(),

@@ -6,6 +6,7 @@
 
 mod barrier;
 mod change;
+mod definitions;
 mod era;
 mod grace;
 mod holds;
@@ -34,6 +35,7 @@ mod watch;
 mod window_clock;
 
 pub use barrier::Unproven;
+pub use definitions::{Admission, Definitions, Keeper, NotRecorded, ReadKeys, Stored};
 pub use era::Era;
 pub use grace::floor_by_size;
 pub use holds::{Hold, Holds};

@@ -25,7 +25,7 @@ use crate::slices::Slices;
 use crate::timing::duration_of;
 use crate::trimmed::Trimmed;
 use crate::upstream::{OldStates, Upstream};
-use crate::{Era, Metrics, Report, Settings, upkeep};
+use crate::{Era, Keeper, Metrics, Report, Settings, upkeep};
 
 /// Upstream's keys under one prefix, or on an edge the slices of them that its readers use.
 pub struct Mirror {
@@ -99,7 +99,12 @@ impl Mirror {
 
     /// The collections whose values are decoded.
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.upstream.catalog.clone()
+        self.upstream.catalog()
+    }
+
+    /// Which collections those are, and since when.
+    pub fn definitions(&self) -> &Keeper {
+        &self.upstream.definitions
     }
 
     /// The keys that the mirror follows.

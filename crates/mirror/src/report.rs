@@ -58,6 +58,12 @@ pub struct Report {
     /// See [`Mirror::restore_verdict`].
     #[serde(default)]
     pub revisions: Verdict,
+    /// Why it refuses reads by collection, and what ends that.
+    #[serde(default)]
+    pub collections_refused: Option<String>,
+    /// What to do about its file, if that differs from the store's record of collections.
+    #[serde(default)]
+    pub collections_differ: Option<String>,
 }
 
 impl Report {
@@ -107,6 +113,8 @@ impl Report {
             departed,
             revisions: mirror.restore_verdict(),
             members: members.learned(),
+            collections_refused: mirror.definitions().refusal(),
+            collections_differ: mirror.definitions().difference(),
         }
     }
 }

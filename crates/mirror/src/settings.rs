@@ -16,6 +16,11 @@ pub struct Settings {
     /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
     #[arg(long, default_value = "/registry/")]
     pub prefix: String,
+    /// The first --prefix of this cache's clients. Give a tenant that shares the store with others its own
+    // Nothing else tells a second tenant from a change of --prefix, so without it a second prefix is
+    // refused. See journal/definitions-in-the-feed.md.
+    #[arg(long, default_value = "/registry/", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub tenant: String,
     /// Serve even while no key lies under --prefix and objects lie elsewhere, as for a new tenant
     // It lets a tenant's clients start before its first object is written. It is off because a mistyped
     // prefix looks the same, and its bookmarks would carry informers past changes. Turn it on for a

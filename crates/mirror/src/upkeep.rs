@@ -26,6 +26,7 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(stay_connected(upstream.clone()));
     tasks.spawn(learn_members(upstream.clone()));
     tasks.spawn(watch_for_restores(upstream.clone()));
+    tasks.spawn(crate::definitions::keep_recorded(mirror.clone()));
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });
     tasks.spawn(crate::ingest::run(mirror, history));

@@ -6,7 +6,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
-use crate::{certs, client, config, migrate, operate, resolve, status, up};
+use crate::{certs, client, collections, config, migrate, operate, resolve, status, up};
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
 #[derive(Parser)]
@@ -76,6 +76,12 @@ pub enum Command {
     /// Print each change to a key, or under a prefix, until interrupted
     #[command(after_help = "Example:\n  tidemark watch --prefix /registry/pods/")]
     Watch(client::Watch),
+    /// Show or change the collections that the caches serve, or move their clients to another prefix
+    #[command(
+        subcommand,
+        after_help = "Example:\n  tidemark collections apply kinds.toml"
+    )]
+    Collections(collections::Collections),
     /// Issue certificates, creating the authority first if there is none
     #[command(
         after_help = "Example:\n  tidemark certs --dir pki --store store-1=10.0.0.1 --cache cache-1=10.0.0.4,cache.example \\\n      --admin admin --writer scheduler --reader dashboard --monitor prometheus --node worker-17"

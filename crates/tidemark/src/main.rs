@@ -3,6 +3,7 @@
 mod certs;
 mod cli;
 mod client;
+mod collections;
 mod config;
 mod endpoints;
 mod gateway_status;
@@ -104,6 +105,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Get(options) => client::get(options).await,
         Command::Delete(options) => client::delete(options).await,
         Command::Watch(options) => client::watch(options).await,
+        Command::Collections(command) => collections::run(command).await,
         Command::Certs(options) => certs::run(options),
     }
 }

@@ -358,15 +358,14 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
             report.departed.join(", ")
         )
     });
-    let restore = report.revisions.explanation().map(str::to_owned);
-    Vec::from_iter(
-        report
-            .strays
-            .iter()
-            .map(stray)
-            .chain(departed)
-            .chain(restore),
-    )
+    let others = [
+        departed,
+        report.revisions.explanation().map(str::to_owned),
+        report.collections_refused.clone(),
+        report.collections_differ.clone(),
+    ];
+    let strays = report.strays.iter().map(stray);
+    strays.chain(others.into_iter().flatten()).collect()
 }
 
 /// Values that cannot be read are mentioned only if there are any.

@@ -115,6 +115,7 @@ impl HandOff {
         Condition {
             now: Instant::now(),
             window_lost,
+            is_lost_everywhere: mirror.definitions().has_caused_restart(),
             floor: mirror.has_window().then(|| mirror.history().view().floor),
             store_revision: mirror.probed_revision(),
             is_cut_off: mirror.is_cut_off() && !self.keeps_watchers.load(Relaxed),

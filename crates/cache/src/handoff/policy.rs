@@ -17,6 +17,8 @@ pub struct Condition {
     pub now: Instant,
     /// When compaction last overtook the cache, within the present history.
     pub window_lost: Option<Instant>,
+    /// Whether it was lost to a change of the collections, so that no other cache has kept its own.
+    pub is_lost_everywhere: bool,
     /// The revision after which the window holds every event. `None` while the cache is filling.
     pub floor: Option<Revision>,
     pub store_revision: Revision,
@@ -77,7 +79,7 @@ impl Condition {
     /// During an evacuation: how long to hold a client before sending it on. A balancer may bring
     /// it straight back, so the pause doubles each time, which gives it eight tries.
     pub fn evacuation_pause(&self) -> Option<Duration> {
-        let elapsed = self.now - self.window_lost?;
+        let elapsed = self.now - self.window_lost.filter(|_| !self.is_lost_everywhere)?;
         let left = EVACUATION_PERIOD.saturating_sub(elapsed);
         (!left.is_zero()).then(|| elapsed.max(MIN_SEND_ON_PAUSE).min(left))
     }
@@ -116,6 +118,7 @@ mod tests {
         Condition {
             now: Instant::now(),
             window_lost: None,
+            is_lost_everywhere: false,
             floor: Some(Revision(100)),
             store_revision: Revision(200),
             is_cut_off: false,

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
+use tidemark_kube::own_keys;
+use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_mirror::{Mirror, Need};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -16,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::HttpApi;
+use crate::gateway::DEFAULTS_KEY_PREFIX;
 use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 
 /// It has no slash, so it lies in no collection, whatever the prefix is.
@@ -48,6 +51,13 @@ impl Advancer {
 impl HttpApi {
     /// The key that caches write by themselves. It holds no data.
     pub const ADVANCE_KEY: Bytes = KEY;
+
+    /// Whether caches write `key` by themselves. It then holds none of the users' data.
+    pub fn is_own_key(key: &[u8]) -> bool {
+        let is_of_defaults =
+            key.starts_with(DEFAULTS_KEY_PREFIX.as_bytes()) && !key.contains(&b'/');
+        *key == *KEY || *key == *NOTE_KEY || own_keys::is_own(key) || is_of_defaults
+    }
 
     /// Makes the writes that readers ask for, one at a time and with a pause after each.
     pub(crate) async fn advance(self: Arc<Self>) {

@@ -12,7 +12,7 @@ use tidemark_gateway::Withdrawn;
 use tidemark_history::Revision;
 use tidemark_kube::{Decoded, Defect, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
-use tidemark_mirror::{Need, Record, Snapshot, View};
+use tidemark_mirror::{Definitions, Need, Record, Snapshot, View};
 use tidemark_net::State;
 use tokio::time::{Instant, timeout};
 
@@ -28,6 +28,8 @@ const STILL_FETCHING: &str = "the cache is still fetching older events";
 pub struct Call {
     pub api: Arc<HttpApi>,
     pub read: Read,
+    /// Those under which `read` was parsed.
+    pub definitions: Arc<Definitions>,
     /// In front of kube-apiserver, what is read in place of the mirror.
     pub shown: Option<Arc<dyn ShownKind>>,
     pub transfer: Arc<Transfer>,
@@ -123,7 +125,7 @@ impl Call {
     ) -> Result<Arc<View>, Status> {
         match self.hold(viewing.map(Ok::<_, Infallible>)).await? {
             Ok(_) if self.api.mirror.misses_objects() => Err(self.unproven(Unproven::WrongPrefix)),
-            Ok(view) => Ok(self.noted(view)),
+            Ok(view) => self.noted(view),
             Err(why) => Err(self.unproven(why)),
         }
     }
@@ -144,11 +146,12 @@ impl Call {
     }
 
     /// Every view goes through here.
-    pub fn noted(&self, view: Arc<View>) -> Arc<View> {
+    pub fn noted(&self, view: Arc<View>) -> Result<Arc<View>, Status> {
+        self.require_current_definitions()?;
         if self.api.mirror.has_window() {
             *self.viewed.lock() = Instant::now();
         }
-        view
+        Ok(view)
     }
 
     /// `view`, or a later one if that has not reached `revision`.
@@ -199,7 +202,7 @@ impl Call {
         let extended = timeout(BACKFILL_TIMEOUT, kind.reach_back(revision));
         let view = self.hold(async { extended.await.or(Err(STILL_FETCHING)) });
         match view.await? {
-            view if view.indexes.era == era => Ok(self.noted(view)),
+            view if view.indexes.era == era => self.noted(view),
             // It was abandoned meanwhile, and its empty window would pass for a quiet one.
             _ => Err(self.retry_later("the cache is listing this kind again")),
         }

@@ -87,8 +87,6 @@ pub struct WideRead<'a> {
     peer: &'a Peer,
     call: &'a Call,
     pub is_watch: bool,
-    /// See [`Call::channel_of_list`].
-    channel_of_list: Option<Arc<Channel>>,
     keys: HeaderValue,
     /// Cancelled once the read is over. A request whose body is open would keep its stream alive.
     ended: CancellationToken,
@@ -135,9 +133,6 @@ impl FullCaches {
         share: f64,
         failures: &Counter,
     ) -> Result<Answer, Failure> {
-        if let Some(channel) = &read.channel_of_list {
-            return self.ask_again(read, channel).await;
-        }
         let mut candidates = Vec::from_iter(&self.caches);
         candidates.rotate_left((share * self.caches.len() as f64) as usize);
         let (mut failure, mut declined) = (Failure::Busier, 0);
@@ -183,25 +178,6 @@ impl FullCaches {
             }
         }
         Err(failure)
-    }
-
-    /// Asks the cache that `channel` leads to, however busy it is.
-    async fn ask_again(
-        &self,
-        read: &WideRead<'_>,
-        channel: &Arc<Channel>,
-    ) -> Result<Answer, Failure> {
-        let has_it = |cache: &&FullCache| cache.channels.iter().any(|it| Arc::ptr_eq(it, channel));
-        let cache = self
-            .caches
-            .iter()
-            .find(has_it)
-            .expect("it is one of theirs");
-        tokio::select! {
-            biased;
-            outcome = cache.ask(read.upstream_request(None, &self.name), read, None) => outcome,
-            () = cache.falls_unready() => Err(Failure::Unreachable(format!("{} is not ready", cache.url))),
-        }
     }
 }
 
@@ -249,7 +225,7 @@ impl FullCache {
         read: &WideRead<'_>,
         limit: Option<usize>,
     ) -> Result<Answer, Failure> {
-        let channel = (read.channel_of_list.clone()).unwrap_or_else(|| self.least_used_channel());
+        let channel = self.least_used_channel();
         let response = Channel::clone(&channel).oneshot(request);
         let response = response.await.map_err(|why| {
             Failure::Unreachable(format!("{}: {:#}", self.url, anyhow::Error::new(why)))
@@ -265,9 +241,9 @@ impl FullCache {
                 Err(Failure::Busier)
             }
             StatusCode::MISDIRECTED_REQUEST => unsuitable("is an edge too"),
-            StatusCode::CONFLICT => unsuitable(
-                "takes this collection for other keys: give it the same --prefix and --collections",
-            ),
+            StatusCode::CONFLICT => {
+                unsuitable("takes this collection for other keys: give it the same --prefix")
+            }
             _ if load.is_none() && !read.call.may_name_others() => {
                 unsuitable("did not answer on behalf of the node")
             }
@@ -289,18 +265,12 @@ fn load_in(headers: &HeaderMap) -> Option<usize> {
 }
 
 impl<'a> WideRead<'a> {
-    pub fn of(
-        call: &'a Call,
-        peer: &'a Peer,
-        request: &'a Parts,
-        channel_of_list: Option<Arc<Channel>>,
-    ) -> Self {
+    pub fn of(call: &'a Call, peer: &'a Peer, request: &'a Parts) -> Self {
         Self {
             request,
             peer,
             call,
             is_watch: matches!(call.read.verb, Verb::Watch { .. }),
-            channel_of_list,
             keys: keys_of(&call.read),
             ended: CancellationToken::new(),
         }
@@ -484,12 +454,6 @@ impl HttpApi {
             {
                 Ok(answer) => break answer,
                 Err(Failure::Overloaded(answer)) => break *answer,
-                Err(_) if read.channel_of_list.is_some() => {
-                    read.call.forget_wide_list();
-                    return Err(retry_later(
-                        "the full cache that answered the list is gone".into(),
-                    ));
-                }
                 Err(Failure::Itself(url)) => {
                     let why = format!("--full-caches names {url}, which leads back to this edge");
                     return Err(retry_later(why));
@@ -503,7 +467,6 @@ impl HttpApi {
             }
         };
         self.metrics.passed_on.inc();
-        read.call.note_wide_list(answer.0.headers(), &answer.1);
         Ok(self.pass_back(answer, read.call.transfer.clone(), arrived, under_way))
     }
 

@@ -34,8 +34,6 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     }
     let (found, revision) = (found.cloned(), snapshot.revision);
     drop((view, snapshot));
-    // The client may go on to watch from the object's revision, or from that of a 404.
-    call.wait_until_cleared(revision).await?;
     let mut renderer = call.read.renderer();
     prepare::few(found.as_slice(), &mut renderer)?;
     let encoding = renderer.format().encoding;
@@ -69,7 +67,7 @@ pub async fn list(
     // Also for a first page, since a cache that is cut off would let its client go on from there.
     if let Freshness::Exact(revision) = freshness {
         call.require_trusted_revisions()?;
-        call.require_same_definition(revision).await?;
+        call.require_same_definition(revision)?;
     }
     let (view, snapshot) = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {
@@ -81,7 +79,6 @@ pub async fn list(
         call.require_trusted_revisions()?;
     }
     let (identity, revision) = (view.identity, snapshot.revision);
-    call.hand_out(revision).await?;
     let bad =
         Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;
     let selection = Selection::new(&view, snapshot, &call.read);

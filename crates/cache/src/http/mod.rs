@@ -30,7 +30,6 @@ use axum::body::Body;
 use http::header::{CONTENT_TYPE, WARNING};
 use http::{HeaderName, HeaderValue, Response};
 use tidemark_history::Revision;
-use tidemark_kube::Catalog;
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
@@ -41,7 +40,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::advance::Advancer;
 use self::blocks::SharedBlocks;
 use self::call::Call;
-use self::definitions::Definitions;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
 pub use self::source::{ShownKind, Unshown, Wanted};
@@ -59,14 +57,12 @@ const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 pub struct HttpApi {
     settings: Settings,
     mirror: Arc<Mirror>,
-    catalog: Arc<Catalog>,
     hand_off: Arc<HandOff>,
     transfers: Transfers,
     pub(crate) scheduler: Arc<Scheduler>,
     readers: Readers,
     blocks: SharedBlocks,
     advancer: Advancer,
-    pub(crate) definitions: Definitions,
     full_caches: FullCaches,
     passed_on: full_caches::Load,
     clock: CoarseClock,
@@ -83,11 +79,8 @@ impl HttpApi {
         full_caches: FullCaches,
         seed: u64,
     ) -> Self {
-        let (root, catalog) = (settings.mirror.root(), mirror.catalog());
         Self {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
-            definitions: Definitions::new(&settings.tenant, root, &catalog),
-            catalog,
             settings,
             mirror,
             hand_off,
@@ -117,7 +110,6 @@ impl HttpApi {
     pub(crate) fn tick(&self, now: Ticks) {
         let (allowance, dropped) = (self.snapshot_allowance(), &self.metrics.stalled_dropped);
         (self.transfers).tick(now, allowance, &self.scheduler, dropped);
-        self.definitions.lease.keep_up_with(&self.mirror);
         self.readers.tick(now);
         self.blocks.tick(now);
     }

@@ -34,7 +34,6 @@ impl Call {
         let latest = self.fresh_view(Need::Changes).await?;
         // A token for the rest of the list would be refused too.
         self.require_trusted_revisions()?;
-        self.hand_out(latest.revision()).await?;
         Err(Status::continue_expired(&Continue {
             identity: latest.identity,
             revision: latest.revision(),
@@ -58,6 +57,6 @@ impl Call {
             return Ok(None);
         };
         let state = view.head.clone();
-        Ok(Some((self.noted(view), state)))
+        Ok(Some((self.noted(view)?, state)))
     }
 }

@@ -1,8 +1,11 @@
 //! What a client certificate allows its holder to read.
 
-use tidemark_kube::{Collection, Read, Status, Verb};
+use tidemark_kube::{Collection, Denied, Read, Status, Verb};
 use tidemark_mirror::selection::sole_owner;
 use tidemark_net::Caller;
+
+const DENIED_BY_FILE: &str =
+    "is given no such right by this cache's --collections, which differ from the store's";
 
 /// What is left to check, or to hide, while an authorized read is answered.
 pub enum Rights {
@@ -27,6 +30,8 @@ pub fn authorize(caller: &Caller, read: &Read) -> Result<Rights, Status> {
         _ if collection.secret && !caller.may_read_secrets() => {
             "lacks the grant for secrets".into()
         }
+        _ if collection.denied == Denied::Everybody => DENIED_BY_FILE.into(),
+        Some(_) if collection.denied == Denied::Nodes => DENIED_BY_FILE.into(),
         None if caller.may_read() => return Ok(Rights::Collection),
         None => "is not a reader".into(),
         Some(_) if collection.shared => return Ok(Rights::Collection),

@@ -98,15 +98,18 @@ impl Call {
     }
 
     /// Follows the changes after `after` that the read may select.
-    pub fn cursor(&self, view: &View, after: Revision) -> Watch {
-        let Some(kind) = &self.shown else {
-            return self.api.mirror.watch(view, &self.read, after);
+    pub fn cursor(&self, view: &View, after: Revision) -> Result<Watch, Status> {
+        let cursor = match &self.shown {
+            None => self.api.mirror.watch(view, &self.read, after),
+            Some(kind) => {
+                let topic = watch_topic(view, &self.read, after);
+                let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
+                (kind.history())
+                    .watch_in_group(None, topic, after, can_follow)
+                    .into()
+            }
         };
-        let topic = watch_topic(view, &self.read, after);
-        let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
-        (kind.history())
-            .watch_in_group(None, topic, after, can_follow)
-            .into()
+        self.require_current_definitions().map(|()| cursor)
     }
 
     /// Waits for a view of a shown kind. `is_fresh` says whether it must pass the barrier.
@@ -129,7 +132,7 @@ impl Call {
             .hold(async { Ok::<_, Infallible>(viewing.await) })
             .await?
         {
-            Ok(view) => Ok(self.noted(view)),
+            Ok(view) => self.noted(view),
             Err(Unshown::Unproven(why)) => Err(self.unproven(why)),
             Err(Unshown::NotYet) => {
                 Err(self.retry_later("the cache is waiting for kube-apiserver"))

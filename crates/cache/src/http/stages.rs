@@ -10,6 +10,7 @@ use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
 use tidemark_net::{Peer, State};
 use tokio::time::Instant;
 
+use super::definitions::Attempt;
 use super::full_caches::{PassedOn, WideRead};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
@@ -36,12 +37,23 @@ impl HttpApi {
         if let Some(declined) = passed_on.as_ref().and_then(PassedOn::declined) {
             return declined;
         }
-        let outcome = match self.authorize(peer, passed_on.as_ref(), request) {
-            Ok(Authorized::Document(document)) => {
-                Ok(response(Encoding::Json.content_type(), document))
+        let mut attempt = Attempt::first(self);
+        let outcome = loop {
+            let outcome = match self.authorize(peer, passed_on.as_ref(), request, &attempt) {
+                Ok(Authorized::Call(call)) => match self.serve(peer, call, request).await {
+                    Ok(response) => break Ok(response),
+                    refusal => refusal,
+                },
+                Ok(Authorized::Document(document)) => {
+                    let answer = Ok(response(Encoding::Json.content_type(), document));
+                    Box::pin(self.catch_up_for(request, &attempt, answer)).await
+                }
+                // Boxed, because few requests get here and all would pay for its size.
+                Err(refusal) => Box::pin(self.catch_up_for(request, &attempt, Err(refusal))).await,
+            };
+            if !attempt.repeats(self) {
+                break outcome;
             }
-            Ok(Authorized::Call(call)) => self.serve(peer, call, request).await,
-            Err(refusal) => Err(refusal),
         };
         let response = self.deliver(peer, request, outcome);
         match passed_on {
@@ -55,8 +67,9 @@ impl HttpApi {
         peer: &Peer,
         passed_on: Option<&PassedOn>,
         request: &Parts,
+        attempt: &Attempt,
     ) -> Result<Authorized, Status> {
-        let mut read = match self.classify(&self.catalog, request)? {
+        let mut read = match self.classify(&attempt.definitions.catalog, request)? {
             Request::Document(document) => return Ok(Authorized::Document(document)),
             Request::Read(read) => read,
         };
@@ -74,9 +87,8 @@ impl HttpApi {
         {
             read.selector = read.selector.of_owner(node);
         }
-        Ok(Authorized::Call(
-            self.call(peer, client, rights, read, None, request),
-        ))
+        let call = self.call(peer, (client, rights), read, None, request, attempt);
+        Ok(Authorized::Call(call))
     }
 
     /// Answers a get, list or watch that somebody else has authenticated as `user`'s, and has
@@ -88,21 +100,21 @@ impl HttpApi {
         shown: Arc<dyn ShownKind>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let Request::Read(mut read) = self.classify(shown.catalog(), request)? else {
-            return Err(Status::unknown_path());
-        };
-        // kube-apiserver can give the client its first choice.
-        read.takes_both_encodings = false;
-        // The right may be to one namespace or one name, and no more.
-        let call = self.call(
-            peer,
-            Client::named(user),
-            Rights::Selection,
-            read,
-            Some(shown),
-            request,
-        );
-        self.serve(peer, call, request).await
+        let mut attempt = Attempt::first(self);
+        loop {
+            let Request::Read(mut read) = self.classify(shown.catalog(), request)? else {
+                return Err(Status::unknown_path());
+            };
+            // kube-apiserver can give the client its first choice.
+            read.takes_both_encodings = false;
+            // The right may be to one namespace or one name, and no more.
+            let caller = (Client::named(user), Rights::Selection);
+            let call = self.call(peer, caller, read, Some(shown.clone()), request, &attempt);
+            let outcome = self.serve(peer, call, request).await;
+            if outcome.is_ok() || !attempt.repeats(self) {
+                return outcome;
+            }
+        }
     }
 
     /// The last stage: writes out a refusal, and fits the response to the connection.
@@ -161,19 +173,22 @@ impl HttpApi {
     fn call(
         self: &Arc<Self>,
         peer: &Peer,
-        client: Client,
-        rights: Rights,
+        (client, rights): (Client, Rights),
         read: Read,
         shown: Option<Arc<dyn ShownKind>>,
         request: &Parts,
+        attempt: &Attempt,
     ) -> Arc<Call> {
-        self.metrics.tallies.count_request(verb_name(read.verb));
+        if attempt.is_first {
+            self.metrics.tallies.count_request(verb_name(read.verb));
+        }
         let is_websocket = matches!(read.verb, Verb::Watch { .. })
             && matches!(Handshake::of(request), Ok(Some(_)));
         Arc::new(Call {
             api: self.clone(),
             may_gzip: !is_websocket && self.may_gzip(peer, &read, request),
             read,
+            definitions: attempt.definitions.clone(),
             shown,
             rights,
             transfer: Transfer::new(client, peer.connection.clone()),
@@ -189,15 +204,10 @@ impl HttpApi {
         call: Arc<Call>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let channel_of_list = call.channel_of_list();
-        let outcome = match channel_of_list {
-            Some(_) => Err(Status::too_wide()),
-            None => dispatch(&call, request).await,
-        };
-        let outcome = match outcome {
+        let outcome = match dispatch(&call, request).await {
             Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
                 // Boxed, because few reads get here and all would pay for its size.
-                let read = WideRead::of(&call, peer, request, channel_of_list);
+                let read = WideRead::of(&call, peer, request);
                 Box::pin(self.serve_elsewhere(read, too_wide)).await
             }
             outcome => outcome,
@@ -207,6 +217,8 @@ impl HttpApi {
                 Some(only_event) => only_event.code,
                 None => response.status().as_u16(),
             },
+            // It is made again.
+            Err(_) if call.require_current_definitions().is_err() => return outcome,
             Err(refusal) => refusal.code,
         };
         self.count_response(&call.read, code);
@@ -258,9 +270,7 @@ impl HttpApi {
 async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, Status> {
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
     let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
-    if call.shown.is_none() {
-        call.wait_for_definitions().await?;
-    }
+    call.wait_for_definitions().await?;
     match call.read.verb {
         // Each verb is boxed apart, so that a resume does not carry the size of a list.
         Verb::Get(freshness) => Box::pin(list::get(call, freshness)).await,

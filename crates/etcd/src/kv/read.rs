@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_history::{Indexes, KeyRange, Revision, View};
+use tidemark_kube::own_keys;
 use tidemark_kv::answer::{Answer, Operation};
 use tidemark_kv::query::{self, Selection};
 use tidemark_kv::{Cost, Error, validate};
@@ -32,7 +33,13 @@ type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let (mut request, keys) = range_request(&mut call).await?;
     let origin = Origin::of(&call);
-    if let Some(upstream) = call.front.upstream_for(&keys) {
+    // A cache behind this one reads its record of collections before this one may have its copy.
+    let of_record = || {
+        let is_record = own_keys::prefix_of_record(keys.single_key()?).is_some();
+        let is_starting = is_record && !call.front.backend.is_serving();
+        is_starting.then(|| call.front.upstream_for(&KeyRange::default()))?
+    };
+    if let Some(upstream) = call.front.upstream_for(&keys).or_else(of_record) {
         origin
             .check_passed_on(&*call.front.backend, request.revision)
             .await?;

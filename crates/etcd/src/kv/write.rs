@@ -78,6 +78,7 @@ pub async fn write<B: Backend, Q: Message + 'static>(
     layout: Layout,
 ) -> Reply {
     call.authorize_all(&footprint)?;
+    call.authorize_records(&footprint.records)?;
     match call.authority()? {
         Authority::Local(store) => {
             let _turn = admit(call, &footprint).await?;

@@ -57,10 +57,10 @@ fn a_stored_record_keeps_its_format() {
         "meanings": {"v1/pods": {"text": r#"["/registry/pods/","Pod",true]"#, "since": 900}},
     });
     let record = CollectionsRecord::decode(stored.to_string().as_bytes(), Revision(7)).unwrap();
-    assert_eq!(record.since(), Revision(5));
     // It was copied from a store that had come further.
     assert_eq!(limits(&record), [("v1/pods".to_owned(), 7)]);
     let catalog = record.catalog(ROOT).unwrap();
+    assert_eq!(record.since(&catalog), Revision(5));
     assert!(catalog.find("apps", "v1", "deployments").unwrap().shared);
     let file = record.collections.to_toml().unwrap();
     assert_eq!(Declaration::parse(&file).unwrap(), record.collections);

@@ -149,7 +149,7 @@ impl Link {
             Update::Fragment => return Ok(None),
             Update::Compacted(_) => return Ok(Some(Err(Compacted))),
         };
-        let mut changes = Changes::new(upstream.catalog.clone());
+        let mut changes = Changes::new(upstream.catalog());
         if with_previous {
             events.iter().for_each(|event| changes.push_event(event));
         } else {

@@ -45,14 +45,13 @@ use crate::proof::Proof;
 use crate::restores::Restores;
 use crate::slices::Slices;
 use crate::throttle::Congestion;
-use crate::{Metrics, Settings};
+use crate::{Keeper, Metrics, Settings};
 
 /// What all that reads from upstream has to go by. Whatever it reads, it returns: only the ingest
 /// writes the history.
 pub struct Upstream {
     pub settings: Settings,
-    /// What values are decoded under as they arrive.
-    pub catalog: Arc<Catalog>,
+    pub definitions: Keeper,
     /// Until the first probe is answered it shows a window of no history, which is never served.
     pub history: Reader<Index>,
     pub members: Members,
@@ -77,13 +76,18 @@ impl Upstream {
             members: Members::new(&settings, history.clone(), slices, dialer, home)?,
             proof: Proof::new(settings.max_waiting_reads),
             restores: Restores::default(),
-            catalog: history.view().indexes.catalog.clone(),
+            definitions: Keeper::new(&settings, history.view().indexes.catalog.clone()),
             settings,
             history,
             congestion: Mutex::default(),
             metrics: Metrics::default(),
             expected_bytes: 0.into(),
         })
+    }
+
+    /// What values are decoded under as they arrive. It changes only between two feeds.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.definitions.current().catalog.clone()
     }
 
     /// The size of the state, even before that is there.

@@ -106,7 +106,7 @@ pub async fn refill(upstream: Arc<Upstream>, start: Probed) -> Copy {
     };
     let mut parts = Vec::from_iter(parts.into_iter().flatten());
     parts.sort_by_key(|part| part.position);
-    let catalog = upstream.catalog.clone();
+    let catalog = upstream.catalog();
     threads::run_alone(async move { assemble(catalog, parts) }).await
 }
 
@@ -219,7 +219,7 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
     if part.rest.is_empty() {
         return Ok(());
     }
-    let catalog = &source.upstream.catalog.clone();
+    let catalog = &source.upstream.catalog();
     let (start, (key, range_end)) = (source.start, part.rest.to_etcd());
     let mut replaced = ReplacedVersions::new(&source.upstream, start);
     let request = ScanRequest {

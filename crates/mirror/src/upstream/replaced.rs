@@ -114,7 +114,7 @@ impl ReplacedVersions {
     /// `record` as it is with this note. An object that stays one needs none.
     fn replacing(&self, record: &Arc<Record>, replaced: Replaced) -> Arc<Record> {
         let value = record.value.clone().replacing(replaced);
-        let noted = admit_as(&self.source.upstream.catalog, (&**record).into(), value);
+        let noted = admit_as(&self.source.upstream.catalog(), (&**record).into(), value);
         match is_object(&noted) {
             true => record.clone(),
             false => noted,
@@ -205,7 +205,7 @@ impl ReplacedVersions {
         let answer = answer.into_inner();
         revision_in(answer.header.as_ref(), source.start.identity)?;
         let before = answer.kvs.first();
-        Ok(before.map(|before| admit(&source.upstream.catalog, before.into())))
+        Ok(before.map(|before| admit(&source.upstream.catalog(), before.into())))
     }
 }
 

@@ -80,7 +80,7 @@ impl Source {
     /// Unpacks and decodes a block's records.
     pub fn read_block(&mut self, block: &Block) -> anyhow::Result<Vec<Arc<Record>>> {
         revision_in(block.header.as_ref(), self.start.identity)?;
-        let catalog = &self.upstream.catalog;
+        let catalog = &self.upstream.catalog();
         let admit = |entry: block::Entry<'_>, value| admit_as(catalog, entry, value);
         let records = packed::read_compressed(&block.payload, block.raw_length as usize, admit)?;
         self.failures.reset();

@@ -1,12 +1,8 @@
 //! A cache that looks for its objects in the wrong place never says that there are none.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-
-use http_body_util::{BodyExt, Full};
-use tonic::body::Body;
-use tower::ServiceExt;
 
 use crate::harness::*;
 use crate::strays::names_once_served;
@@ -39,7 +35,7 @@ async fn expect_refusals(cache: &Node) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mistyped_prefix_is_refused_by_name_until_its_first_key() {
     for prefix in ["registry/", "/registy", "/reg", "/"] {
-        let cluster = store_with_caches(&["--prefix", prefix]).await;
+        let cluster = store_with_caches(&["--prefix", prefix, "--tenant", prefix]).await;
         let store = cluster.stores[0].etcd();
         let others = (0..1200).map(|nth| (format!("/locks/{nth}"), String::new()));
         for some in Vec::from_iter(others).chunks(100) {
@@ -89,18 +85,19 @@ async fn no_bookmark_passes_an_object_that_a_cache_holds_outside_its_collections
     let path = format!("{ON_N1}&watch=true&allowWatchBookmarks=true&timeoutSeconds=2");
     let resume = format!("{path}&resourceVersion={start}");
     let mut watch = cache.http().watch(&resume).await;
-    store.put_pod("a", "n1").await;
+    let misplaced = store.put_pod("a", "n1").await;
     expect_refusal(cache).await;
     while let Some(event) = watch.try_next().await.unwrap() {
-        assert_eq!(revision_of(&event["object"]), start, "{event}");
+        assert!(revision_of(&event["object"]) < misplaced, "{event}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cache_behind_one_with_the_same_wrong_prefix_refuses_too() {
-    let mut cluster = Cluster::builder().cache_args(&["--prefix=/"]).start().await;
+    let arguments = ["--prefix=/", "--tenant=/"];
+    let mut cluster = Cluster::builder().cache_args(&arguments).start().await;
     let upstream = cluster.caches[0].proxied_etcd_url.clone();
-    cluster.add_cache(&upstream, &["--prefix=/"]).start();
+    cluster.add_cache(&upstream, &arguments).start();
     cluster.ready().await;
     let (store, last) = (cluster.stores[0].etcd(), &cluster.caches[1]);
     assert!(last.http().names(ON_N1).await.is_empty());
@@ -186,8 +183,12 @@ async fn an_empty_store_is_served_and_no_bookmark_passes_the_first_object_elsewh
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_tenant_is_served_if_it_has_an_object_or_is_allowed_to_be_empty() {
     for allowed in [true, false] {
-        let arguments = ["--prefix=/tenant/", "--allow-empty-prefix"];
-        let cluster = store_with_caches(&arguments[..1 + usize::from(allowed)]).await;
+        let arguments = [
+            "--prefix=/tenant/",
+            "--tenant=/tenant/",
+            "--allow-empty-prefix",
+        ];
+        let cluster = store_with_caches(&arguments[..2 + usize::from(allowed)]).await;
         let store = cluster.stores[0].etcd();
         store.put_pod("a", "n1").await;
         if !allowed {
@@ -205,7 +206,7 @@ async fn a_new_tenant_is_served_if_it_has_an_object_or_is_allowed_to_be_empty() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_is_no_object_does_not_make_a_prefix_right() {
     for objects_come_first in [true, false] {
-        let cluster = store_with_caches(&["--prefix=/registy/"]).await;
+        let cluster = store_with_caches(&["--prefix=/registy/", "--tenant=/registy/"]).await;
         let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
         store.put("/registy/lock", "").await;
         if objects_come_first {
@@ -255,24 +256,13 @@ async fn objects_are_found_behind_any_number_of_other_directories() {
     }
 }
 
-/// Reads of the record of definitions do not count.
 async fn start_cache_and_count_its_ranges(cluster: &mut Cluster) -> Arc<AtomicUsize> {
     let ranges = Arc::new(AtomicUsize::new(0));
-    let (counted, store) = (ranges.clone(), cluster.stores[0].etcd().channel);
+    let counted = ranges.clone();
     start_cache_behind(cluster, &[], move |request| {
-        if request.uri().path() != "/etcdserverpb.KV/Range" {
-            return Continue(request);
-        }
-        let (counted, store) = (counted.clone(), store.clone());
-        Break(Box::pin(async move {
-            let (head, body) = request.into_parts();
-            let body = body.collect().await.unwrap().to_bytes();
-            if !String::from_utf8_lossy(&body).contains("tidemark_definitions") {
-                counted.fetch_add(1, SeqCst);
-            }
-            let request = http::Request::from_parts(head, Body::new(Full::new(body)));
-            store.oneshot(request).await.unwrap()
-        }))
+        let is_range = request.uri().path() == "/etcdserverpb.KV/Range";
+        counted.fetch_add(is_range.into(), SeqCst);
+        Continue(request)
     })
     .await;
     ranges
@@ -288,20 +278,19 @@ async fn a_cache_with_an_empty_prefix_does_not_read_the_other_keys_again_for_eac
     assert!(names_once_served(cache).await.is_empty());
     assert!(searches.swap(0, SeqCst) > 0);
     let ranges = "tidemark_etcd_requests_total{method=\"Range\"}";
-    let (began, before) = (std::time::Instant::now(), store.metric(ranges).await);
+    let before = store.metric(ranges).await;
     for _ in 0..10 {
         store.etcd().put("/apps/counter", "").await;
         assert!(cache.http().names(ON_N1).await.is_empty());
     }
     assert_eq!(searches.load(SeqCst), 0);
-    // Nor has it gone to the store directly. It reads the record of definitions once a second.
-    let made = store.metric(ranges).await - before;
-    assert!(made <= began.elapsed().as_secs_f64() + 2.0, "{made}");
+    // Nor has it gone to the store directly.
+    assert_eq!(store.metric(ranges).await, before);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cache_with_other_keys_serves_again_once_the_misplaced_objects_are_gone() {
-    let cluster = store_with_caches(&["--prefix=/registy/"]).await;
+    let cluster = store_with_caches(&["--prefix=/registy/", "--tenant=/registy/"]).await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     store.put("/registy/lock", "").await;
     store.put_pod("a", "n1").await;

@@ -156,11 +156,6 @@ impl Follower {
         scan.is_ok() && (latest.is_tombstone() || is_readable(&latest))
     }
 
-    /// Nothing that it has rendered is of a later revision.
-    pub fn revision(&self) -> Revision {
-        self.cursor.position()
-    }
-
     pub fn position(&self) -> Position {
         let at = self.cursor.position();
         if self.cursor.has_deferred() {

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::follower::{Failure, Follower};
 use super::lifecycle::{Action, Input, Lifecycle, Plan};
-use super::output::{Mark, Unsent};
+use super::output::Unsent;
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
 use crate::http::encoding::Piece;
@@ -39,8 +39,6 @@ pub struct Watcher {
     /// Completes when a gateway no longer lets memory answer it.
     withdrawal: Option<BoxFuture<'static, ()>>,
     is_withdrawn: bool,
-    /// What it has rendered waits for this, which says whether it may be sent after all.
-    clearance: Option<BoxFuture<'static, Result<(), Status>>>,
     /// Its last read left events unread.
     is_behind: bool,
     owes_yield: bool,
@@ -83,7 +81,6 @@ impl Watcher {
             has_heard: State::Open,
             withdrawal,
             is_withdrawn: false,
-            clearance: None,
             is_behind: false,
             owes_yield: false,
             follower,
@@ -153,21 +150,6 @@ impl Watcher {
     fn search(&self, split: Revision) -> BoxFuture<'static, Option<Revision>> {
         let call = self.follower.output.call.clone();
         async move { call.resume_point_from(split).await }.boxed()
-    }
-
-    /// Holds back what has been rendered while other caches may have dropped this one's definitions.
-    fn poll_clearance(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Status>> {
-        let (call, revision) = (&self.follower.output.call, self.follower.revision());
-        if self.clearance.is_none() && call.is_cleared(revision) {
-            return Poll::Ready(Ok(()));
-        }
-        let clearance = self.clearance.get_or_insert_with(|| {
-            let call = call.clone();
-            async move { call.wait_until_cleared(revision).await }.boxed()
-        });
-        let outcome = ready!(clearance.poll_unpin(cx));
-        self.clearance = None;
-        Poll::Ready(outcome)
     }
 
     /// `None` if the watch has failed, and has written its error.
@@ -297,17 +279,10 @@ impl Stream for Watcher {
         this.is_withdrawn |= withdrawal.is_some();
         let now = Instant::now();
         loop {
-            if !this.follower.output.is_empty() {
-                if let Err(refusal) = ready!(this.poll_clearance(cx)) {
-                    this.follower.output.take_back(Mark::default());
-                    this.call().api.metrics.count_refusal(&refusal);
-                    this.follower.output.error(&refusal);
-                    this.call().transfer.connection.close_gracefully();
-                    this.next = Next::Done;
-                }
-                if let Some(piece) = this.follower.output.take(&mut this.unsent) {
-                    return Poll::Ready(Some(piece));
-                }
+            if !this.follower.output.is_empty()
+                && let Some(piece) = this.follower.output.take(&mut this.unsent)
+            {
+                return Poll::Ready(Some(piece));
             }
             if let Some(Unsent::Block(block)) = this.unsent.front_mut() {
                 this.unsent[0] = Unsent::Ready(Piece::Shared(ready!(block.poll_unpin(cx))));

@@ -70,14 +70,13 @@ async fn with_state(
     let view = call.fresh_view(need).await?;
     let view = call.view_from(view, not_older_than, need).await?;
     let (view, state) = call.resumable_state(view).await;
-    call.wait_until_cleared(state.revision).await?;
     let (transfer, revision) = (open_transfer(call)?, state.revision);
     let bad = Unreadable::find(&view, &state, &call.read).map_err(|bad| call.unreadable(&bad))?;
     if let Some(record) = bad.selected {
         return Err(call.unreadable(&record));
     }
     let start = start_at(call, &view, revision);
-    let cursor = call.cursor(&view, revision);
+    let cursor = call.cursor(&view, revision)?;
     let selection = Selection::new(&view, state, &call.read);
     drop(view);
 
@@ -175,7 +174,7 @@ async fn resume(
         }
         // It is asked again below. A refusal should not first fetch older events.
         call.require_trusted_revisions()?;
-        call.require_same_definition(revision).await?;
+        call.require_same_definition(revision)?;
         // This comes first, because the history may be replaced while it waits.
         let view = call.view_back_to(need, oldest_needed).await?;
         if view.floor > oldest_needed {
@@ -235,7 +234,7 @@ fn changes_after(
     let cursor = match start {
         Start::Unverified => call.cursor(view, revision - 1),
         Start::Resumable | Start::Split => call.cursor(view, revision),
-    };
+    }?;
     let transfer = open_transfer(call)?;
     // A slice's past may come without a state, although the mirror has one.
     let latest = (!view.has_state).then(|| call.history().view());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use tidemark_history::{Revision, Topic};
-use tidemark_kube::Catalog;
+use tidemark_kube::{Catalog, own_keys};
 use tidemark_slices::{Part, Slice};
 
 use crate::change::Change;
@@ -56,11 +56,17 @@ impl Assembly {
         }
         self.latest.1 += change.bytes();
         self.events.push(change);
+        let mut records = Vec::new();
         while self.latest.1 > self.max_revision_bytes
             && let Some(change) = self.events.pop_if(|it| it.record.mod_revision == revision)
         {
-            self.discarded.note(&self.catalog, &change);
+            match own_keys::prefix_of_record(&change.record.key) {
+                // An edge must never miss a change of its collections.
+                Some(_) => records.push(change),
+                None => self.discarded.note(&self.catalog, &change),
+            }
         }
+        self.events.extend(records.into_iter().rev());
         Ok(())
     }
 

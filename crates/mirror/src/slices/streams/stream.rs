@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use futures::FutureExt;
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
-use tidemark_history::{History, Revision};
+use tidemark_history::{History, KeyRange, Revision};
 use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
 use tidemark_slices::{
@@ -39,6 +39,8 @@ const JOIN_BYTES: usize = 64;
 /// It is more than the largest slice.
 const ARRIVING_PER_ROOM: usize = 3;
 const MAX_REVISION_BYTES: usize = 64 << 20;
+/// The name under which a feed follows the record of collections. The table's names begin after it.
+const RECORD: SliceId = 1;
 
 type Updates = Vec<Update<Arc<Record>>>;
 
@@ -84,8 +86,12 @@ impl SliceStream {
     ) -> anyhow::Result<Self> {
         let fences = upstream.members.witness.lock().fences;
         let (requests, outgoing) = mpsc::unbounded();
+        if route == Route::Feed {
+            // It leaves with the call, so that its answer takes no further round trip.
+            _ = requests.unbounded_send(join_of_record(upstream, after).into());
+        }
         let mut client = SlicesClient::new(channel).max_decoding_message_size(usize::MAX);
-        let index = Index::of_slices(upstream.catalog.clone(), start.era);
+        let index = Index::of_slices(upstream.catalog(), start.era);
         let blank = History::without_state(start.identity, after, index);
         let responses = match client.follow(outgoing).await {
             Err(status) if status.code() == tonic::Code::Unimplemented => bail!(Decline::Never),
@@ -106,11 +112,7 @@ impl SliceStream {
             leaves: Vec::new(),
             reach: Revision(0),
             stuck: (Revision(0), 0),
-            assembly: Assembly::new(
-                upstream.catalog.clone(),
-                max_revision_bytes(upstream),
-                after,
-            ),
+            assembly: Assembly::new(upstream.catalog(), max_revision_bytes(upstream), after),
             replaced: None,
             completing: None,
             ready: None,
@@ -125,7 +127,10 @@ impl SliceStream {
         &mut self,
         patience: &mut Patience,
     ) -> anyhow::Result<Result<(), Compacted>> {
-        let (after, mut pasts) = (self.assembly.through, BTreeMap::new());
+        let (after, mut pasts) = (
+            self.assembly.through,
+            BTreeMap::from([(RECORD, Vec::new())]),
+        );
         let max_bytes = self.upstream.window_limit(&self.blank);
         let (mut request, mut bytes) = (self.request(after), 0);
         for (id, slice) in self.slices.with(|table| table.followed()) {
@@ -167,6 +172,9 @@ impl SliceStream {
                     Update::Refused(_, slices::Refusal::TooOld(_)) => return Ok(Err(Compacted)),
                     Update::Refused(_, slices::Refusal::NotYet) if self.gives_way() => {
                         bail!(Decline::NotYet)
+                    }
+                    Update::Refused(RECORD, why) => {
+                        bail!("it does not serve the record of collections: {why:?}")
                     }
                     Update::Refused(id, _) => {
                         refused.extend(pasts.remove(&id).map(|_| id));
@@ -403,7 +411,8 @@ impl SliceStream {
             slices::Refusal::NotYet => {
                 // The feed stays for the sake of its other slices. And a member begins to index a
                 // custom kind only when it is asked, so the next one would be no further.
-                let collection = self.upstream.catalog.collection_of(&ask.slice.keys.start);
+                let catalog = &self.blank.indexes.catalog;
+                let collection = catalog.collection_of(&ask.slice.keys.start);
                 let is_custom = collection.is_some_and(|it| !it.has_protobuf());
                 if self.route != Route::Feed && !is_custom && self.gives_way() {
                     self.slices.with(|table| table.put_back(ask));
@@ -445,6 +454,25 @@ impl SliceStream {
         }
         self.ready = Some(batch);
         Ok(())
+    }
+}
+
+fn join_of_record(upstream: &Upstream, after: Revision) -> Request {
+    let join = Join {
+        id: RECORD,
+        slice: slices::Slice {
+            keys: KeyRange::key(upstream.definitions.key()),
+            filter: None,
+        },
+        state: State::Unneeded,
+        after: Some(after),
+        max_bytes: MAX_REVISION_BYTES,
+        spares_previous: false,
+    };
+    Request {
+        reach: after,
+        joins: vec![join],
+        leaves: Vec::new(),
     }
 }
 

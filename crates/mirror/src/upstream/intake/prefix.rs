@@ -100,9 +100,9 @@ impl PrefixCheck {
 
     /// Call before `batch` is applied. The first key of a collection shows the prefix to be right.
     pub fn heal_by(&mut self, batch: &Batch) {
-        let Upstream { proof, catalog, .. } = &*self.upstream;
-        let mut keys = batch.changes.iter().map(|change| &change.record.key);
-        if proof.awaits_object.load(Relaxed) && keys.any(|it| catalog.collection_of(it).is_some()) {
+        let is_object = |key| self.upstream.catalog().collection_of(key).is_some();
+        let mut keys = batch.changes.iter().map(|change| &*change.record.key);
+        if self.upstream.proof.awaits_object.load(Relaxed) && keys.any(is_object) {
             self.background = None;
             settle(&self.upstream);
         }

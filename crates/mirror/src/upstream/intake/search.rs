@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kube::own_keys;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tonic::{Code, Status};
@@ -17,6 +18,8 @@ use crate::upstream::{Upstream, revision_in};
 
 /// Where Kubernetes keeps its objects unless it is told otherwise.
 const USUAL_ROOT: &[u8] = b"/registry/";
+/// More than caches keep under a prefix for themselves. Those keys do not show that it is right.
+const MAX_OWN_KEYS: i64 = 16;
 /// Pages grow from the first size to the second, since etcd counts all later keys for each.
 const FIRST_PAGE_KEYS: i64 = 500;
 const MAX_PAGE_KEYS: i64 = 16_000;
@@ -77,15 +80,18 @@ impl Search {
             return Ok(Found::NotMissed);
         }
         let upstream = self.source.upstream.clone();
-        let first = self.keys(upstream.keys(), 1).await?.pop();
+        let firsts = self.keys(upstream.keys(), MAX_OWN_KEYS + 1).await?;
+        let first = firsts.into_iter().find(|key| !own_keys::is_own(key));
         self.has_keys = first.is_some();
         match first {
             // That cache looks outside the prefix, and moves to no revision with objects only there.
             None if self.is_behind_same_prefix() => return Ok(Found::Nowhere),
             None => {}
-            Some(key) if upstream.catalog.collection_of(&key).is_some() => return Ok(Found::Here),
+            Some(key) if upstream.catalog().collection_of(&key).is_some() => {
+                return Ok(Found::Here);
+            }
             Some(_) => {
-                for collection in upstream.catalog.collections() {
+                for collection in upstream.catalog().collections() {
                     let keys = KeyRange::prefix(collection.prefix.as_bytes());
                     if !self.keys(&keys, 1).await?.is_empty() {
                         return Ok(Found::Here);
@@ -127,8 +133,8 @@ impl Search {
         };
         let is_news = |key: &[u8]| {
             is_misplaced(&upstream, key)
-                || upstream.catalog.collection_of(key).is_some()
-                || (!self.has_keys && upstream.keys().contains(key))
+                || upstream.catalog().collection_of(key).is_some()
+                || (!self.has_keys && upstream.keys().contains(key) && !own_keys::is_own(key))
         };
         let opening = Watch::open(self.source.channel().await?, options, after);
         let mut watch = self.source.patience.wait(opening).await?;
@@ -205,7 +211,7 @@ impl Search {
 /// Whether `key` would be in one of the collections, if the prefix were another.
 fn is_misplaced(upstream: &Upstream, key: &[u8]) -> bool {
     let below_root = upstream.settings.root().trim_end_matches('/').len();
-    let (catalog, text) = (&upstream.catalog, String::from_utf8_lossy(key));
+    let (catalog, text) = (&upstream.catalog(), String::from_utf8_lossy(key));
     let mut directories = (catalog.collections().iter()).map(|it| &it.prefix[below_root..]);
     directories.any(|it| text.contains(it)) && catalog.collection_of(key).is_none()
 }

@@ -49,8 +49,11 @@ async fn the_store_does_no_more_work_for_a_second_level() {
         store.metric("tidemark_etcd_watches").await == 1.0
     })
     .await;
-    // Only Status goes through, once for each start of the second cache, to check the version.
-    for method in ["Range", "Probe", "Watch", "Split", "Scan"] {
+    // For each start of the second cache, Status goes through to check the version. So do two reads
+    // beside the prefix, and one of its record of collections if the first cache is starting too.
+    let ranges = "tidemark_etcd_passed_on_total{method=\"Range\"}";
+    assert!(cluster.caches[0].metric(ranges).await <= 5.0);
+    for method in ["Probe", "Watch", "Split", "Scan"] {
         let passed_on = format!("tidemark_etcd_passed_on_total{{method=\"{method}\"}}");
         assert_eq!(cluster.caches[0].metric(&passed_on).await, 0.0, "{method}");
     }

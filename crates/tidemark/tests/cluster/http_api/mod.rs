@@ -10,6 +10,8 @@ mod lists;
 mod old_revisions;
 mod overwritten;
 mod pages;
+mod prefixes;
+mod record_of_collections;
 mod split_revisions;
 mod transport;
 mod watches;

@@ -1,0 +1,144 @@
+//! Keeps a read from being served, or from going on, under other definitions than it began with.
+//!
+//! A [`Call`] is parsed under the mirror's [`Definitions`] of that moment. It uses a view or a cursor
+//! only if they are still the current ones afterwards. Otherwise it fails, and is made again.
+
+use std::sync::Arc;
+
+use http::request::Parts;
+use tidemark_history::Revision;
+use tidemark_kube::Status;
+use tidemark_mirror::{Admission, Definitions, Need};
+use tokio::time::timeout;
+
+use super::{Call, HttpApi};
+use crate::timing::{BACKFILL_TIMEOUT, DEFINITIONS_PATIENCE, RETRY_AFTER};
+
+/// One try at answering a request.
+pub struct Attempt {
+    pub definitions: Arc<Definitions>,
+    pub is_first: bool,
+}
+
+impl Attempt {
+    pub fn first(api: &HttpApi) -> Self {
+        Self {
+            definitions: api.mirror.definitions().current(),
+            is_first: true,
+        }
+    }
+
+    /// Whether the definitions have changed since it began. It then stands for the next attempt.
+    pub fn repeats(&mut self, api: &HttpApi) -> bool {
+        let earlier = std::mem::replace(self, Self::first(api));
+        self.is_first = false;
+        !Arc::ptr_eq(&earlier.definitions, &self.definitions)
+    }
+}
+
+impl HttpApi {
+    /// Call with an `answer` that comes from the definitions alone, with no view. If later ones could
+    /// answer otherwise, this waits a little for them: the cache may be starting, or a collection may
+    /// have been declared a moment ago.
+    pub(super) async fn catch_up_for<T>(
+        &self,
+        request: &Parts,
+        Attempt { definitions, .. }: &Attempt,
+        answer: Result<T, Status>,
+    ) -> Result<T, Status> {
+        let is_missing = answer.as_ref().is_err_and(|it| it.code == 404)
+            && request.uri.path().starts_with("/api");
+        if definitions.are_known() && !is_missing {
+            return answer;
+        }
+        let keeper = self.mirror.definitions();
+        tokio::select! {
+            biased;
+            () = keeper.replaced(definitions) => {}
+            _ = timeout(DEFINITIONS_PATIENCE, self.mirror.fresh_view(Need::Changes)) => {}
+        }
+        // A client would take a 404 to mean that there is no such object.
+        let why = match definitions.refusal() {
+            Some(why) if is_missing => why,
+            None if is_missing && !definitions.are_known() => {
+                "the cache has yet to read its collections from the store"
+            }
+            _ => return answer,
+        };
+        let wait = self.jitter(RETRY_AFTER).as_secs() as u32;
+        Err(Status::too_many_requests(why, wait))
+    }
+}
+
+impl Call {
+    /// Fails unless the read is served under its definitions, and then waits for their revision.
+    pub async fn wait_for_definitions(&self) -> Result<(), Status> {
+        if let Some(key) = &self.read.collection().unknown_key {
+            return Err(self.retry_later(format!(
+                "the store declares {} with {key:?}, which this cache does not know: upgrade it",
+                self.read.collection().resource()
+            )));
+        }
+        let has_reached = || self.history().view().revision() >= self.definitions.revision;
+        match self.definitions.admit(&self.read) {
+            Admission::Since(_) if has_reached() => Ok(()),
+            // Boxed, because few reads get here and all would pay for its size.
+            admission => Box::pin(self.wait_for_admission(admission)).await,
+        }
+    }
+
+    async fn wait_for_admission(&self, admission: Admission) -> Result<(), Status> {
+        // A cache that cannot serve at all has a better reason to give. A stale view may not give a
+        // consistent read one that no longer holds.
+        let viewing = async {
+            match self.read.verb.is_consistent() || matches!(admission, Admission::Since(_)) {
+                true => self.fresh_view(Need::Changes).await,
+                false => self.any_view(Need::Changes).await,
+            }
+        };
+        let keeper = self.api.mirror.definitions();
+        tokio::select! {
+            biased;
+            () = keeper.replaced(&self.definitions) => return self.require_current_definitions(),
+            view = viewing => drop(view?),
+        }
+        let has_keys = || !self.api.mirror.history().view().head.records().is_empty();
+        let why = match admission {
+            Admission::Since(_) => return Ok(()),
+            // Its prefix may be mistyped, and a record would keep out the right one.
+            Admission::OnceRecorded if self.shown.is_some() && !has_keys() => {
+                return Err(Status::not_shown());
+            }
+            Admission::OnceRecorded => {
+                let recorded = timeout(BACKFILL_TIMEOUT, keeper.record(&self.definitions));
+                let unfinished = || Err("the cache is recording its collections".into());
+                self.hold(async { recorded.await.unwrap_or_else(|_| unfinished()) })
+                    .await?;
+                return self.require_current_definitions();
+            }
+            Admission::Never => self.definitions.refusal(),
+        };
+        // The client's next attempt should get the chance of another cache.
+        self.transfer.connection.close_gracefully();
+        Err(self.retry_later(why.unwrap_or("the cache has yet to read its collections")))
+    }
+
+    /// Call after getting a view or a cursor, which may otherwise belong to later definitions.
+    pub fn require_current_definitions(&self) -> Result<(), Status> {
+        match self.api.mirror.definitions().is_current(&self.definitions) {
+            true => Ok(()),
+            false => Err(self.retry_later("the collections have just been redefined")),
+        }
+    }
+
+    /// Fails if the client may have been served `revision` under another definition.
+    pub fn require_same_definition(&self, revision: Revision) -> Result<(), Status> {
+        match self.definitions.admit(&self.read) <= Admission::Since(revision) {
+            true => Ok(()),
+            false => Err(Status::expired(format!(
+                "too old resource version: {revision} may have been served under another definition of {}",
+                self.read.collection().resource()
+            ))),
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! Which collections the mirror's keys form, as of which revision.
+//!
+//! The store holds that in [a record](CollectionsRecord) under the prefix. A mirror reads it before it
+//! serves a window, and its feed brings every later change in order with the objects. A change that
+//! makes it serve anything differently is never applied: the mirror starts over instead. So a revision
+//! is handed out only under the record as of that revision, however long the process is paused.
+//!
+//! This file is the decision alone. [`keeper`] reads and creates the record.
+
+mod keeper;
+mod stored;
+
+use std::sync::Arc;
+
+use tidemark_history::Revision;
+use tidemark_kube::own_keys::record_key;
+use tidemark_kube::{Catalog, CollectionsRecord, Meaning, Read, RecordError};
+
+pub use self::keeper::{Keeper, keep_recorded};
+pub use self::stored::{NotRecorded, ReadKeys, Stored};
+
+/// What a mirror knows of its collections. It holds from [`Definitions::revision`] on, for as long as
+/// the mirror has no other.
+#[derive(Clone)]
+pub struct Definitions {
+    /// What values are decoded under, and requests are parsed by.
+    pub catalog: Arc<Catalog>,
+    /// The revision of the record, or zero if there is none.
+    pub revision: Revision,
+    /// Whether the cache was started with a file that declares something else.
+    pub differs_from_file: bool,
+    record: CollectionsRecord,
+    standing: Standing,
+    /// What holds for every read, and for the reads that each meaning concerns.
+    of_all: Admission,
+    limits: Vec<(Meaning, Admission)>,
+}
+
+#[derive(Clone, PartialEq)]
+enum Standing {
+    Unread,
+    Recorded,
+    /// The prefix has no record, and the mirror's own collections are to be its first.
+    Unrecorded,
+    /// The record has been deleted. It holds all the same, and is to be put back.
+    Deleted,
+    /// No read by collection is served, for this reason.
+    Refused(Arc<str>),
+}
+
+/// Whether a read is served. The later variants are the stricter ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Admission {
+    /// Yes, and it may go on from this revision or a later one.
+    Since(Revision),
+    /// Once the mirror's collections are recorded. Until then another cache could define them otherwise.
+    OnceRecorded,
+    /// Not under these definitions.
+    Never,
+}
+
+/// What a mirror was started with.
+pub struct Own {
+    /// The collections of its file, or the default ones. In front of kube-apiserver they come from no
+    /// declaration, and only the record's prefix concerns the mirror.
+    catalog: Arc<Catalog>,
+    prefix: String,
+    tenant: String,
+}
+
+impl Definitions {
+    fn unread(own: &Own) -> Self {
+        Self {
+            catalog: own.catalog.clone(),
+            revision: Revision(0),
+            differs_from_file: false,
+            record: CollectionsRecord::default(),
+            standing: Standing::Unread,
+            of_all: Admission::Never,
+            limits: Vec::new(),
+        }
+    }
+
+    /// Whether the mirror has read the record, or found that there is none.
+    pub fn are_known(&self) -> bool {
+        self.standing != Standing::Unread
+    }
+
+    /// Why no read by collection is served, and what ends that.
+    pub fn refusal(&self) -> Option<&str> {
+        match &self.standing {
+            Standing::Refused(why) => Some(why),
+            _ => None,
+        }
+    }
+
+    /// Whether `read`, which was parsed by their catalog, is served under them.
+    pub fn admit(&self, read: &Read) -> Admission {
+        let concerned = (self.limits.iter()).filter(|(it, _)| it.concerns(&read.selector));
+        concerned.fold(self.of_all, |so_far, (_, own)| so_far.max(*own))
+    }
+
+    /// Whether a mirror that has served under `earlier` can go on under these without starting over.
+    pub(crate) fn continues(&self, earlier: &Self) -> bool {
+        let stops_serving = self.refusal().is_some() && earlier.refusal().is_none();
+        Arc::ptr_eq(&self.catalog, &earlier.catalog) && (!stops_serving || !earlier.are_known())
+    }
+
+    /// The definitions after a read of the store. `self` are the earlier ones of the same history.
+    fn after_reading(&self, own: &Own, stored: &Stored) -> Self {
+        if let Some((pair, record)) = stored.record.as_ref().zip(stored.record()) {
+            return self.after_write(own, record, Revision(pair.mod_revision));
+        }
+        // Caches with no file of their own would otherwise put back the default collections.
+        let (catalog, record) = match self.revision > Revision(0) {
+            true => (self.catalog.clone(), self.record.clone().renewed()),
+            false => (own.catalog.clone(), stored.implied(&own.catalog)),
+        };
+        let admission = |is_admitted, since| match is_admitted {
+            true => Admission::Since(since),
+            false => Admission::OnceRecorded,
+        };
+        let limits = catalog.meanings(&own.tenant).into_iter().map(|it| {
+            let admission = admission(record.admits(&it), record.since_of(&it));
+            (it, admission)
+        });
+        // A gateway has no meanings, which would name the prefix.
+        let is_tenants = catalog.declaration().is_some() || own.prefix == own.tenant;
+        Self {
+            of_all: admission(is_tenants && !record.is_renewed(), record.since(&catalog)),
+            limits: without_needless(limits),
+            standing: Standing::Unrecorded,
+            catalog,
+            record,
+            ..self.clone()
+        }
+    }
+
+    /// The definitions from `revision` on, in which `record` was written.
+    fn after_write(
+        &self,
+        own: &Own,
+        record: Result<CollectionsRecord, RecordError>,
+        revision: Revision,
+    ) -> Self {
+        let (key, prefix) = (record_key(&own.prefix), &own.prefix);
+        let unusable = |why: &dyn std::fmt::Display| {
+            format!(
+                "the record of collections in {key} cannot be used, since {why}: upgrade this cache, or replace the record with `tidemark collections apply --prefix {prefix} FILE`"
+            )
+        };
+        let served = record.map_err(|why| unusable(&why)).and_then(|record| {
+            if let Some(to) = &record.moved_to {
+                return Err(format!(
+                    "the clients of {prefix} have moved to {to}: give this cache --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`, or serve it to other clients after `tidemark collections apply --prefix {prefix} --tenant {prefix}`"
+                ));
+            }
+            let catalog = self.catalog_for(own, &record);
+            Ok((catalog.map_err(|why| unusable(&why))?, record))
+        });
+        let (catalog, record) = match served {
+            Ok(served) => served,
+            Err(why) => {
+                return Self {
+                    revision,
+                    differs_from_file: false,
+                    standing: Standing::Refused(why.into()),
+                    of_all: Admission::Never,
+                    ..self.clone()
+                };
+            }
+        };
+        let limits = catalog.meanings(prefix).into_iter().map(|it| {
+            let since = record.since_of(&it);
+            (it, Admission::Since(since))
+        });
+        Self {
+            differs_from_file: (own.file())
+                .is_some_and(|it| it.declaration() != catalog.declaration()),
+            of_all: Admission::Since(record.since(&catalog)),
+            limits: without_needless(limits),
+            standing: Standing::Recorded,
+            catalog,
+            revision,
+            record,
+        }
+    }
+
+    fn after_deletion(&self) -> Self {
+        let mut next = self.clone();
+        // What is refused stays so, until an administrator writes a record.
+        if next.standing == Standing::Recorded {
+            next.standing = Standing::Deleted;
+        }
+        next
+    }
+
+    fn catalog_for(
+        &self,
+        own: &Own,
+        record: &CollectionsRecord,
+    ) -> Result<Arc<Catalog>, tidemark_kube::CatalogError> {
+        if (self.catalog.declaration()).is_none_or(|it| *it == record.collections) {
+            return Ok(self.catalog.clone());
+        }
+        let mut catalog = record.catalog(&own.prefix)?;
+        if let Some(file) = own.file() {
+            catalog.restrict_to(file);
+        }
+        Ok(Arc::new(catalog))
+    }
+}
+
+impl Own {
+    /// The collections of its file, if that declares any.
+    fn file(&self) -> Option<&Catalog> {
+        let declares = self.catalog.declaration().is_some_and(|it| !it.is_empty());
+        declares.then_some(&self.catalog)
+    }
+}
+
+/// Nearly all meanings hold for every revision, and every read looks through the rest.
+fn without_needless(all: impl Iterator<Item = (Meaning, Admission)>) -> Vec<(Meaning, Admission)> {
+    all.filter(|(_, it)| *it != Admission::Since(Revision(0)))
+        .collect()
+}

@@ -1,0 +1,194 @@
+//! `tidemark collections`: shows and changes the store's record of a prefix's collections.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use tidemark_kube::{Catalog, CollectionsRecord};
+use tidemark_mirror::{NotRecorded, ReadKeys, Stored};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, TxnRequest};
+use tonic::Status;
+use tonic::transport::Channel;
+
+use crate::config::REQUEST;
+use crate::endpoints::{Endpoints, explain};
+
+const DEFAULT_PREFIX: &str = "/registry/";
+
+#[derive(clap::Subcommand)]
+pub enum Collections {
+    /// Print the collections that the store declares, as a file
+    #[command(after_help = "Example:\n  tidemark collections show > kinds.toml")]
+    Show(Prefix),
+    /// Replace them with those of a file. Running caches follow
+    #[command(
+        after_help = "Examples:\n  tidemark collections apply kinds.toml\n  tidemark collections apply kinds.toml --prefix /blue/ --tenant /blue/"
+    )]
+    Apply {
+        /// The collections to serve beside the default ones [default: those that the store declares]
+        #[arg(id = "name", value_name = "FILE")]
+        file: Option<PathBuf>,
+        /// The caches' --tenant. It matters for a prefix that has no record, or whose clients have moved
+        #[arg(long, value_name = "PREFIX", help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
+        tenant: Option<String>,
+        #[command(flatten)]
+        prefix: Prefix,
+    },
+    /// Retire a prefix in favour of another, so that no watch resumes across them. It copies no object
+    #[command(after_help = "Example:\n  tidemark collections move --from /registry/ --to /moved/")]
+    Move {
+        /// The prefix whose caches are to stop serving
+        #[arg(long, value_name = "PREFIX", help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
+        from: String,
+        /// The prefix whose caches take over its clients and its collections
+        #[arg(long, value_name = "PREFIX", help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
+        to: String,
+        #[command(flatten)]
+        cluster: Endpoints,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Prefix {
+    /// The caches' --prefix
+    #[arg(long, default_value = DEFAULT_PREFIX, help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
+    prefix: String,
+    #[command(flatten)]
+    cluster: Endpoints,
+}
+
+struct Store(KvClient<Channel>);
+
+pub async fn run(command: Collections) -> anyhow::Result<()> {
+    let report = match command {
+        Collections::Show(Prefix { prefix, cluster }) => {
+            let stored = Store::connect(cluster)
+                .await?
+                .read(&prefix, &prefix)
+                .await?;
+            live_record(&stored)?.collections.to_toml()?
+        }
+        Collections::Apply {
+            file,
+            tenant,
+            prefix: Prefix { prefix, cluster },
+        } => {
+            let read = |path: PathBuf| {
+                let read = || anyhow::Ok(Catalog::new(&prefix, &std::fs::read_to_string(&path)?)?);
+                read().with_context(|| format!("cannot use {}", path.display()))
+            };
+            let file = file.map(read).transpose()?;
+            let store = Store::connect(cluster).await?;
+            store.apply(&prefix, tenant.as_deref(), file).await?
+        }
+        Collections::Move { from, to, cluster } => {
+            Store::connect(cluster)
+                .await?
+                .move_clients(&from, &to)
+                .await?
+        }
+    };
+    Ok(stdout().write_all(report.as_bytes())?)
+}
+
+/// The record of a prefix that is served, or the default one if it has none.
+fn live_record(stored: &Stored) -> anyhow::Result<CollectionsRecord> {
+    let prefix = &stored.prefix;
+    let record = stored.record().transpose();
+    let record = record.with_context(|| format!("cannot use the record of {prefix}"))?;
+    let record = record.unwrap_or_default();
+    match &record.moved_to {
+        Some(to) => bail!("the clients of {prefix} have moved to {to}"),
+        None => Ok(record),
+    }
+}
+
+impl Store {
+    async fn connect(cluster: Endpoints) -> anyhow::Result<Self> {
+        Ok(Self(KvClient::new(cluster.locate()?.connect().await?)))
+    }
+
+    async fn read(&self, prefix: &str, tenant: &str) -> anyhow::Result<Stored> {
+        Stored::read(self, prefix, tenant).await.map_err(explain)
+    }
+
+    async fn apply(
+        &self,
+        prefix: &str,
+        tenant: Option<&str>,
+        file: Option<Catalog>,
+    ) -> anyhow::Result<String> {
+        let stored = self.read(prefix, tenant.unwrap_or(DEFAULT_PREFIX)).await?;
+        let (prefix, found) = (&stored.prefix, stored.record());
+        let catalog = match (file, &found) {
+            (Some(file), _) => file,
+            (None, Some(Ok(record))) => record.catalog(prefix)?,
+            (None, Some(Err(why))) => bail!("give a FILE, because the record is of no use: {why}"),
+            (None, None) => Catalog::new(prefix, "")?,
+        };
+        let write = match found {
+            None => stored
+                .create(self, &catalog)
+                .await
+                .map_err(|why| match why {
+                    NotRecorded::Store(failure) => explain(failure),
+                    refusal => anyhow!(refusal),
+                })?,
+            Some(Ok(record)) if record.moved_to.is_none() => {
+                if Some(&record.collections) == catalog.declaration() {
+                    return Ok(format!("{prefix} has these collections already\n"));
+                }
+                stored.replace(&record.changed_to(&catalog, prefix))
+            }
+            Some(record) => {
+                if let Some(to) = record.ok().and_then(|it| it.moved_to) {
+                    ensure!(
+                        tenant.is_some() && stored.tenant == *prefix,
+                        "the clients of {prefix} have moved to {to}: give --prefix {to}, or add --tenant {prefix} if other clients are to use it"
+                    );
+                }
+                let record = CollectionsRecord::default().changed_to(&catalog, prefix);
+                stored.replace(&record.renewed())
+            }
+        };
+        let revision = self.write(write).await?;
+        Ok(format!("applied to {prefix} at revision {revision}\n"))
+    }
+
+    async fn move_clients(&self, from: &str, to: &str) -> anyhow::Result<String> {
+        let (from, to) = tokio::try_join!(self.read(from, from), self.read(to, to))?;
+        ensure!(
+            from.prefix != to.prefix,
+            "--from and --to are the same prefix"
+        );
+        let left = live_record(&from)?;
+        // A prefix that is served already keeps its own collections.
+        let served = to.record().and_then(Result::ok);
+        let served = served.filter(|it| it.moved_to.is_none());
+        let catalog = served.as_ref().unwrap_or(&left).catalog(&to.prefix)?;
+        let record = CollectionsRecord::default().changed_to(&catalog, &to.prefix);
+        let write = to.move_here(&record.renewed(), &from, left);
+        let (revision, from, to) = (self.write(write).await?, from.prefix, to.prefix);
+        Ok(format!(
+            "moved from {from} to {to} at revision {revision}\n"
+        ))
+    }
+
+    async fn write(&self, request: TxnRequest) -> anyhow::Result<i64> {
+        let answer = self.0.clone().txn(request).await.map_err(explain)?;
+        let answer = answer.into_inner();
+        ensure!(
+            answer.succeeded,
+            "somebody else has just changed the record, so nothing was written: look at it, and try again"
+        );
+        Ok(answer.header.context("the answer has no header")?.revision)
+    }
+}
+
+impl ReadKeys for Store {
+    async fn range(&self, request: RangeRequest) -> Result<RangeResponse, Status> {
+        Ok(self.0.clone().range(request).await?.into_inner())
+    }
+}

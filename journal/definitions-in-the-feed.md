@@ -1,0 +1,54 @@
+# Definitions live in the feed
+
+**Result: the store holds one record of collections under each prefix, and a cache hands out revision R only under the record as of R.** No lease and no clock is involved.
+A second prefix is refused until the operator calls it a tenant or a move. This supersedes the record that each cache polled, which [resume_across_new_definition](bugs/resume_across_new_definition.md) began
+and thirteen later bugs patched.
+
+## The problem
+
+A revision does not say under which definitions it was served. Each cache had its own file, so the caches announced their meanings in one key, read it once a second,
+and served on a lease of 4 s. That rests on clocks, and [a paused machine](bugs/paused_machine_crosses_definition.md) broke it. Every write of a watcher checked the lease,
+a new definition waited 5 s, and in a rolling change a watch could follow a list only on the same connection.
+
+## The rule, and why it holds
+
+1. A mirror reads the record after the probe that its feed starts from, and serves nothing before that. The read is linearizable, so the feed brings every later change. An edge's feed always follows that key.
+2. The ingest looks at each batch before it applies it. If the record now declares anything else, or is retired, the batch is dropped and the mirror starts over. So no view holds the revision of a change under the catalog from before it.
+3. A request is parsed under one `Definitions`, and checks after each view and cursor that those are still current. They are replaced before the next window is published. If not, it is parsed again.
+4. The record says since when each name has had its meaning. A resume from before that gets 410. Dates are never dropped, so a change that was undone, or hidden by compaction, still counts.
+
+A paused cache is only a cache that lags: it answers a stale read at an old revision under the old record, and the other caches refuse to go on from there.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Who creates the record of a default cache | Nobody: no record means the defaults | Always writing one would add a revision to every new store, whose clients may count as at etcd |
+| Finding all records | An empty key for each prefix, outside all prefixes. It also shows that a record was deleted | One key with all records would be simplest, but etcd orders a watch only with its own range |
+| The key's name | `tidemark%collections`, which no Kubernetes object can have | With `_`, a cluster role of that name would need an administrator |
+| The date of a change | `i64::MAX`, read as the key's own revision | The writer cannot know its revision. The same clamp mends a record that was copied from another store |
+| Following a change | Start over, as after compaction | Swapping the catalog in place would need every decoded value, index and slice to be made again beside the old. A full cache now holds reads for one refill at each change, all caches at once |
+| A deleted record | It holds on, and is put back with a new date | Going back to the defaults would end every watch that a deletion of the whole prefix should reach |
+| Fields of later releases | A collection is stored with only the keys that were written. One with an unknown key gets 429, and the others are served | Ignoring the key could misread it, and refusing the record would stop the fleet |
+| A file that differs | The record is served with the rights that both give | Exiting would stop every cache that restarts between a change and the rollout of its file |
+
+**Round trips at a start.** The record is read over the probes' connection while the feed, the lanes and the prefix check dial, each of which takes longer. They assume the cache's own file, and dial again if the record
+differs. An edge sends its join of the record with the call that opens the stream. So only a cache with no file on a store with declared kinds pays one more round trip.
+
+## The first prefix
+
+With no record for the defaults, a cache under another prefix cannot see whether `/registry/` has caches. It goes by whether that has objects. If not, it writes its own record and retires `/registry/` in the same
+transaction, because a cache there may be serving empty lists. It does so only at its first read over HTTP, so that a cache for etcd's clients writes nothing.
+
+That has a cost. In a store with no object at all, a mistyped prefix that is read first becomes the first prefix, and the right caches refuse until `tidemark collections move` is run. In 0.5.0 they [recovered by themselves](bugs/refusing_cache_disputes_for_good.md).
+I worked through two ways to claim only at the first object, and built neither. Both hold the feed for a write, and both need a record that a cache may change later, which only an administrator should.
+
+## Wrong guesses
+
+- The check of the prefix took the record for a key of the users. A cache with an etcd port then moved on without waiting for its search, and listed nothing past a misplaced object. Three existing tests caught it.
+- Starting over would have sent watchers elsewhere for 3 s, and made the cache unready, as a lost window does. Every cache loses its window to a change at once, so there is nowhere to send them.
+- Unlock and Proclaim take any key, so the guard on puts and deletes was not enough.
+
+## What remains
+
+No server can notice a client that is pointed at another declared tenant: [the two runs are the same](bugs/gateway_resumes_across_new_prefix.md) to it. Caches of 0.5.0 do not follow the record, so a cache refuses to create one that contradicts theirs.
