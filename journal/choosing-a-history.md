@@ -41,6 +41,8 @@ peer as a member, or if the peer trusts its disk and so may be serving. Each mem
    and on a history that is. It records a position only for its member's own history, since positions of two logs do not compare. It cuts the records that it inherits down to its own log, which may be refilling.
 6. **A cache** moves from A to B on one member's word if B's claim against A is higher than A's against B. A claim is the round in which the other was discarded. Having ended it by an
    overrule is the lowest claim. A member's word is an answer to a probe, which has passed a read barrier. Against a higher claim, a history needs every address.
+7. **The kept history goes on above the discarded ones' revisions.** The command passes on the highest that it has seen, or the time in microseconds for a history that it cannot reach. Until
+   that is compacted, members answer no read, and one of them skips a million revisions beyond it.
 
 ## The argument
 
@@ -57,6 +59,9 @@ third moves only logs that it contains. This is why the order is not a verdict: 
 **Two histories that meet do not both serve.** A member that serves trusts its disk, so each listens to the other, and they come to hold the same verdicts. If either history is
 discarded, it pauses. Otherwise each is the other's rival unless it has ended the other. An overrule ends only histories that exist already, so that holds for at most one of the two.
 The pause reaches the rest of that history with the next report. A member that starts hears those reports before it trusts its disk, so a restart or an emptied disk does not end a pause.
+
+**No client mixes the two.** Rule 7 came last. I had assumed that the revisions of an overrule are so far ahead that its clients are told "too old" anyway. That fails with a low `--revision`, where both
+sides issue the same numbers. And even by the clock, the store's revision would go back for those clients. The number is saved with the verdicts, so the skip also happens if the kept history serves only later.
 
 **A pause gives no wrong answer.** A write that was sent to the leader before it ends as confirmed or unknown, and only unsent ones are refused. A paused leader counts no lease down, and starts each afresh afterwards.
 

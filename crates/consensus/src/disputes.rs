@@ -17,16 +17,23 @@ pub struct Resolution {
     /// Above the [`Status::last_round`](crate::Status::last_round) of every member in reach, so
     /// that this choice outranks the earlier ones.
     pub round: u64,
+    /// The highest revision that the discarded histories may have given out, or zero. Members only
+    /// pass it on, as [`Status::issued_elsewhere`](crate::Status::issued_elsewhere).
+    pub issued: i64,
 }
 
 impl Resolution {
-    pub(crate) fn verdicts(&self) -> BTreeMap<u64, Verdict> {
+    pub(crate) fn verdicts(&self) -> Disputes {
         let verdict = |is_discarded| Verdict {
             round: self.round,
             is_discarded,
         };
         let discarded = self.discard.iter().map(|it| (*it, verdict(true)));
-        discarded.chain([(self.keep, verdict(false))]).collect()
+        Disputes {
+            rivals: Vec::new(),
+            verdicts: discarded.chain([(self.keep, verdict(false))]).collect(),
+            issued: self.issued,
+        }
     }
 }
 
@@ -50,9 +57,10 @@ impl Disputes {
     }
 
     /// Returns whether any of them was news.
-    pub fn add_verdicts(&mut self, verdicts: &BTreeMap<u64, Verdict>) -> bool {
-        let mut has_news = false;
-        for (history, verdict) in verdicts {
+    pub fn add_verdicts(&mut self, heard: &Self) -> bool {
+        let mut has_news = heard.issued > self.issued;
+        self.issued = self.issued.max(heard.issued);
+        for (history, verdict) in &heard.verdicts {
             let known = self.verdicts.entry(*history).or_default();
             if verdict.outranks(known) {
                 (*known, has_news) = (*verdict, true);
@@ -115,6 +123,7 @@ mod tests {
                 keep,
                 discard: vec![discard],
                 round,
+                issued: 0,
             };
             disputes.add_verdicts(&resolution.verdicts());
         }

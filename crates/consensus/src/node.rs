@@ -370,6 +370,7 @@ impl<R: Send + 'static> Node<R> {
             keep,
             discard,
             round,
+            ..
         } = &resolution;
         if !(1..u64::MAX).contains(round) {
             return Err(ChangeError::Refused(format!("{round} is no round")));

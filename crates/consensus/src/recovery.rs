@@ -187,10 +187,10 @@ impl Poll<'_> {
     }
 
     /// Whether the sender has shut out this member's earlier processes, which may still be alive,
-    /// and tells everyone whom it talks to. A release without generations cannot.
+    /// and tells everyone whom it talks to.
     fn knows_generation(&self, report: &Report) -> bool {
         let known = report.generations.get(&self.me).copied();
-        report.generation.is_none() || known.unwrap_or(0) >= self.generation
+        known.unwrap_or(0) >= self.generation
     }
 
     fn has_trusted_majority(&self, membership: &Membership) -> bool {

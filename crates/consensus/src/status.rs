@@ -66,6 +66,8 @@ pub struct Status {
     pub discarded: BTreeMap<u64, u64>,
     /// The latest round in which the operator is known to have chosen a history, or zero.
     pub last_round: u64,
+    /// The highest revision that a discarded history may have given out, or zero.
+    pub issued_elsewhere: i64,
     /// Members hand this on through a rolling restart, and take a new one after most voters were down.
     /// Zero until it is known.
     pub cluster_uptime_id: u64,

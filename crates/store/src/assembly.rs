@@ -21,7 +21,7 @@ use crate::replica::Replica;
 use crate::retirement::Retirement;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
-use crate::{expiry, metrics, retention, wrong_state};
+use crate::{discarded_revisions, expiry, metrics, retention, wrong_state};
 
 /// How much a store keeps. Give every member the same: the leader's history limits are the ones
 /// in force, and each member applies its own quota to the writes that it takes.
@@ -110,6 +110,7 @@ pub fn assemble(
             never = drain => match never {},
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},
+            never = discarded_revisions::skip(&member) => match never {},
             never = packing => match never {},
             never = retention::run(member.clone(), limits) => match never {},
         };

@@ -8,6 +8,7 @@ mod alarm;
 mod assembly;
 pub mod backup;
 mod channels;
+mod discarded_revisions;
 mod expiry;
 mod first_revision;
 mod lookahead;
@@ -25,5 +26,5 @@ mod wrong_state;
 
 pub use assembly::{Limits, assemble};
 pub use first_revision::FirstRevision;
-pub use operator::NewHistory;
+pub use operator::{NewHistory, revision_from_clock};
 pub use process::{Options, run};

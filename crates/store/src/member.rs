@@ -76,15 +76,22 @@ impl Member {
             .await
             .map_err(|error| self.refusal(error))?;
         self.set_quorum(true);
-        Ok(())
+        self.check_past_discarded()
     }
 
     /// Fails while this member's state may be older than one that it has served before.
     pub fn serving(&self) -> Result<(), Status> {
         if self.status.borrow().phase == Phase::Serving {
-            Ok(())
+            self.check_past_discarded()
         } else {
             Err(self.refusal(consensus::Error::Recovering))
+        }
+    }
+
+    fn check_past_discarded(&self) -> Result<(), Status> {
+        match self.revision_to_skip() {
+            Some(_) => Err(not_serving("skipping the revisions of a discarded history")),
+            None => Ok(()),
         }
     }
 

@@ -51,7 +51,7 @@ impl NewHistory {
 }
 
 /// Microseconds since 1970. That stays below 2^53, which JSON tools hold exactly, until 2255.
-pub(crate) fn revision_from_clock() -> anyhow::Result<Revision> {
+pub fn revision_from_clock() -> anyhow::Result<Revision> {
     let now = SystemTime::UNIX_EPOCH
         .elapsed()
         .context("the clock is set before 1970")?;
@@ -125,10 +125,15 @@ impl Operator for Member {
             history: status.history,
             predecessors: status.predecessors,
             rivals: status.rivals,
+            discarded: status.discarded.into_keys().collect(),
             last_round: status.last_round,
             member_urls: status.members.into_iter().map(|it| it.url).collect(),
             problem: match &status.phase {
-                Phase::Serving => String::new(),
+                Phase::Serving => self
+                    .serving()
+                    .err()
+                    .map(|it| it.message().to_owned())
+                    .unwrap_or_default(),
                 phase => phase.to_string(),
             },
             is_paused: matches!(status.phase, Phase::Paused(_)),
@@ -167,12 +172,18 @@ impl Operator for Member {
             keep,
             discard,
             round,
+            issued,
         } = request.into_inner();
+        if issued > HIGHEST_START.0 {
+            let limit = format!("tidemark: a revision is at most {HIGHEST_START}");
+            return Err(Status::invalid_argument(limit));
+        }
         let choice = format!("history {keep:x} is kept, and {discard:x?} discarded");
         let resolved = self.node.resolve(Resolution {
             keep,
             discard,
             round,
+            issued,
         });
         resolved.await.map_err(|error| self.change_refusal(error))?;
         tracing::warn!(operator, round, "resolved: {choice}");

@@ -17,7 +17,7 @@ use crate::member::Member;
 
 /// Only a gap stops a watcher, so this is more than the writes that can be under way. It is also
 /// one second's worth, which keeps the revision below the clock: see [`crate::NewHistory`].
-const SKIPPED_REVISIONS: i64 = 1_000_000;
+pub(crate) const SKIPPED_REVISIONS: i64 = 1_000_000;
 /// The others may have to elect a leader first.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A frozen member must not use up all of that.

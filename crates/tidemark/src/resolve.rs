@@ -8,6 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures::future::join_all;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tidemark_proto::tidemark::v1::{DescribeHistoryRequest, HistoryDescription, ResolveRequest};
+use tidemark_store::revision_from_clock;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 use tonic::transport::Channel;
@@ -150,6 +151,25 @@ impl Survey {
         named.copied().filter(|history| *history != 0).collect()
     }
 
+    /// The highest revision that clients may have from the histories in `discard`.
+    fn issued_by(&self, discard: &[u64], keep: u64) -> anyhow::Result<i64> {
+        let kept = &self.best_of(keep)?.said;
+        let mut highest = 0;
+        for history in discard {
+            highest = highest.max(match self.best_of(*history) {
+                Ok(holder) => holder.said.revision,
+                // The overrule or the earlier choice has gone past it.
+                Err(_)
+                    if kept.predecessors.contains(history) || kept.discarded.contains(history) =>
+                {
+                    0
+                }
+                Err(_) => revision_from_clock()?.0,
+            });
+        }
+        Ok(highest)
+    }
+
     fn print_members(&self) -> std::io::Result<()> {
         let mut rows = Vec::from_iter(self.holders.iter().map(Holder::row));
         rows.sort();
@@ -242,6 +262,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let last_round = survey.holders.iter().map(|it| it.said.last_round).max();
     let request = ResolveRequest {
         keep,
+        issued: survey.issued_by(&options.discard, keep)?,
         discard: options.discard,
         round: last_round.unwrap_or(0).saturating_add(1),
     };

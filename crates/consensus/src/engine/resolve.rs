@@ -44,7 +44,7 @@ impl<R: Send + 'static> Engine<R> {
         } else {
             &[]
         };
-        if self.disputes.add_rivals(rivals) | self.disputes.add_verdicts(&heard.verdicts) {
+        if self.disputes.add_rivals(rivals) | self.disputes.add_verdicts(heard) {
             self.handle_changed_disputes();
         }
         // Joining ends this engine, and with it the answers that the operator waits for.
@@ -69,8 +69,9 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn answer_resolutions(&mut self, saved: &Disputes) {
-        let is_saved =
-            |(it, _): &mut (Resolution, _)| saved.last_round() >= it.round && saved.upholds(it);
+        let is_saved = |(it, _): &mut (Resolution, _)| {
+            saved.last_round() >= it.round && saved.issued >= it.issued && saved.upholds(it)
+        };
         for (_, replier) in self.orders.unsaved.extract_if(.., is_saved) {
             drop(replier.send(Ok(())));
         }
@@ -97,6 +98,7 @@ impl<R: Send + 'static> Engine<R> {
             status.rivals = self.disputes.open_rivals(&self.membership).collect();
             status.discarded = self.disputes.discarded();
             status.last_round = self.disputes.last_round();
+            status.issued_elsewhere = self.disputes.issued;
         });
     }
 

@@ -57,6 +57,10 @@ async fn use_member(machine: usize, client: Client, seen: Arc<Mutex<Seen>>) {
     loop {
         let (value, began, before) = (seen.lock().new_value(), Instant::now(), history());
         let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
+        if outcome.is_err_and(|error| error != Error::Unknown) {
+            let mut seen = seen.lock();
+            seen.told.entry(before).or_default().refused.insert(value);
+        }
         if let Some(place) = outcome.ok().filter(|_| history() == before) {
             let mut seen = seen.lock();
             let told = seen.told.entry(before).or_default();
@@ -209,8 +213,8 @@ impl Run {
         self.resolve(kept, &everyone).await;
         sleep(seconds(10)).await;
         // Most voters may have come from the other side.
-        for machine in [kept].into_iter().chain(everyone) {
-            if !self.serves(kept) {
+        for machine in [kept].into_iter().chain(everyone.clone()) {
+            if !everyone.iter().all(|it| self.serves(*it)) {
                 self.overrule(machine).await.unwrap();
                 sleep(seconds(5)).await;
             }

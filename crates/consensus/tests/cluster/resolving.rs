@@ -627,6 +627,7 @@ async fn two_operators_who_choose_differently_pause_both_sides() {
         keep,
         discard: vec![discard],
         round: 1,
+        issued: 0,
     };
     cluster.node(0).resolve(keeping(new, old)).await.unwrap();
     cluster.node(1).resolve(keeping(old, new)).await.unwrap();
@@ -676,6 +677,7 @@ async fn a_member_of_a_kept_history_does_not_join_an_heir_of_the_discarded_one()
         keep: cluster.status(1).history,
         discard: vec![discarded],
         round: 1,
+        issued: 0,
     };
     cluster.node(1).resolve(resolution).await.unwrap();
     cluster.kill(0).await;

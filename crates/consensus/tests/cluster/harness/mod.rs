@@ -462,6 +462,7 @@ impl Cluster {
             keep,
             discard: discard.into_iter().collect(),
             round: statuses.iter().map(|it| it.last_round).max().unwrap() + 1,
+            issued: 0,
         }
     }
 

@@ -231,3 +231,47 @@ async fn an_overrule_by_the_last_release_takes_in_a_shorter_log_and_pauses_a_lon
     let keys = agreed_keys(&cluster.stores).await;
     assert_eq!(keys, ["/on-all", "/on-two", "/since"]);
 }
+
+#[tokio::test]
+async fn no_client_of_a_discarded_history_resumes_in_the_kept_one() {
+    for is_founder_off in [false, true] {
+        let cluster = Cluster::start(3, 1).await;
+        let (founder, other, cache) = (&cluster.stores[0], &cluster.stores[1], &cluster.caches[0]);
+        let shared = founder.etcd().put("/registry/both", "").await;
+        cluster.separate(founder, &cluster.stores, Link::Cut);
+        // So low that both sides issue the same revisions.
+        let revision = format!("--revision={}", shared + 5);
+        let overrule = [
+            "overrule",
+            "--accept-data-loss",
+            "--endpoints",
+            &founder.url,
+            &revision,
+        ];
+        until("the overrule", async || tidemark(overrule).await.succeeded).await;
+        let discarded = founder.etcd().put("/registry/new", "").await;
+        while other.etcd().put_eventually("/registry/old", "").await <= discarded {}
+        let is_followed =
+            async || matches!(cache.etcd().try_get("/registry/new").await, Ok(Some(_)));
+        until("the cache to follow the overrule", is_followed).await;
+        cluster.heal();
+        until_paused(other).await;
+        let (new, old) = (history_of(founder).await, history_of(other).await);
+        if is_founder_off {
+            founder.kill();
+        }
+        resolve(other, &old, &new).await.success();
+        assert!(too_old(&other.etcd(), discarded + 1).await > discarded + 1);
+        let is_back = async || matches!(cache.etcd().try_get("/registry/old").await, Ok(Some(_)));
+        until("the cache to return", is_back).await;
+        assert_eq!(cache.etcd().get("/registry/new").await, None);
+        // The same choice once more costs no client its watch.
+        let revision = other.etcd().revision().await;
+        resolve(other, &old, &new).await.success();
+        if !is_founder_off {
+            // This one starts from a snapshot.
+            founder.restart().await;
+        }
+        assert_eq!(other.etcd().revision().await, revision);
+    }
+}
