@@ -96,6 +96,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | **Checking and measuring** | |
 | [checker](checker.md) | Checking every byte of a fleet's answers with no clock |
 | [roofline](roofline.md) | What each unit of serving costs, beside the least that it can |
+| [yardstick](yardstick.md) | Pinning processes apart, and where a restart's time goes |
 | [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [independent-check](independent-check.md) | The audit's runs, and what it missed |
