@@ -134,6 +134,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full store hid a change of definition](full_store_hides_new_definition.md)
 - [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
 - [A resume that came early crossed a change of definition](early_resume_crosses_definition.md)
+- [A cache answered a read at the revision below a history's first](cache_reads_below_first_revision.md)
 - [After a restore of etcd, the cache's first revision was trusted](restore_trusts_first_revision.md)
 - [After a restore of etcd, any call vouched for an old watch](any_call_vouches_for_old_watch.md)
 - [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)

@@ -118,6 +118,10 @@ impl Backend for EtcdSide {
         self.cache.mirror.oldest()
     }
 
+    fn skipped_revision(&self, view: &tidemark_mirror::View) -> Option<Revision> {
+        self.cache.mirror.skipped_revision(view)
+    }
+
     fn first_revision(&self) -> Revision {
         self.cache.mirror.first_revision()
     }

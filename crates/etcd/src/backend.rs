@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tidemark_history::{KeyRange, Reader, Revision};
+use tidemark_history::{KeyRange, Reader, Revision, View};
 use tidemark_kv::{Error, TxnOutcome};
 use tidemark_net::{Caller, WaitingConnection};
 use tidemark_proto::etcdserverpb as pb;
@@ -63,6 +63,15 @@ pub trait Backend: Send + Sync + 'static {
     /// [`Backend::reach_back`] does nothing for a revision below this, as far as it has found out.
     fn reach(&self) -> Revision {
         Revision(0)
+    }
+
+    /// The revision just below the first of `view`'s history, if that is known. The window may reach
+    /// back to it, so that a watch can start at the first, but the store never had it.
+    fn skipped_revision(&self, view: &View<Self::Indexes>) -> Option<Revision> {
+        // Only a history's first revision has no event, and it is compacted as it is made.
+        let begins_history =
+            view.floor + 1 == view.compacted && view.events(view.floor, view.compacted).len() == 0;
+        begins_history.then_some(view.floor)
     }
 
     /// Nothing from before this revision may be served, since it may be of a replaced history.

@@ -148,9 +148,11 @@ impl<B: Backend> Front<B> {
     /// The oldest revision that may still be asked for, whatever the window holds.
     pub fn compacted(&self, view: &View<B::Indexes>) -> Revision {
         let present = (view.identity.0, self.backend.era());
+        let skipped = self.backend.skipped_revision(view);
+        let compacted = skipped.map_or(view.compacted, |it| view.compacted.max(it + 1));
         match *self.last_compaction.lock() {
-            (history_key, revision) if history_key == present => revision.max(view.compacted),
-            _ => view.compacted,
+            (history_key, revision) if history_key == present => revision.max(compacted),
+            _ => compacted,
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
+use tidemark_history::{HistoryId, Revision};
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::Era;
@@ -39,6 +40,8 @@ pub struct Proof {
     /// The answer to the latest probe.
     probed: watch::Sender<Probed>,
     names_history: AtomicBool,
+    /// The last that a probe has named. The store forgets it sooner than the window may.
+    pub skipped_revision: Mutex<Option<(HistoryId, Revision)>>,
     /// The opposite of [`Proof::is_cut_off`] as of the last tick, for streams that wait on it.
     in_touch: watch::Sender<bool>,
     /// Whether any feed has reached a member yet.
@@ -59,6 +62,7 @@ impl Proof {
             probe_wanted: Notify::new(),
             probed: watch::Sender::default(),
             names_history: false.into(),
+            skipped_revision: Mutex::default(),
             in_touch: watch::Sender::new(true),
             has_had_feed: false.into(),
             prefix: watch::Sender::new(Prefix::Unchecked),
@@ -95,6 +99,9 @@ impl Proof {
     /// Takes a probe's answer. `vouch` is told its era before anybody else can act on it.
     pub fn answer(&self, probe: Probe, answer: Answer, vouch: impl FnOnce(Era)) {
         self.names_history.store(answer.names_history, Relaxed);
+        if answer.skipped_revision != Revision(0) {
+            *self.skipped_revision.lock() = Some((answer.identity, answer.skipped_revision));
+        }
         let mut probed = self.release_after(|barrier| {
             barrier.answer(probe, answer.identity, answer.revision, answer.is_replaced)
         });

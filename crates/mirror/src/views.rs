@@ -94,6 +94,13 @@ impl Mirror {
         }
     }
 
+    /// The revision just below the first of `view`'s history. A window may reach back to it, but the
+    /// store never had it, so nothing may be read there.
+    pub fn skipped_revision(&self, view: &View) -> Option<Revision> {
+        let (identity, revision) = (*self.upstream.proof.skipped_revision.lock())?;
+        (identity == view.identity).then_some(revision)
+    }
+
     /// Nothing from before this revision may be served, since it may be of a replaced history.
     pub fn first_revision(&self) -> Revision {
         self.reach.extent().first

@@ -227,6 +227,9 @@ impl Call {
         };
         drop(view);
         let view = self.view_back_to(need, revision).await?;
+        if self.api.mirror.skipped_revision(&view) == Some(revision) {
+            return Err(Status::too_old(revision, revision + 1));
+        }
         let snapshot = view
             .snapshot_at(revision)
             .map_err(|_| Status::too_old(revision, view.floor))?;

@@ -69,6 +69,7 @@ async fn own_answer<B: Backend>(
     Ok(ProbeResponse {
         header: front.header(view.identity, view.revision()),
         quiet_after: quiet.unwrap_or(view.revision()).0,
+        skipped_revision: front.backend.skipped_revision(&view).map_or(0, |it| it.0),
         names_history: front.backend.names_history(),
         era: front.backend.era(),
         run_id: front.backend.run_id(),

@@ -29,6 +29,8 @@ pub struct Answer {
     pub revision: Revision,
     /// The mirrored keys did not change between this and `revision`.
     pub quiet_after: Revision,
+    /// See [`crate::Mirror::skipped_revision`]. Zero says nothing.
+    pub skipped_revision: Revision,
     /// Whether the store takes a new identity for every new history, as ours does and etcd does not.
     pub names_history: bool,
     /// Whether the member is a cache, and no member of the store.
@@ -347,6 +349,7 @@ impl Member {
                 identity: HistoryId(header.cluster_id),
                 revision: Revision(header.revision),
                 quiet_after: Revision(answer.quiet_after),
+                skipped_revision: Revision(answer.skipped_revision),
                 // A member of our store names its history, whether or not its version says so.
                 names_history: answer.names_history
                     || !(is_cache || control.lacks_probe.load(Relaxed)),
