@@ -42,6 +42,10 @@ groups:
         expr: tidemark_raft_outdated_members > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses a member of a release before 0.5.0, which `tidemark status` names; restart that one with this release"}
+      - alert: TidemarkDamagedWrites
+        expr: increase(tidemark_store_refused_for_damage_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refuses damaged values, which its log names; mend their writer, or run `tidemark collections apply`"}
       - alert: TidemarkNearQuota
         expr: tidemark_store_live_bytes / tidemark_store_quota_bytes > 0.8
         for: 5m

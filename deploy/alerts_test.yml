@@ -26,6 +26,18 @@ tests:
             exp_annotations: {summary: "store-2 has met another history, and refuses clients until `tidemark resolve` has chosen one"}
       - {alertname: TidemarkMemberPaused, eval_time: 2m, exp_alerts: []}
 
+  - name: DamagedWrites fires for one refusal, and ends ten minutes later
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_store_refused_for_damage_total{instance="store-1"}', values: "0 1x15"}
+    alert_rule_test:
+      - alertname: TidemarkDamagedWrites
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: store-1}
+            exp_annotations: {summary: "store-1 refuses damaged values, which its log names; mend their writer, or run `tidemark collections apply`"}
+      - {alertname: TidemarkDamagedWrites, eval_time: 12m, exp_alerts: []}
+
   - name: RefillLoop tells a cache that keeps copying from one that copied once
     interval: 1m
     input_series:

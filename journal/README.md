@@ -17,6 +17,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [mvcc-watch-and-progress](mvcc-watch-and-progress.md) | What a watch and a progress notification prove, and what they do not |
 | [history-structure](history-structure.md) | One structure for the keys, past states and watchers of both servers |
 | [bad-values](bad-values.md) | Whom a damaged value concerns, and how the store notes that |
+| [refusing-damage](refusing-damage.md) | Why the store refuses a damaged value, what it still has to take, and what that costs a put |
 | [records](records.md) | Sending a value as it is held, with its outline, so that no cache decodes it |
 | [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory |
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |

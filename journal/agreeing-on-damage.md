@@ -3,6 +3,8 @@
 **Result.** No declared field makes a value damaged. A damaged value is selected by its last good version and by its own labels and fields. The store finds that version
 under two readings, for pods and for other kinds, and a cache takes the one that fits its collection. This extends [Whom a damaged value concerns](bad-values.md).
 
+[Refusing damage](refusing-damage.md) supersedes the store's part, and has made an owner of the wrong type damage. Notes with two readings are still read.
+
 ## The rule
 
 A cache trusts the note beside a damaged value. So *the store may never pass over a version that the cache would have served*. The other direction is safe: if the note
@@ -42,4 +44,4 @@ owner's slice. The holder then looks that version up, as its feed does. An owner
 
 ## What is left
 
-In front of etcd, a cache that starts after a compaction sees only `{}`. A pod that was created so, and one that was on a node before, look the same to it. That is [an open bug](bugs/compaction_hides_emptied_pod.md).
+In front of etcd, a cache that starts after a compaction sees only `{}`. A pod that was created so, and one that was on a node before, look the same to it. That was [a bug](bugs/compaction_hides_emptied_pod.md).

@@ -4,6 +4,7 @@
 beside the damaged one, and a cache in front of etcd looks it up. A value whose name or namespace differs from its key's is never sent.
 
 [Agreeing on damage](agreeing-on-damage.md) supersedes this entry's test for damage, and the way in which slices carry damaged values.
+[Refusing damage](refusing-damage.md) supersedes what the store keeps.
 
 **The problem.** 0.3.0 guessed "no labels, empty fields". A pod rewritten with a trailing comma left its node's list, which answered 200,
 so the node stopped it. It also entered the list of pods without a node, which failed the scheduler. And deleting a copy of an object told

@@ -2,17 +2,18 @@
 
 Twenty nodes list their pods, which never change again. A pod of ANOTHER node is damaged and healed at once, so that its owner is known throughout.
 Once that has left the cache's window, the twenty resume. CONTROL=1 rewrites that pod with good values only.
+The store refuses such a value, so it is written to etcd.
 """
 
 from alone import *
-from etcdrig import Kv
+from etcdrig import ETCDS, Kv, etcd
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def check(rig):
-    rig.store()
-    kv = Kv(STORE)
+    etcd(rig)
+    kv = Kv(ETCDS[0])
     put = lambda name, value: kv.put(f"/registry/pods/default/{name}", value)
     rig.cache(FULL, "--window-age", "1s")
     for n in range(20):

@@ -1,10 +1,12 @@
 """Caches agree on what is damaged, whatever is declared: {} over a pod that had a node fails that node's list.
 
 Pods are declared with equivalent-versions. A cache that was running answers n1's list with a 500. One that starts afterwards must too,
-and not with a 200 that lacks the pod. All processes are of one release, and nothing is compacted. CONTROL=1 leaves equivalent-versions out.
+and not with a 200 that lacks the pod. Nothing is compacted. CONTROL=1 leaves equivalent-versions out.
+The store refuses such a value, so its member runs 0.5.0 ($RELEASED).
 """
 
 from alone import *
+from damage import store_of_0_5
 
 KEY = "/registry/pods/default/web"
 
@@ -17,7 +19,7 @@ def pods(port):
 def check(rig):
     versions = "" if os.environ.get("CONTROL") == "1" else 'equivalent-versions = ["v1beta3"]\n'
     (rig.dir / "kinds.toml").write_text(f'[[collection]]\ngroup = ""\nplural = "pods"\n{versions}')
-    rig.store()
+    store_of_0_5(rig)
     rig.put(KEY, pod("web", "n1"))
     rig.cache(FULL, "--collections", "kinds.toml")
     need(pods(FULL) == (200, ["web"]), "the good pod was not listed")

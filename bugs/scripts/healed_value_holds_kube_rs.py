@@ -2,11 +2,12 @@
 
 compat's stock kube-rs watcher follows pods at a cache on its own. One pod is overwritten with junk, and mended a second later.
 CONTROL=1: the client is client-go's informer.
+The store refuses such a value, so it is written to etcd.
 """
 
 from alone import *
+from etcdrig import TOOLS, etcd
 
-TOOLS = Path(os.environ.get("TOOLS", "compat/.tools")).resolve()
 CLIENT = [TOOLS / "bin/follower", "informer"] if os.environ.get("CONTROL") == "1" else [TOOLS / "bin/kube-rs-follower"]
 
 
@@ -15,7 +16,7 @@ def good(name):
 
 
 def check(rig):
-    rig.store()
+    etcd(rig)
     rig.put("/registry/pods/a/one", good("one"))
     rig.cache(FULL)
     config, output = rig.dir / "kubeconfig", rig.dir / "client.log"

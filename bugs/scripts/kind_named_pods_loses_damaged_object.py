@@ -4,9 +4,11 @@ The kind is `pods` of another group, as in metrics.k8s.io. Cases (both by defaul
   none    its objects have no labels: the damaged one is selected as nobody's
   stale   its first version had a label and was on n2: the damaged one is selected as n2's
 CONTROL=1: the same kind is called `podmetrics`.
+The store refuses such a value, so its member runs 0.5.0 ($RELEASED).
 """
 
 from alone import *
+from damage import store_of_0_5
 
 PLURAL = "podmetrics" if os.environ.get("CONTROL") == "1" else "pods"
 KIND = f'[[collection]]\ngroup = "metrics.example.com"\nversion = "v1"\nkind = "PodMetrics"\nplural = "{PLURAL}"\nowner = "spec.host"\n'
@@ -18,7 +20,7 @@ def value(host, **labels):
 
 def check(rig):
     (rig.dir / "kinds.toml").write_text(KIND)
-    rig.store()
+    store_of_0_5(rig)
     rig.cache(FULL, "--collections", "kinds.toml")
     rig.cache(EDGE, "--collections", "kinds.toml", "--edge")
     faults = []

@@ -32,7 +32,7 @@ def check(rig):
     began, puts, value = time.monotonic(), [], b"x" * (1000 << 10)
     for count in (50, 50) if os.environ.get("CONTROL") else (100,):
         with client.lock:
-            puts += [call(client, "KV/Put", field(1, f"/registry/configmaps/d/c{len(puts) + i}") + field(2, value)) for i in range(count)]
+            puts += [call(client, "KV/Put", field(1, f"/registry/blobs/d/c{len(puts) + i}") + field(2, value)) for i in range(count)]
         until(lambda: all(it.ending for it in puts), 60)
     took, refused = time.monotonic() - began, sum(not it.body for it in puts)
     is_over.set()

@@ -2,29 +2,25 @@
 
 A pod of n1 is overwritten with one whose spec is a string. n2's list is read at an edge, and at a cache that starts
 after the history was compacted. CONTROL=1: the prefix is `pods`.
+The store refuses such a value, so it is written to one of 0.5.0 ($RELEASED), whose data this build takes over.
 """
 
 from alone import *
+from damage import old_data
 
 PREFIX = "pods" if os.environ.get("CONTROL") == "1" else "workloads"
 
 
 def check(rig):
     (rig.dir / "kinds.toml").write_text(f'[[collection]]\nplural = "pods"\nprefix = "{PREFIX}"\nowner = "spec.nodeName"\n')
-    rig.store("--history-age", "2s")
-    rig.put(f"/registry/{PREFIX}/a/web", pod("web", "n1"))
-    rig.put(f"/registry/{PREFIX}/a/other", pod("other", "n2"))
-    rig.put(f"/registry/{PREFIX}/a/web", json.dumps({"spec": json.dumps({"nodeName": "n1"})}))
+    with old_data(rig):
+        rig.put(f"/registry/{PREFIX}/a/web", pod("web", "n1"))
+        rig.put(f"/registry/{PREFIX}/a/other", pod("other", "n2"))
+        rig.put(f"/registry/{PREFIX}/a/web", json.dumps({"spec": json.dumps({"nodeName": "n1"})}))
     read = lambda port: get(port, "/api/v1/pods?fieldSelector=spec.nodeName=n2")[0]
     rig.cache(FULL, "--collections", "kinds.toml")
     rig.cache(EDGE, "--collections", "kinds.toml", "--edge")
-    need(read(FULL) == 200, "the first cache failed n2's list")
-    answers = {"an edge": read(EDGE)}
-    for _ in range(10):
-        rig.put("/registry/configmaps/a/tick", "{}")
-        time.sleep(1)
-    rig.cache(FULL2, "--collections", "kinds.toml")
-    answers["a cache that started after the compaction"] = read(FULL2)
+    answers = {"an edge": read(EDGE), "a cache that started after the compaction": read(FULL)}
     return [f"n2's list is a {status} at {where}" for where, status in answers.items() if status != 200]
 
 

@@ -2,11 +2,13 @@
 
 Node n1 watches its pods with its own certificate, on a full cache and on an edge. The key of its pod is overwritten with a pod of n2 that has another
 name. n1 may be told that its key cannot be served, but not what the other pod is called. CONTROL=1 writes n2's pod under the key's own name.
+The store refuses such a value, so its member runs 0.5.0 ($RELEASED).
 """
 
 import ssl
 
 from alone import *
+from damage import store_of_0_5
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -15,7 +17,7 @@ def check(rig):
     rig.run("certs", "--dir", "pki", "--store", "store=127.0.0.1", "--cache", "cache=127.0.0.1", "--admin", "admin", "--node", "n1")
     tls = lambda who: ["--ca", "pki/ca.crt", "--cert", f"pki/{who}.crt", "--key", f"pki/{who}.key"]
     store = f"https://127.0.0.1:{STORE}"
-    rig.store(*tls("store"))
+    store_of_0_5(rig, *tls("store"))
     put = lambda value: int(
         rig.run("put", "--endpoints", store, *tls("admin"), "/registry/pods/default/mine", stdin=json.dumps(value)).split()[-1]
     )

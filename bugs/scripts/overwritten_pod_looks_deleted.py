@@ -2,9 +2,11 @@
 
 Each sort of value has a node of its own. A cache that was running, one that starts afterwards and an edge are asked.
 CONTROL=1 overwrites each pod with a new version of itself.
+The store refuses such a value, so its member runs 0.5.0 ($RELEASED).
 """
 
 from alone import *
+from damage import store_of_0_5
 
 VALUES = {
     "no-kind": {"replicas": 3},
@@ -18,7 +20,7 @@ VALUES = {
 
 
 def check(rig):
-    rig.store()
+    store_of_0_5(rig)
     for name in VALUES:
         seen = rig.put(f"/registry/pods/web/{name}", pod(name, name))
     rig.cache(FULL)

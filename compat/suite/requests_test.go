@@ -14,10 +14,11 @@ type requests struct {
 	revision int64
 }
 
-// Keys lie before, inside, on both edges of and after a cache's default prefix.
+// Keys lie before, inside, on both edges of and after a cache's default prefix. None lies in a collection, where the
+// store would refuse these values.
 var keys = []string{
 	"/a", "/registry", "/registry/", "/registry/a", "/registry/a\x00", "/registry/a/1", "/registry/a/2", "/registry/b",
-	"/registry/pods/x/1", "/registry/pods/x/2", "/registry/pods/y/1", "/registry/\xff", "/registry0", "compact_rev_key",
+	"/registry/jobs/x/1", "/registry/jobs/x/2", "/registry/jobs/y/1", "/registry/\xff", "/registry0", "compact_rev_key",
 }
 
 func (r *requests) oneIn(n int) bool { return r.IntN(n) == 0 }
@@ -38,7 +39,7 @@ func (r *requests) span() (key, end []byte) {
 	case 3, 4:
 		return []byte("/registry/"), []byte("/registry0")
 	case 5:
-		return []byte("/registry/pods/"), []byte("/registry/pods0")
+		return []byte("/registry/jobs/"), []byte("/registry/jobs0")
 	case 6:
 		return pick(r, []byte{0}, r.key()), []byte{0}
 	default:

@@ -129,7 +129,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that starts after all of etcd's disks were rolled back resumes across that](later_cache_resumes_across_rolled_back_etcd.md) (**open**)
 - [A starting cache dropped a pod that was emptied at a member of 0.4.0](starting_cache_drops_emptied_pod.md)
 - [An edge dropped a pod that was emptied at a member of 0.4.0](edge_drops_emptied_pod.md)
-- [In front of etcd, an emptied pod looks deleted after a compaction](compaction_hides_emptied_pod.md) (**open**)
+- [In front of etcd, an emptied pod looks deleted after a compaction](compaction_hides_emptied_pod.md)
+- [A status that was written alone made a declared object look deleted](status_put_looks_deleted.md)
+- [A key of the wrong depth was listed, and no get found it](wrong_depth_key_is_listed.md)
 - [An emptied pod looked deleted where pods have `equivalent-versions`](declared_pods_drop_emptied_pod.md)
 - [A full store hid a change of definition](full_store_hides_new_definition.md)
 - [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
@@ -337,7 +339,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an interrupted overrule, an empty member does not bring the store back](abandoned_overrule_waits_for_empty_member.md)
 - [A retired machine kept its namesake's place](retired_machine_keeps_the_place.md)
 - [A damaged pod in protobuf without a type failed every node](untyped_protobuf_loses_good_version.md)
-- [Damaged protobuf that names no kind fails all readers of its collection](untyped_protobuf_of_other_kinds.md) (**open**)
+- [Damaged protobuf that names no kind fails all readers of its collection](untyped_protobuf_of_other_kinds.md)
 - [The daily renewal signed with an authority that no client trusted yet](timer_signs_with_untrusted_authority.md)
 - [Behind a balancer, a request with a token waited for ever at a frozen kube-apiserver](token_waits_at_frozen_apiserver.md)
 - [After a restore, a cache that is cut off from the store refuses resumes that it should pass on](cut_off_cache_refuses_resumes_after_restore.md)
@@ -381,7 +383,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two tenants whose names differ only in `/` and `_` shared a record](tenants_share_a_key.md)
 - [In front of kube-apiserver, two prefixes that differ only in `/` and `_` share a record](prefixes_share_a_key.md) (**open**)
 - [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md) (**open**)
-- [An idle owner gets 410 after a compaction in a member's first 100 ms](new_member_forgets_idle_owner.md) (**open**)
+- [An idle owner gets 410 after a compaction in a member's first 100 ms](new_member_forgets_idle_owner.md)
 - [A cache that was paused expires watches with nothing to read](paused_cache_expires_quiet_watch.md)
 - [For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410](proper_restore_expires_new_revisions.md)
 - [In front of etcd, a quiet watch from exactly the window's floor was cancelled](quiet_watch_at_floor_is_cancelled.md)
@@ -394,8 +396,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
-- [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md) (**open**)
-- [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md) (**open**)
+- [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md)
+- [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md)
 - [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md)
 - [`status` misses a member whose URL leads to another server](status_misses_unstarted_member.md)
 - [A second export of a read-only store could fail, and blame its writers](second_export_blames_writers.md)

@@ -1,8 +1,6 @@
 # In front of etcd, an emptied pod looks deleted after a compaction
 
-Status: open.
-
-Rewrite or delete the key when `TidemarkUnreadableValues` fires at a running cache. Tidemark's store keeps the last good version, unless the value was imported or written before 0.5.0.
+Status: fixed.
 
 **Found by** the model that fixed [overwritten pods](overwritten_pod_looks_deleted.md), and left this case.
 
@@ -10,7 +8,11 @@ Rewrite or delete the key when `TidemarkUnreadableValues` fires at a running cac
 
 **Cause.** A pod with no `spec` is damaged only if it replaces one that had a node, and etcd no longer has that version.
 
-**Test.** `bugs/scripts/compaction_hides_emptied_pod.py` shows it.
+**Fix.** A rewritten object with no `spec` is damaged if the version before it is gone, unless Tidemark's store has [judged it](../refusing-damage.md).
 
-**Tried and failed.** Nothing was built. Two runs leave the same key, value, version and revisions in etcd. In one, `{}` is written twice, and is a pod without a node, which 0.4.0 serves. In the other, `{}` is written over a pod on a node.
+**Test.** `in_front_of_etcd_a_partial_object_is_damaged_once_the_version_before_is_gone` in `crates/tidemark/tests/cluster/http_api/overwritten.rs`, and the script.
+
+**Cost.** One that never had a node then fails the readers of pods too, as garbage does. An error that names the key is the lesser harm.
+
+**Tried and failed,** before that. Nothing was built. Two runs leave the same key, value, version and revisions in etcd. In one, `{}` is written twice, and is a pod without a node, which 0.4.0 serves. In the other, `{}` is written over a pod on a node.
 Taking every such value for damaged would fail all readers of pods in the first run.

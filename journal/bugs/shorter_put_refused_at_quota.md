@@ -12,6 +12,6 @@ Status: fixed.
 
 **Test.** `a_full_store_takes_a_shorter_value_that_is_no_object` in `crates/tidemark/tests/cluster/store/limits.rs`.
 
-**Cost.** Beyond that margin such a put is still refused, which is [an open bug](full_store_refuses_shorter_text.md). The quota and the promise to take such puts cannot both hold without limit while the replaced value is kept.
+**Cost.** Beyond that margin such a put was still refused, which was [another bug](full_store_refuses_shorter_text.md). The quota and the promise to take such puts cannot both hold without limit while the replaced value is kept.
 
 **Tried and failed.** Nothing.

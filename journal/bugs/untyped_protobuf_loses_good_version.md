@@ -9,7 +9,7 @@ Status: fixed.
 **Cause** The store checked a value only against a type that it named in full, so it kept no note.
 
 **Fix** A kind without a version is checked against all of that kind's versions. A value without a kind is checked as a pod, under the reading for
-pods. For other kinds such a value still has no note, which is [an open bug](untyped_protobuf_of_other_kinds.md).
+pods. For other kinds such a value had no note, which was [another bug](untyped_protobuf_of_other_kinds.md).
 
 **Test** `a_damaged_value_in_protobuf_is_noted_although_it_leaves_out_its_type` in `crates/kube/tests/protocol/damage.rs`.
 

@@ -57,6 +57,9 @@ pub trait Backend: Send + Sync + 'static {
     /// has had time to finish, because that ends every stream that asked for `hasleader`.
     fn has_leader(&self) -> watch::Receiver<bool>;
 
+    /// Tells a member that its index by owner sees every later event of the history with `view`.
+    fn note_index_begun(&self, _view: &View<Self::Indexes>) {}
+
     /// Extends the history backwards, if it can, until it holds every event after `revision`.
     async fn reach_back(&self, _revision: Revision) {}
 

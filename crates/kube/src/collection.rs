@@ -31,8 +31,6 @@ pub struct Collection {
     pub plural: String,
     /// What all its keys start with. Ends in `/`.
     pub prefix: String,
-    /// It does not only where the store judges a value, which may lie under any prefix.
-    pub(crate) knows_prefix: bool,
     /// Whether keys hold a namespace before the name.
     pub namespaced: bool,
     /// Whether every node may read all of it.
@@ -60,6 +58,8 @@ pub struct Collection {
     pub(crate) short_names: Vec<String>,
     pub(crate) categories: Vec<String>,
     pub(crate) owner: Option<FieldId>,
+    /// The positions in `fields` of the owner's field and its fallbacks. A pod's node is always among them.
+    pub(crate) owner_fields: Vec<usize>,
     pub(crate) owner_definition: OnceLock<Arc<str>>,
     pub(crate) bookmarks: crate::render::Bookmarks,
     /// The selectable fields that are read from the value, indexed ones first.
@@ -109,6 +109,7 @@ pub(crate) enum FieldId {
     Declared(usize),
 }
 
+pub(crate) const POD_NODE_PATH: &str = "spec.nodeName";
 pub(crate) const NAME_FIELD: &str = "metadata.name";
 pub(crate) const NAMESPACE_FIELD: &str = "metadata.namespace";
 
@@ -172,15 +173,19 @@ impl Collection {
         ObjectName { namespace, name }
     }
 
-    /// Why no object can be served at `key`: clients would take it for that of another key.
+    /// Why no object can be served at `key`: no get would find it, or clients would take it for
+    /// that of another key.
     pub(crate) fn flaw_of_key(&self, key: &[u8]) -> Option<&'static str> {
-        let rest = key.get(self.prefix.len()..).filter(|_| self.knows_prefix)?;
-        if self.namespaced && rest.starts_with(b"/") {
-            Some("its key has an empty namespace")
+        let rest = key.get(self.prefix.len()..)?;
+        let segments = || rest.split(|&byte| byte == b'/');
+        let has_its_depth = segments().count() == 1 + usize::from(self.namespaced);
+        if has_its_depth && !segments().any(|it| matches!(it, b"" | b"." | b"..")) {
+            let is_text = str::from_utf8(rest).is_ok();
+            (!is_text).then_some("its key is not UTF-8")
+        } else if self.namespaced {
+            Some("its key must end in NAMESPACE/NAME, since its kind has namespaces")
         } else {
-            str::from_utf8(rest)
-                .is_err()
-                .then_some("its key is not UTF-8")
+            Some("its key must end in a NAME alone, since its kind has no namespaces")
         }
     }
 
@@ -188,7 +193,7 @@ impl Collection {
         self.kind == "Pod" && self.group.is_empty()
     }
 
-    /// Whether it takes no value for a pod that the store does not.
+    /// Whether it holds what a store of 0.5.0 took for pods, when that wrote a note.
     pub(crate) fn holds_plain_pods(&self) -> bool {
         self.holds_pods() && self.version == "v1" && self.equivalent_api_versions.is_empty()
     }

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::catalog::CatalogError;
-use crate::collection::{Collection, CollectionId, Denied, Field, FieldId};
+use crate::collection::{Collection, CollectionId, Denied, Field, FieldId, POD_NODE_PATH};
 use crate::convert::Converter;
 use crate::decoded::OUTLINE_VERSION;
 use crate::json::PathTree;
@@ -223,6 +223,9 @@ impl Definition {
             .map(|it| Routes::new(it, paths()))
             .unwrap_or_default();
         let holds_pods = self.kind == "Pod" && self.group.is_empty();
+        let owner = self.owner.as_ref();
+        let owner = owner.and_then(|name| FieldId::find(&fields, self.unaliased(name)));
+        let owner_fields = owner_fields(&fields, owner, holds_pods);
         let namespaced = self.namespaced.unwrap_or(true);
         let identity = serde_json::json!([
             [&prefix, &api_version, &self.kind],
@@ -235,9 +238,16 @@ impl Definition {
                 it.indexed,
                 &it.default
             ))),
+            owner_fields,
         ]);
         // Whatever has an outline is decoded alike behind a gateway.
-        let outlined = serde_json::json!([OUTLINE_VERSION, identity[0], namespaced, identity[3]]);
+        let outlined = serde_json::json!([
+            OUTLINE_VERSION,
+            identity[0],
+            namespaced,
+            identity[3],
+            identity[4]
+        ]);
         Ok(Collection {
             id: CollectionId(xxh3_64(identity.to_string().as_bytes())),
             outline_id: xxh3_64(outlined.to_string().as_bytes()),
@@ -249,7 +259,6 @@ impl Definition {
             secret: prefix.starts_with(SECRETS) || SECRETS.starts_with(&prefix),
             prefix,
             unknown_key: self.unknown_key.clone(),
-            knows_prefix: true,
             namespaced,
             shared: self.shared,
             denied: Denied::Nobody,
@@ -261,14 +270,12 @@ impl Definition {
             equivalent_api_versions,
             short_names: self.short_names.clone(),
             categories: self.categories.clone(),
-            owner: self
-                .owner
-                .as_ref()
-                .and_then(|name| FieldId::find(&fields, self.unaliased(name))),
+            owner,
             owner_definition: Default::default(),
             bookmarks: Default::default(),
             aliases: self.resolve_aliases(&fields)?,
-            paths: PathTree::new(holds_pods, paths())?,
+            paths: PathTree::new(paths(), &owner_fields)?,
+            owner_fields,
             message,
             routes,
             unrouted,
@@ -382,6 +389,17 @@ impl Definition {
         };
         self.aliases.iter().map(resolve).collect()
     }
+}
+
+/// See [`Collection::owner_fields`].
+fn owner_fields(fields: &[Field], owner: Option<FieldId>, holds_pods: bool) -> Vec<usize> {
+    let mut positions = match owner {
+        Some(FieldId::Declared(own)) => [&[own][..], &fields[own].fallbacks].concat(),
+        _ => Vec::new(),
+    };
+    let node = fields.iter().position(|field| field.path == POD_NODE_PATH);
+    positions.extend(node.filter(|node| holds_pods && !positions.contains(node)));
+    positions
 }
 
 fn under(root: &str, prefix: &str) -> String {

@@ -54,8 +54,8 @@ pub use catalog::{Catalog, CatalogError, MAX_OWNED_KINDS};
 pub use collection::{Collection, CollectionId, Denied, ObjectName};
 pub use declaration::Declaration;
 pub use decoded::{
-    Decoded, Defect, ForeignEncoding, Malformed, Object, OtherObject, Term, TermKind, decode,
-    decode_stored, note_for, note_of, outline,
+    Decoded, Defect, ForeignEncoding, LOST_VERSION, Malformed, Object, OtherObject, Term, TermKind,
+    Verdict, decode, decode_stored, judge, judge_overwrite, note_of, outline,
 };
 pub use definition::Definition;
 pub use format::{Encoding, Format, IncludeObject, Shape};

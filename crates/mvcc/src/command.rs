@@ -6,7 +6,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_history::Revision;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
+use tidemark_proto::etcdserverpb::{LeaseGrantRequest, PutRequest, TxnRequest};
 
 use crate::LeaseId;
 
@@ -34,6 +34,9 @@ const READ_ONLY: u8 = 10;
 pub enum Command {
     /// Runs a transaction that passed `tidemark_kv::validate::txn`.
     Txn(TxnRequest),
+    /// The same, and gives some of the values that it writes an empty note. It is a `TXN` that begins
+    /// with a further field, so a member of 0.5.0 applies it too, and only lacks those notes.
+    VouchedTxn(Vouched, TxnRequest),
     /// Refuses reads and watches below this revision from now on.
     Compact(Revision),
     /// Frees the events up to this revision, as far as compaction allows.
@@ -54,6 +57,34 @@ pub enum Command {
     /// version 2 cannot read it.
     ReadOnly(bool),
 }
+
+/// The puts of a transaction for which its proposer has found that no reader needs to know what they
+/// [replace](tidemark_history::Value::replaced). Only their keys and values count.
+#[derive(Clone, PartialEq, Message)]
+pub struct Vouched {
+    /// Sorted by key and value. No field of `TxnRequest` has this number.
+    #[prost(message, repeated, tag = "15")]
+    puts: Vec<PutRequest>,
+}
+
+impl Vouched {
+    /// Vouches for `puts`.
+    pub fn new(mut puts: Vec<PutRequest>) -> Self {
+        puts.sort_by_key(|it| (it.key.clone(), it.value.clone()));
+        Self { puts }
+    }
+
+    pub(crate) fn has(&self, put: &PutRequest) -> bool {
+        let wanted = (&put.key, &put.value);
+        (self
+            .puts
+            .binary_search_by_key(&wanted, |it| (&it.key, &it.value)))
+        .is_ok()
+    }
+}
+
+/// What an encoded [`Vouched`] begins with, unless it is empty.
+const VOUCHED_TAG: u8 = 15 << 3 | 2;
 
 /// A revocation on behalf of a caller who may not delete every key.
 #[derive(Clone, PartialEq, Message)]
@@ -94,6 +125,11 @@ impl Command {
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Txn(request) => frame(TXN, request),
+            Self::VouchedTxn(vouched, request) => {
+                [&frame(TXN, vouched)[..], &request.encode_to_vec()]
+                    .concat()
+                    .into()
+            }
             Self::Compact(revision) => frame(COMPACT, &revision.0),
             Self::Trim(revision) => frame(TRIM, &revision.0),
             Self::Grant(request) => frame(GRANT, request),
@@ -110,6 +146,7 @@ impl Command {
     pub(crate) fn is_write(&self) -> bool {
         match self {
             Self::Txn(_)
+            | Self::VouchedTxn(..)
             | Self::Grant(_)
             | Self::Renew(_)
             | Self::Revoke(_)
@@ -157,9 +194,12 @@ impl Command {
         let message = bytes.slice(2..);
         Ok(match kind {
             TXN => {
-                let mut request = Message::decode(message)?;
+                let mut request = Message::decode(message.clone())?;
                 copy_values(&mut request);
-                Self::Txn(request)
+                match message.first() {
+                    Some(&VOUCHED_TAG) => Self::VouchedTxn(Message::decode(message)?, request),
+                    _ => Self::Txn(request),
+                }
             }
             COMPACT => Self::Compact(Revision(Message::decode(message)?)),
             TRIM => Self::Trim(Revision(Message::decode(message)?)),

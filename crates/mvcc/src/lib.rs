@@ -15,9 +15,8 @@ mod prepared;
 mod snapshot;
 mod txn;
 
-pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp};
+pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp, Vouched};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
 pub use outlines::packer;
 pub use prepared::{Drift, Prepared};
-pub use txn::growth_by_overwriting;

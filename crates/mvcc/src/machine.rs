@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
 use tidemark_kv::{Error, TxnOutcome};
 
-use crate::{Command, Expiry, Lease, LeaseId, Leases, snapshot};
+use crate::{Command, Expiry, Lease, LeaseId, Leases, Vouched, snapshot};
 
 /// The revision of an empty store.
 const FIRST_REVISION: Revision = Revision(1);
@@ -132,7 +132,12 @@ impl Machine {
         }
         let revision = self.revision();
         match command {
-            Command::Txn(request) => return self.txn(request).map(Outcome::Txn),
+            Command::Txn(request) => {
+                return self.txn(request, &Vouched::default()).map(Outcome::Txn);
+            }
+            Command::VouchedTxn(vouched, request) => {
+                return self.txn(request, &vouched).map(Outcome::Txn);
+            }
             Command::Grant(request) => {
                 let lease = self.leases.grant(request.id, request.ttl)?;
                 return Ok(Outcome::Lease(lease, revision));

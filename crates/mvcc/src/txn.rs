@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_history::{KeyRange, Record, Revision, Value, View};
-use tidemark_kube::note_for;
-use tidemark_kv::secrets::SECRETS;
 use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
-use crate::Machine;
+use crate::{Machine, Vouched};
 
 /// The keys of a large delete that one core prepares at a time.
 const KEYS_PER_PART: usize = 4096;
@@ -32,10 +30,14 @@ enum Step {
 }
 
 impl Machine {
-    pub(crate) fn txn(&mut self, request: pb::TxnRequest) -> Result<TxnOutcome, Error> {
+    pub(crate) fn txn(
+        &mut self,
+        request: pb::TxnRequest,
+        vouched: &Vouched,
+    ) -> Result<TxnOutcome, Error> {
         let plan = self.plan(request)?;
         let before = self.revision();
-        let outcome = self.run(plan, before + 1);
+        let outcome = self.run(plan, before + 1, vouched);
         assert!(
             self.revision() <= before + 1,
             "one transaction went from revision {before} to {}",
@@ -95,13 +97,13 @@ impl Machine {
         }
     }
 
-    fn run(&mut self, plan: Plan, revision: Revision) -> TxnOutcome {
+    fn run(&mut self, plan: Plan, revision: Revision, vouched: &Vouched) -> TxnOutcome {
         let results = plan.steps.into_iter().map(|step| match step {
             Step::Range(range) => self.range(Box::new((self.history.draft().clone(), range))),
             Step::PastRange(read) => self.range(read),
-            Step::Put(put) => self.put(put, revision),
+            Step::Put(put) => self.put(put, revision, vouched),
             Step::Delete(delete) => self.delete_range(&delete, revision),
-            Step::Txn(nested) => StepResult::Txn(self.run(nested, revision)),
+            Step::Txn(nested) => StepResult::Txn(self.run(nested, revision, vouched)),
         });
         TxnOutcome {
             succeeded: plan.succeeded,
@@ -115,15 +117,16 @@ impl Machine {
         StepResult::Range { revision, read }
     }
 
-    fn put(&mut self, put: pb::PutRequest, revision: Revision) -> StepResult {
+    fn put(&mut self, put: pb::PutRequest, revision: Revision, vouched: &Vouched) -> StepResult {
+        let is_vouched = vouched.has(&put);
         let value = Value::from(put.value);
-        let record = match self.history.draft().head.get(&put.key) {
+        let mut record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),
                 value: if put.ignore_value {
-                    kept_value(old)
+                    old.value.clone()
                 } else {
-                    noting_replaced(value, old)
+                    value
                 },
                 lease: if put.ignore_lease {
                     old.lease
@@ -144,6 +147,9 @@ impl Machine {
                 note: (),
             },
         };
+        if is_vouched {
+            record.value = record.value.replacing(Some(Arc::default()));
+        }
         let previous = self.write(record).filter(|_| put.prev_kv);
         StepResult::Put { revision, previous }
     }
@@ -185,32 +191,4 @@ impl Machine {
             previous: if delete.prev_kv { needed } else { Vec::new() },
         }
     }
-}
-
-/// Notes beside a damaged value [what it replaced](Value::replaced), which compaction would take away.
-fn noting_replaced(value: Value, old: &Record) -> Value {
-    let note = note_beside(&value.read(), old);
-    value.replacing(note)
-}
-
-/// A first version keeps no note, since its number says that it replaced nothing. The second must.
-fn kept_value(old: &Record) -> Value {
-    match old.version {
-        1 => noting_replaced(old.value.clone(), old),
-        _ => old.value.clone(),
-    }
-}
-
-fn note_beside(value: &[u8], old: &Record) -> Option<Arc<[u8]>> {
-    // A secret must not outlive its replacement.
-    if SECRETS.contains(&old.key) {
-        return None;
-    }
-    note_for(&old.key, value, &old.value, old.version)
-}
-
-/// How much the live data grows if `value` is written over `old`, with the notes that both keep.
-pub fn growth_by_overwriting(old: &Record, value: &[u8]) -> usize {
-    let new_bytes = value.len() + note_beside(value, old).map_or(0, |note| note.len());
-    new_bytes.saturating_sub(old.value.len() + old.value.replaced().map_or(0, |note| note.len()))
 }

@@ -53,7 +53,7 @@ pub enum Emphasis {
     StartingCaches,
     /// There are edges too, and their streams often break. Readers also ask for names and shards.
     Edges,
-    /// Writers damage pods, or give them another's name, while caches restart and edges serve.
+    /// Writers offer damaged pods, and write some that the store must take and no cache can serve, while caches restart and edges serve.
     BadValues,
     /// Clients are on other machines and take gzip, and enough watch all pods to be a crowd.
     Crowds,
@@ -169,6 +169,15 @@ impl Scenario {
         if matches!(emphasis, Emphasis::Edges | Emphasis::BadValues) {
             scenario.add_edges(random);
         }
+        // Only while the history is whole must a bad value spare every reader but its own.
+        if emphasis == Emphasis::BadValues
+            && let Some(forgetting) = &mut scenario.forgetting
+            && random.random()
+        {
+            forgetting.has_compactor = false;
+            (forgetting.history_age, forgetting.history_bytes) =
+                (Duration::from_secs(600), 1 << 30);
+        }
         if emphasis == Emphasis::Rollback {
             scenario.follow_a_rollback(random);
         }
@@ -181,6 +190,15 @@ impl Scenario {
         if random.random() {
             self.add_edges(random);
         }
+    }
+
+    /// Whether the store may compact its history before the run is over.
+    pub fn compacts(&self) -> bool {
+        self.forgetting.is_some_and(|it| {
+            it.has_compactor
+                || it.history_age < Duration::from_secs(600)
+                || it.history_bytes < 1 << 30
+        })
     }
 
     /// Whether clients also watch, and read at a revision of their choice or at any.

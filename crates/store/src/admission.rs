@@ -7,7 +7,7 @@ use prometheus_client::metrics::counter::Counter;
 use tidemark_etcd::Error;
 use tidemark_history::Snapshot;
 use tidemark_kv::Cost;
-use tidemark_mvcc::{Published, State, growth_by_overwriting};
+use tidemark_mvcc::{Published, State};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -26,9 +26,6 @@ const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
 /// What a visit to a key counts for while its transaction waits. Each transaction is limited, but
 /// they are decided one after another, and only about eight of the costliest may wait together.
 const BYTES_PER_VISIT: usize = 16;
-/// A full store takes puts that lengthen no value, although a damaged value keeps the one that it
-/// replaced beside it. That may take the store past its quota by one part in this many.
-const QUOTA_PER_OVERDRAFT: usize = 128;
 /// What a key or a lease counts for besides its contents; close to what `Record::bytes` adds.
 pub(crate) const BYTES_PER_ITEM: usize = 144;
 
@@ -53,8 +50,6 @@ struct Demand {
     exact: bool,
     carried_bytes: usize,
     growth_bytes: usize,
-    /// Whether some put adds a key or lengthens a value. Otherwise only notes can grow.
-    lengthens: bool,
 }
 
 impl Admission {
@@ -80,31 +75,12 @@ impl Admission {
         demand.add(head, request);
         let visits = Cost::of_txn(&state.view, request)?.visits();
         let work_bytes = (visits * BYTES_PER_VISIT).min(WAITING_BYTES_IF_CONGESTED);
-        let overdraft = if demand.lengthens {
-            0
-        } else {
-            self.quota_bytes / QUOTA_PER_OVERDRAFT
-        };
-        let quota_bytes = self.quota_bytes.saturating_add(overdraft);
-        self.admit_within(
-            quota_bytes,
-            demand.carried_bytes + work_bytes,
-            demand.growth_bytes,
-        )
+        self.admit(demand.carried_bytes + work_bytes, demand.growth_bytes)
     }
 
     /// Writes that add nothing pass even a full store, so deletes and heartbeats go on. A member
     /// does not know what waits on the others, so together they can pass the quota by that much.
     pub fn admit(&self, carried_bytes: usize, growth_bytes: usize) -> Result<Admitted<'_>, Error> {
-        self.admit_within(self.quota_bytes, carried_bytes, growth_bytes)
-    }
-
-    fn admit_within(
-        &self,
-        quota_bytes: usize,
-        carried_bytes: usize,
-        growth_bytes: usize,
-    ) -> Result<Admitted<'_>, Error> {
         let bytes = (BYTES_PER_WAITING_REQUEST + carried_bytes) as u32;
         let shedding = self.congested.load(Ordering::Relaxed)
             && WAITING_BYTES - self.waiting.available_permits() > WAITING_BYTES_IF_CONGESTED;
@@ -127,7 +103,7 @@ impl Admission {
             growth_bytes,
             promised_bytes: &self.promised_bytes,
         };
-        if growth_bytes > 0 && live_bytes(&self.published.state()) + promised > quota_bytes {
+        if growth_bytes > 0 && live_bytes(&self.published.state()) + promised > self.quota_bytes {
             return Err(Error::NoSpace);
         }
         Ok(admitted)
@@ -171,10 +147,9 @@ impl Demand {
                 }
                 Some(Request::RequestPut(put)) => {
                     let old = self.exact.then(|| head.get(&put.key)).flatten();
-                    self.lengthens |= old.is_none_or(|old| put.value.len() > old.value.len());
                     self.growth_bytes += match old {
                         Some(_) if put.ignore_value => 0,
-                        Some(old) => growth_by_overwriting(old, &put.value),
+                        Some(old) => put.value.len().saturating_sub(old.value.len()),
                         None => BYTES_PER_ITEM + put.key.len() + put.value.len(),
                     };
                 }

@@ -22,6 +22,7 @@ mod retention;
 mod retirement;
 mod service;
 mod substitutes;
+mod values;
 mod wrong_state;
 
 pub use assembly::{Limits, assemble};

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use tidemark_consensus::{self as consensus, ChangeError, Node, Patience, Phase};
 use tidemark_etcd::{Error, not_serving};
+use tidemark_history::Origin;
 use tidemark_mvcc::{Command, Published};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::Status;
 
 use crate::replica::Reply;
@@ -27,6 +28,8 @@ pub(crate) struct Member {
     /// Whether a read barrier passed lately. A cut-off leader still takes itself for one, so
     /// Raft's own opinion is no evidence.
     pub has_quorum: watch::Sender<bool>,
+    /// The history whose events the index by owner follows.
+    pub indexed: watch::Sender<Option<Origin<()>>>,
 }
 
 impl Member {
@@ -36,6 +39,7 @@ impl Member {
             node,
             published,
             has_quorum: watch::Sender::new(false),
+            indexed: watch::Sender::new(None),
         }
     }
 
@@ -105,11 +109,19 @@ impl Member {
     pub async fn readiness(self: Arc<Self>) -> Result<(), String> {
         self.serving()
             .map_err(|status| status.message().to_owned())?;
-        match timeout(READINESS_TIMEOUT, self.barrier()).await {
-            Ok(outcome) => outcome.map_err(|status| status.message().to_owned()),
+        let deadline = Instant::now() + READINESS_TIMEOUT;
+        match timeout_at(deadline, self.barrier()).await {
+            Ok(outcome) => outcome.map_err(|status| status.message().to_owned())?,
             Err(_) => {
-                Err("no majority confirms a leader, or this member lags behind it".to_owned())
+                return Err("no majority confirms a leader, or this member lags behind it".into());
             }
+        }
+        // An index that began after a compaction could not say that an owner was idle before it.
+        let mut indexed = self.indexed.subscribe();
+        let is_current = |it: &Option<_>| *it == Some(self.published.history().view().origin());
+        match timeout_at(deadline, indexed.wait_for(is_current)).await {
+            Ok(_) => Ok(()),
+            Err(_) => Err("it has yet to begin its index by owner".into()),
         }
     }
 

@@ -30,6 +30,11 @@ pub(crate) fn register(registry: &mut Registry, Service(requests): &Service) {
         admission.refused_for_load.clone(),
     );
     registry.register(
+        "refused_for_damage",
+        "Writes refused because a value was no object of its collection",
+        requests.gate.refused.clone(),
+    );
+    registry.register(
         "wrong_states",
         "Members that told this one that they had stopped with a wrong state",
         requests.wrong_states.clone(),

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Patience, Phase};
 use tidemark_etcd::{Authority, Backend, Error, Responder, StopDelay, Store, Upstream};
-use tidemark_history::{Reader, Revision};
+use tidemark_history::{Reader, Revision, View};
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::query::header;
 use tidemark_kv::secrets::SECRETS_PREFIX;
@@ -38,6 +38,7 @@ use crate::expiry::Countdowns;
 use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
+use crate::values::ValueGate;
 use crate::{alarm, backup, wrong_state};
 
 /// Caches read the members once a second. The removal of a voter waits this long, since those that
@@ -57,6 +58,7 @@ pub(crate) struct Service(pub Arc<Requests>);
 pub(crate) struct Requests {
     pub member: Arc<Member>,
     pub admission: Admission,
+    pub gate: ValueGate,
     pub write_seconds: Histogram,
     pub wrong_states: Counter,
     countdowns: Mutex<Countdowns>,
@@ -79,6 +81,7 @@ impl Service {
     ) -> Self {
         Self(Arc::new(Requests {
             admission: Admission::new(member.published.clone(), quota_bytes),
+            gate: ValueGate::default(),
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             wrong_states: Counter::default(),
@@ -130,6 +133,10 @@ impl Backend for Service {
 
     async fn barrier(&self) -> Result<(), Status> {
         self.0.member.barrier().await
+    }
+
+    fn note_index_begun(&self, view: &View) {
+        self.0.member.indexed.send_replace(Some(view.origin()));
     }
 
     fn run_id(&self) -> u64 {
@@ -526,10 +533,7 @@ impl Requests {
         let started = Instant::now();
         let _under_way = self.proposals.token();
         let _waiting = self.admit(|it| it.admit_txn(&request)).await?;
-        let proposal = self.member.propose_with(patience, Command::Txn(request));
-        let Outcome::Txn(outcome) = proposal.await?? else {
-            unreachable!("a transaction has a transaction's outcome");
-        };
+        let outcome = (self.gate.propose(&self.member, patience, request)).await?;
         let took = started.elapsed();
         self.admission.note_success(took);
         self.write_seconds.observe(took.as_secs_f64());

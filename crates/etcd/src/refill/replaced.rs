@@ -23,7 +23,6 @@ pub async fn replaced<B: Backend>(mut call: Call<B>) -> Reply {
         let version = versions.find(|it| it.mod_revision == written && *it.key == *key);
         ReplacedResponse {
             header: call.front.header(view.identity, view.revision()),
-            notes_lost_specs: true,
             value: version.and_then(|it| Some(Bytes::copy_from_slice(it.value.replaced()?))),
         }
     };

@@ -95,6 +95,7 @@ impl<B: Backend> Slices<B> {
             // until it is asked for an owner or a shard, which most never are.
             if !self.front.is_cache() {
                 source.index_own_collections();
+                self.front.backend.note_index_begun(&view);
             }
             source
         };

@@ -1,5 +1,7 @@
 //! Why a stored value cannot be served.
 
+use std::sync::Arc;
+
 use super::findings::Summary;
 use crate::json::MAX_NESTING;
 
@@ -54,12 +56,15 @@ pub enum Defect {
     /// There is nowhere to put its `resourceVersion`.
     #[error("its metadata is not a JSON object")]
     Metadata,
-    /// It is a pod in JSON whose node cannot be told.
-    #[error("its spec or spec.nodeName has the wrong type")]
-    PodShape,
-    /// It is JSON with no `spec`, in the place of a pod that had a node.
-    #[error("it has no spec, and replaces a pod that had a node")]
+    /// It is JSON whose owner cannot be told. This is the path of the owner's field.
+    #[error("its {0}, or a member on the way there, has the wrong type")]
+    OwnerType(Arc<String>),
+    /// It is a [partial object](super::Decoded::is_partial), in the place of one that had an owner.
+    #[error("it has no spec, and replaces an object that had an owner")]
     NoSpec,
+    /// The same, in the place of a version that is gone or cannot be read.
+    #[error("it has no spec, and may replace an object that had an owner")]
+    NoSpecNorPast,
     /// It lies among the pods, and is of another kind: in protobuf, or in JSON with no labels and none
     /// of their fields, such as a `List` or a `Status`.
     #[error("its kind is not Pod")]
@@ -73,17 +78,6 @@ pub enum Defect {
     OtherObject(Box<OtherObject>),
 }
 
-impl Defect {
-    /// Whether the value is malformed in every collection that could hold its key.
-    pub(super) fn holds_for_any_kind(&self) -> bool {
-        match self {
-            Self::PodShape | Self::NoSpec | Self::NotAPod => false,
-            Self::OtherObject(other) => other.holds_for_any_kind,
-            _ => true,
-        }
-    }
-}
-
 /// An object that informers would drop without a word, or take for another, if it were sent to them.
 /// It keeps its labels and fields, so that those who select it get an error and not a short list.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,7 +85,8 @@ impl Defect {
 pub struct OtherObject {
     pub(super) problem: String,
     pub(super) summary: Summary,
-    pub(super) holds_for_any_kind: bool,
+    /// Whether its name or a label is not a string.
+    pub(super) has_wrong_type: bool,
 }
 
 /// A Kubernetes storage encoding that is not read.

@@ -39,6 +39,16 @@ pub(super) struct Summary {
     pub uid_hash: u64,
 }
 
+impl Summary {
+    /// Whether it has an owner that `next` does not have.
+    pub fn loses_owner_to(&self, next: &Self, collection: &Collection) -> bool {
+        collection.owner_fields.iter().any(|&position| {
+            let [own, next] = [self, next].map(|it| unpack(&it.strings).nth(position));
+            own != Some(b"") && own != next
+        })
+    }
+}
+
 impl Findings<'_> {
     pub fn new(collection: &Collection) -> Self {
         Self {
@@ -54,30 +64,17 @@ impl Findings<'_> {
         equivalents.any(|version| *self.api_version == *version.as_bytes())
     }
 
-    /// Fails if no collection could serve the value at `key`, wherever its prefix ends.
-    pub fn require_readable(
-        &self,
-        collection: &Collection,
-        key: Option<&[u8]>,
-    ) -> Result<(), Defect> {
-        let Some(key) = key else {
-            return Ok(());
-        };
-        let ends_in =
-            |key: &[u8], name: &[u8]| key.strip_suffix(name).is_some_and(|it| it.ends_with(b"/"));
-        let is_in_namespace =
-            || memchr::memchr_iter(b'/', key).any(|at| ends_in(&key[..at], &self.namespace));
-        let own = collection.name_of(key);
-        let problem = if let Some(problem) = self.wrong_type {
-            problem.into()
-        } else if !self.name.is_empty() && !ends_in(key, &self.name) {
-            misnamed("name", &self.name, own.name)
-        } else if !self.namespace.is_empty() && !is_in_namespace() {
-            misnamed("namespace", &self.namespace, own.namespace)
-        } else {
-            return Ok(());
-        };
-        Err(self.other_object(collection, problem, true))
+    /// Fails if clients could not read the value's name or labels.
+    pub fn require_readable(&self, collection: &Collection) -> Result<(), Defect> {
+        match self.wrong_type {
+            Some(problem) => Err(self.other_object(collection, problem.into())),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether it names its type and its uid, as all do that a kube-apiserver writes.
+    pub fn has_type_and_uid(&self) -> bool {
+        !(self.api_version.is_empty() || self.kind.is_empty() || self.uid.is_empty())
     }
 
     /// Fails if the value names a kind or a version that the collection does not hold, or another
@@ -87,7 +84,6 @@ impl Findings<'_> {
         collection: &Collection,
         key: Option<&[u8]>,
     ) -> Result<(), Defect> {
-        let key = key.filter(|_| collection.knows_prefix);
         let differs = |found: &[u8], own: &[u8]| !found.is_empty() && found != own;
         let mut names = key
             .map(|key| collection.name_of(key))
@@ -118,19 +114,14 @@ impl Findings<'_> {
         } else {
             return Ok(());
         };
-        Err(self.other_object(collection, problem, false))
+        Err(self.other_object(collection, problem))
     }
 
-    fn other_object(
-        &self,
-        collection: &Collection,
-        problem: String,
-        holds_for_any_kind: bool,
-    ) -> Defect {
+    fn other_object(&self, collection: &Collection, problem: String) -> Defect {
         Defect::OtherObject(Box::new(OtherObject {
             problem,
             summary: self.summary(collection),
-            holds_for_any_kind,
+            has_wrong_type: self.wrong_type.is_some(),
         }))
     }
 

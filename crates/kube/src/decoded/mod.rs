@@ -1,13 +1,13 @@
 //! What is learned from a stored value, once, and kept beside it.
 
-mod damage;
 mod defect;
 mod findings;
 mod job_labels;
 mod outline;
+mod replaced;
 mod span;
+mod verdict;
 
-pub use self::damage::{note_for, note_of};
 use self::defect::LastGood;
 pub use self::defect::{Defect, ForeignEncoding, Malformed, OtherObject};
 pub(crate) use self::findings::{Findings, NO_TEXT, Text};
@@ -15,7 +15,11 @@ use self::findings::{Summary, unpack};
 use self::job_labels::with_template_labels;
 pub(crate) use self::outline::OUTLINE_VERSION;
 pub use self::outline::outline;
+use self::replaced::version_in;
+pub use self::replaced::{LOST_VERSION, note_of};
 pub(crate) use self::span::Span;
+pub(crate) use self::verdict::Identity;
+pub use self::verdict::{Verdict, judge, judge_overwrite};
 use crate::collection::{Collection, FieldId};
 use crate::convert::Conversions;
 use crate::format::Encoding;
@@ -31,8 +35,8 @@ pub fn decode(collection: &Collection, value: &[u8]) -> Decoded {
 /// Reads what selectors and rendering need from the value at `key`, checking all of it.
 ///
 /// A value that cannot be served is selected by the labels and fields of the last one before it that
-/// could, and by its own if it has any. `replaced` is that version, or the store's [note](note_of). It
-/// is empty if there was none, and `None` if it is not known.
+/// could, and by its own if it has any. `replaced` is that version, or a [note](note_of). It is
+/// empty if there was none, and `None` if nobody has looked for it.
 pub fn decode_stored(
     collection: &Collection,
     key: &[u8],
@@ -55,24 +59,35 @@ fn decode_at(
     } else if let Some(encoding) = foreign_encoding(value) {
         return Decoded::Foreign(encoding);
     }
-    let defect = match decode_object(collection, key, value) {
-        Ok(object) if key.is_some() && replaced.is_some_and(|it| damage::unbinds(&object, it)) => {
-            Defect::NoSpec
-        }
-        Ok(object) => return Decoded::Object(object),
-        Err(defect) => defect,
-    };
-    let replaced = replaced.map(|note| damage::version_in(note, collection.holds_plain_pods()));
-    let last_good = match (&defect, replaced) {
-        (Defect::OtherObject(_), _) if collection.is_behind_gateway => LastGood::None,
-        _ if collection.is_behind_gateway => return Decoded::Foreign(ForeignEncoding::Unparsed),
-        _ if key.is_some_and(|key| collection.flaw_of_key(key).is_some()) => LastGood::None,
-        (_, Some([])) => LastGood::None,
-        (_, Some(replaced)) => match decode_at(collection, key, replaced, None) {
+    let last_good = || match replaced.map(|it| version_in(it, collection.holds_plain_pods())) {
+        Some([]) => LastGood::None,
+        Some(version) => match decode_at(collection, key, version, None) {
             Decoded::Object(object) => LastGood::Known(object.summary),
             _ => LastGood::Unknown,
         },
-        (_, None) => LastGood::Unknown,
+        None => LastGood::Unknown,
+    };
+    let (defect, last_good) = match decode_object(collection, key, value) {
+        Ok(object) if object.is_partial() && key.is_some() && replaced.is_some() => {
+            match last_good() {
+                LastGood::Known(before) if before.loses_owner_to(&object.summary, collection) => {
+                    (Defect::NoSpec, LastGood::Known(before))
+                }
+                LastGood::Unknown => (Defect::NoSpecNorPast, LastGood::Unknown),
+                LastGood::Known(_) | LastGood::None => return Decoded::Object(object),
+            }
+        }
+        Ok(object) => return Decoded::Object(object),
+        Err(defect @ Defect::OtherObject(_)) if collection.is_behind_gateway => {
+            (defect, LastGood::None)
+        }
+        Err(_) if collection.is_behind_gateway => {
+            return Decoded::Foreign(ForeignEncoding::Unparsed);
+        }
+        Err(defect) if key.is_some_and(|key| collection.flaw_of_key(key).is_some()) => {
+            (defect, LastGood::None)
+        }
+        Err(defect) => (defect, last_good()),
     };
     Decoded::Malformed(Malformed { defect, last_good })
 }
@@ -154,9 +169,8 @@ impl Object {
         self.replacement.as_deref().map(Vec::as_slice)
     }
 
-    /// Whether it is a pod in JSON that has no `spec`.
-    fn lacks_spec(&self) -> bool {
-        matches!(&self.layout, Layout::Json(layout) if layout.is_pod_without_spec)
+    fn is_partial(&self) -> bool {
+        matches!(&self.layout, Layout::Json(layout) if layout.is_partial)
     }
 }
 
@@ -296,9 +310,11 @@ impl Decoded {
         matches!(self, Self::Malformed(it) if it.last_good == LastGood::Unknown)
     }
 
-    /// Whether it is a pod that would be malformed if the version before it had a node.
-    pub fn lacks_spec(&self) -> bool {
-        matches!(self, Self::Object(object) if object.lacks_spec())
+    /// Whether it is JSON of a kind with owners, and has neither an owner nor a `spec`, as when
+    /// somebody writes a status alone. It is malformed if the version before it had an owner, who
+    /// would otherwise take the object for deleted.
+    pub fn is_partial(&self) -> bool {
+        matches!(self, Self::Object(object) if object.is_partial())
     }
 
     /// Whether both are valid objects that no selector tells apart, if their keys are the same.

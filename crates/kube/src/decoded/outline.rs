@@ -13,7 +13,7 @@ use crate::convert::Conversions;
 use crate::{json, protobuf};
 
 /// Part of every outline's id. Raise it whenever decoding can find something else in the same value.
-pub(crate) const OUTLINE_VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/2");
+pub(crate) const OUTLINE_VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/3");
 
 const JSON: u8 = 0;
 const PROTOBUF: u8 = 1;

@@ -2,11 +2,11 @@
 
 use super::BYTE_ORDER_MARK;
 use super::layout::Layout;
-use super::paths::{PathTree, Required, Role};
+use super::paths::{PathTree, Required, Role, is_map};
 use super::repair::{mend_unicode, repair};
 use super::scanner::{Scan, Scanner};
 use super::stored_crd;
-use crate::collection::Collection;
+use crate::collection::{Collection, POD_NODE_PATH};
 use crate::decoded::{self, Defect, Findings, NO_TEXT, Object, Span, Text, decode_instead};
 
 pub(crate) fn decode(
@@ -19,7 +19,7 @@ pub(crate) fn decode(
         found,
         layout,
         needs_repair,
-        hides_node,
+        hidden_owner,
         ..
     } = match Pass::over(collection, value, collection.is_behind_gateway) {
         Err(Defect::Unicode(_)) => return decode_instead(collection, key, mend_unicode(value)),
@@ -43,16 +43,17 @@ pub(crate) fn decode(
     {
         return Err(Defect::Metadata);
     }
-    found.require_readable(collection, key)?;
-    // Kubernetes decodes no pod from these. If they counted as one with no node, the node of the pod
-    // that they replaced would stop it.
-    if collection.holds_pods() {
-        let says_nothing = || found.labels.is_empty() && found.fields.iter().all(Option::is_none);
-        if hides_node {
-            return Err(Defect::PodShape);
-        } else if !matches!(&*found.kind, b"" | b"Pod") && says_nothing() {
-            return Err(Defect::NotAPod);
-        }
+    if key.is_some() {
+        found.require_readable(collection)?;
+    }
+    // If these counted as an object with no owner, the owner of the one that they replaced would stop it.
+    if let Some(field) = hidden_owner {
+        let path = collection.fields[field].path.clone();
+        return Err(Defect::OwnerType(path.into()));
+    }
+    let says_nothing = || found.labels.is_empty() && found.fields.iter().all(Option::is_none);
+    if collection.holds_pods() && !matches!(&*found.kind, b"" | b"Pod") && says_nothing() {
+        return Err(Defect::NotAPod);
     }
     found.require_identity(collection, key)?;
     Ok(found.into_object(collection, decoded::Layout::Json(layout)))
@@ -60,7 +61,7 @@ pub(crate) fn decode(
 
 /// The collection's fields in `value`.
 pub(crate) fn read_fields<'a>(
-    collection: &Collection,
+    collection: &'a Collection,
     value: &'a [u8],
 ) -> Result<Vec<Option<Text<'a>>>, Defect> {
     Ok(Pass::over(collection, value, true)?.found.fields)
@@ -72,11 +73,15 @@ struct Pass<'a> {
     /// One bit for each node of the path tree that has been met.
     seen: u128,
     needs_repair: bool,
-    hides_node: bool,
+    /// A field that names the owner, and that a member of the wrong type hides.
+    hidden_owner: Option<usize>,
+    /// Whether it has a member that partial objects lack.
+    has_body: bool,
+    collection: &'a Collection,
 }
 
 impl<'a> Pass<'a> {
-    fn over(collection: &Collection, value: &'a [u8], skips_any_depth: bool) -> Scan<Self> {
+    fn over(collection: &'a Collection, value: &'a [u8], skips_any_depth: bool) -> Scan<Self> {
         let mut scanner = Scanner::new(value);
         scanner.skips_any_depth = skips_any_depth;
         if value.starts_with(BYTE_ORDER_MARK) {
@@ -92,20 +97,56 @@ impl<'a> Pass<'a> {
             layout: Layout::default(),
             seen: 0,
             needs_repair: false,
-            hides_node: false,
+            hidden_owner: None,
+            has_body: false,
+            collection,
         };
-        pass.layout.is_pod_without_spec = collection.holds_pods();
         let start = scanner.at;
         scanner.multiline = false;
-        pass.members(&mut scanner, &collection.paths)?;
+        pass.top_members(&mut scanner)?;
         pass.layout.body = Span::from(start..scanner.at);
         pass.layout.multiline = scanner.multiline;
         scanner.finish()?;
+        // kube-apiserver writes only whole objects, and of those only a pod always has a `spec`.
+        let is_whole = pass.has_body || (pass.found.has_type_and_uid() && !collection.holds_pods());
+        pass.layout.is_partial = !is_whole && !collection.owner_fields.is_empty();
 
         let labels = &mut pass.found.labels;
         labels.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         pass.needs_repair |= labels.windows(2).any(|pair| pair[0].0 == pair[1].0);
         Ok(pass)
+    }
+
+    /// An object's body is its `spec`. If the owner lies elsewhere, the kind may have none, and then
+    /// any member will do but those that every kind has, and the status.
+    fn top_members(&mut self, scanner: &mut Scanner<'a>) -> Scan {
+        let root = &self.collection.paths;
+        let has_spec = (root.child(b"spec")).is_some_and(|it| it.leads_to_owner.is_some());
+        scanner.object(|scanner, name| {
+            self.has_body |= match &*name {
+                b"spec" => scanner.peek() == b'{',
+                b"apiVersion" | b"kind" | b"metadata" | b"status" => false,
+                _ => !has_spec,
+            };
+            match root.child(&name) {
+                Some(node) => self.member(scanner, node),
+                None => scanner.skip(),
+            }
+        })
+    }
+
+    /// Looks at a member that names the owner, or lies on the way to one that does.
+    fn owner_member(&mut self, node: &PathTree, owner: usize, raw: &[u8]) {
+        let is_pods_node =
+            || self.collection.holds_pods() && self.collection.fields[owner].path == POD_NODE_PATH;
+        let has_its_type = match raw {
+            _ if node.field != Some(owner) => is_map(raw),
+            b"null" | [b'"', ..] => true,
+            [b'{' | b'[', ..] => false,
+            _ => !is_pods_node(),
+        };
+        self.hidden_owner = self.hidden_owner.or((!has_its_type).then_some(owner));
+        self.has_body |= node.field == Some(owner);
     }
 
     fn members(&mut self, scanner: &mut Scanner<'a>, parent: &PathTree) -> Scan {
@@ -133,6 +174,9 @@ impl<'a> Pass<'a> {
         let raw = span.of(scanner.bytes);
         self.needs_repair |= self.seen & 1 << node.id != 0 || node.is_blank(raw);
         self.seen |= 1 << node.id;
+        if let Some(owner) = node.leads_to_owner {
+            self.owner_member(node, owner, raw);
+        }
         match node.role {
             Role::Metadata => self.layout.metadata = Some(span),
             Role::ResourceVersion => self.layout.resource_version = Some(span),
@@ -149,11 +193,7 @@ impl<'a> Pass<'a> {
                     Required::Namespace => &mut self.found.namespace,
                 } = text.unwrap_or(raw.into());
             }
-            Role::Spec | Role::NodeName => {
-                self.hides_node |= node.is_misshapen(raw);
-                self.layout.is_pod_without_spec &= first != b'{';
-            }
-            Role::Labels if node.is_misshapen(raw) => {
+            Role::Labels if !is_map(raw) => {
                 self.found.wrong_type = Some("its metadata.labels is not a map");
             }
             Role::Labels | Role::None => {}

@@ -16,7 +16,8 @@ pub(crate) struct Layout {
     /// The value of the object's own `resourceVersion`, to be replaced.
     pub(super) resource_version: Option<Span>,
     pub(super) multiline: bool,
-    pub(crate) is_pod_without_spec: bool,
+    /// See [`Decoded::is_partial`](crate::Decoded::is_partial).
+    pub(crate) is_partial: bool,
     /// One bit for each [`Required`] member that the object has.
     present: u8,
 }
@@ -29,7 +30,7 @@ impl Layout {
             .flatten();
         out.extend([
             u8::from(self.multiline),
-            u8::from(self.is_pod_without_spec),
+            u8::from(self.is_partial),
             self.present,
             spans.clone().count() as u8,
         ]);
@@ -38,13 +39,13 @@ impl Layout {
 
     /// Takes it from the outline of a value of `length` bytes.
     pub(crate) fn take(outline: &mut &[u8], length: usize) -> Option<Self> {
-        let &[multiline, lacks_spec, present, spans] = outline.split_off(..4)? else {
+        let &[multiline, is_partial, present, spans] = outline.split_off(..4)? else {
             return None;
         };
         let mut layout = Self {
             body: Span::take(outline, Span::from(0..length))?,
             multiline: multiline != 0,
-            is_pod_without_spec: lacks_spec != 0,
+            is_partial: is_partial != 0,
             present,
             ..Self::default()
         };

@@ -18,7 +18,7 @@ pub(crate) use scanner::Scanner;
 
 use std::ops::Range;
 
-use crate::decoded::Defect;
+use crate::decoded::{Defect, Identity};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
@@ -45,6 +45,21 @@ pub(crate) fn member_at(json: &[u8], path: &[&str]) -> Option<Range<usize>> {
         passed.ok()?;
     }
     found
+}
+
+/// What `json` says of itself, however deep it nests. It says nothing if it is not valid.
+pub(crate) fn identity(json: &[u8]) -> Identity {
+    let text_at = |path: &[&str]| {
+        let text = member_at(json, path).map(|at| serde_json::from_slice::<String>(&json[at]));
+        text.and_then(Result::ok).unwrap_or_default().into_bytes()
+    };
+    Identity {
+        api_version: text_at(&["apiVersion"]),
+        kind: text_at(&["kind"]),
+        namespace: text_at(&["metadata", "namespace"]),
+        name: text_at(&["metadata", "name"]),
+        uid: text_at(&["metadata", "uid"]),
+    }
 }
 
 /// Appends `value` as JSON.

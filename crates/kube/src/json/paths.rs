@@ -11,6 +11,8 @@ pub(crate) struct PathTree {
     pub(super) role: Role,
     /// Which of the collection's fields this is.
     pub(super) field: Option<usize>,
+    /// The field that names the owner, if this is that field or lies on the way to it.
+    pub(super) leads_to_owner: Option<usize>,
     pub(super) children: Vec<PathTree>,
 }
 
@@ -23,9 +25,6 @@ pub(super) enum Role {
     Labels,
     ResourceVersion,
     Uid,
-    /// Only pods have these two.
-    Spec,
-    NodeName,
     Required(Required),
 }
 
@@ -49,32 +48,25 @@ const ROLES: [(&str, Role); 8] = [
     ("metadata.uid", Role::Uid),
 ];
 
-const POD_ROLES: [(&str, Role); 2] = [("spec", Role::Spec), ("spec.nodeName", Role::NodeName)];
-
 /// The members met so far are bits of one `u128`.
 pub(crate) const MAX_NODES: usize = 128;
 
 impl PathTree {
     /// The tree for a collection whose fields have these dotted paths.
     pub(crate) fn new<'a>(
-        holds_pods: bool,
         fields: impl Iterator<Item = &'a str>,
+        owner_fields: &[usize],
     ) -> Result<Self, String> {
         let mut root = Self::default();
         let mut count = 0;
-        for (path, role) in ROLES
-            .into_iter()
-            .chain(POD_ROLES.into_iter().filter(|_| holds_pods))
-        {
+        for (path, role) in ROLES {
             root.insert(path, &mut count).role = role;
         }
         for (position, path) in fields.enumerate() {
             member_path::check(path).map_err(|why| format!("field {why}"))?;
             let node = root.insert(path, &mut count);
-            if !matches!(
-                node.role,
-                Role::None | Role::Uid | Role::Spec | Role::NodeName
-            ) || path.starts_with("metadata.labels.")
+            if !matches!(node.role, Role::None | Role::Uid)
+                || path.starts_with("metadata.labels.")
                 || path.starts_with("metadata.resourceVersion.")
             {
                 return Err(format!("{path:?} cannot be a field"));
@@ -88,7 +80,16 @@ impl PathTree {
                 "its fields' paths name more than {MAX_NODES} members"
             ));
         }
+        root.mark_ways_to(owner_fields);
         Ok(root)
+    }
+
+    fn mark_ways_to(&mut self, owner_fields: &[usize]) {
+        self.leads_to_owner = self.field.filter(|field| owner_fields.contains(field));
+        for child in &mut self.children {
+            child.mark_ways_to(owner_fields);
+            self.leads_to_owner = self.leads_to_owner.or(child.leads_to_owner);
+        }
     }
 
     fn insert(&mut self, path: &str, count: &mut usize) -> &mut Self {
@@ -118,17 +119,6 @@ impl PathTree {
             .find(|child| child.name.as_bytes() == name)
     }
 
-    /// Whether this member hides a pod's node, or an object's labels, when it is written as `raw`.
-    pub(super) fn is_misshapen(&self, raw: &[u8]) -> bool {
-        match raw {
-            _ if self.role == Role::NodeName => !matches!(raw, b"null" | [b'"', ..]),
-            b"null" | [b'{', ..] => false,
-            // Some libraries write an empty map as an empty list.
-            [b'[', inside @ .., b']'] if inside.trim_ascii().is_empty() => false,
-            _ => matches!(self.role, Role::Labels | Role::Spec),
-        }
-    }
-
     /// Whether this member counts as absent when it is written as `raw`.
     pub(super) fn is_blank(&self, raw: &[u8]) -> bool {
         match self.role {
@@ -136,5 +126,15 @@ impl PathTree {
             Role::Required(_) => raw == b"null" || raw == b"\"\"",
             _ => false,
         }
+    }
+}
+
+/// Whether `raw` is an object, or stands for an empty one.
+pub(super) fn is_map(raw: &[u8]) -> bool {
+    match raw {
+        b"null" | [b'{', ..] => true,
+        // Some libraries write an empty map as an empty list.
+        [b'[', inside @ .., b']'] => inside.trim_ascii().is_empty(),
+        _ => false,
     }
 }

@@ -5,7 +5,7 @@ use super::to_json::to_json_as_far_as_possible;
 use super::wire::{self, Reader};
 use super::{MessageId, check, envelope};
 use crate::collection::Collection;
-use crate::decoded::{self, Defect, Findings, Object, Span};
+use crate::decoded::{self, Defect, Findings, Identity, Object, Span};
 use crate::json;
 
 const UID: usize = 5;
@@ -41,21 +41,21 @@ pub(crate) fn decode(
     Ok(found.into_object(collection, decoded::Layout::Protobuf(layout)))
 }
 
-/// Checks a value against the kind that it names itself, if that is built in, and says whether it
-/// is one of `pods`. It fails only if no collection could serve the value.
-pub(crate) fn check_as_named(pods: &Collection, key: &[u8], value: &[u8]) -> Result<bool, Defect> {
-    let (named, object) = envelope::open(value)?;
-    let [api_version, kind] = [named.api_version, named.kind].map(String::from_utf8_lossy);
-    let fits = |message| check::check(message, object).is_ok();
-    let messages = MessageId::all_of_kind(&api_version, &kind);
-    if !messages.is_empty() && !messages.into_iter().any(fits) {
-        return Err(Defect::Protobuf);
-    }
-    let mut found = Findings::default();
-    read_metadata(value, object, &mut found)?;
-    found.require_readable(pods, Some(key))?;
-    let is_pod = *kind == *"Pod" || (kind.is_empty() && pods.message.is_some_and(fits));
-    Ok(is_pod && matches!(&*api_version, "" | "v1"))
+/// What `value` says of itself, whatever follows its metadata. It says nothing if that is not valid.
+pub(crate) fn identity(value: &[u8]) -> Identity {
+    let read = || {
+        let (named, object) = envelope::open(value)?;
+        let mut found = Findings::default();
+        read_metadata(value, object, &mut found)?;
+        Ok::<_, Defect>(Identity {
+            api_version: named.api_version.into(),
+            kind: named.kind.into(),
+            namespace: found.namespace.into(),
+            name: found.name.into(),
+            uid: found.uid.into(),
+        })
+    };
+    read().unwrap_or_default()
 }
 
 /// Another kind in a pod's place is damage, since it does not say which node had that pod.

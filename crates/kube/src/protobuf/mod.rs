@@ -14,7 +14,7 @@ mod schema;
 mod to_json;
 pub(crate) mod wire;
 
-pub(crate) use extract::{check_as_named, decode, decode_layout};
+pub(crate) use extract::{decode, decode_layout, identity};
 pub(crate) use from_json::from_json;
 pub(crate) use layout::Layout;
 pub(crate) use routes::Routes;

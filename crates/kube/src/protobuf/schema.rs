@@ -115,17 +115,6 @@ impl MessageId {
         SCHEMA.kinds.get(&(api_version, kind)).copied()
     }
 
-    /// The messages that a value may have which names this type. Without an `apiVersion`, those of
-    /// all the kind's versions.
-    pub(super) fn all_of_kind(api_version: &str, kind: &str) -> Vec<Self> {
-        match api_version {
-            "" => (SCHEMA.kinds.iter().filter(|((_, own), _)| *own == kind))
-                .map(|(_, it)| *it)
-                .collect(),
-            _ => Vec::from_iter(Self::of_kind(api_version, kind)),
-        }
-    }
-
     /// One of the messages that every answer may need, such as `meta/v1.ListMeta`.
     pub(crate) fn named(name: &str) -> Self {
         SCHEMA.by_name[name]

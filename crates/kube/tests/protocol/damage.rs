@@ -1,29 +1,52 @@
 //! The store and every cache agree on what is damaged, and on whom that concerns.
 
+use serde_json::json;
 use tidemark_history::Value;
-use tidemark_kube::{Catalog, Decoded, decode_stored, note_for, note_of};
+use tidemark_kube::{
+    Catalog, Decoded, LOST_VERSION, Verdict, decode_stored, judge, judge_overwrite,
+};
 
 use crate::{CATALOG, POD_KEY, read_from};
 
-/// Whether the store keeps a note when `value` replaces an empty object.
+/// Whether the store refuses `value`, whatever it replaces.
 pub fn is_damaged(key: &[u8], value: &[u8]) -> bool {
-    note_for(key, value, &Value::from(&b"{}"[..]), 1).is_some()
+    is_damaged_in(&CATALOG, key, value)
 }
 
-/// What a cache makes of the last of `versions`, given only that and the store's note.
-fn after_writing(catalog: &Catalog, key: &[u8], versions: &[&str]) -> Decoded {
-    let mut stored = Value::from(versions[0].as_bytes());
-    for (version, value) in (1..).zip(&versions[1..]) {
-        let note = note_for(key, value.as_bytes(), &stored, version);
-        stored = Value::from(value.as_bytes()).replacing(note);
-    }
-    let note = note_of(&stored, versions.len() as i64);
-    decode_stored(
+fn is_damaged_in(catalog: &Catalog, key: &[u8], value: &[u8]) -> bool {
+    let collection = catalog.collection_of(key).unwrap();
+    matches!(judge(collection, key, value), Verdict::Damaged(_))
+}
+
+/// Whether the store refuses `value` in the place of `old`.
+fn is_refused(catalog: &Catalog, key: &[u8], [old, value]: [&str; 2]) -> bool {
+    let (collection, old) = (
         catalog.collection_of(key).unwrap(),
-        key,
-        &stored.read(),
-        note,
-    )
+        Value::from(old.as_bytes()),
+    );
+    match judge(collection, key, value.as_bytes()) {
+        Verdict::Partial => judge_overwrite(collection, key, value.as_bytes(), (&old, 2)).is_some(),
+        verdict => verdict != Verdict::Acceptable,
+    }
+}
+
+/// What a cache makes of the last of `versions`, if it has seen them all.
+fn after_writing(catalog: &Catalog, key: &[u8], versions: &[&str]) -> Decoded {
+    let (collection, mut last_good) = (catalog.collection_of(key).unwrap(), "");
+    let mut last = None;
+    for value in versions {
+        let decoded = decode_stored(
+            collection,
+            key,
+            value.as_bytes(),
+            Some(last_good.as_bytes()),
+        );
+        if is_served(&decoded) {
+            last_good = value;
+        }
+        last = Some(decoded);
+    }
+    last.unwrap()
 }
 
 fn is_served(decoded: &Decoded) -> bool {
@@ -56,6 +79,7 @@ fn whatever_is_written_over_a_pod_concerns_its_node_and_no_other_under_any_prefi
         let on = |node| format!("/api/v1/pods?fieldSelector=spec.nodeName={node}");
         let [own, other] = ["n1", "n2"].map(|node| read_from(catalog, &on(node), "").selector);
         for first in NOT_THAT_POD {
+            assert!(is_refused(catalog, key, [&good, first]), "{first}");
             for second in NOT_THAT_POD {
                 for versions in [
                     &[&*earlier, &good, first][..],
@@ -127,36 +151,198 @@ fn a_label_that_is_no_string_fails_those_who_select_it_or_the_version_before() {
 }
 
 #[test]
-fn no_two_keys_are_served_under_one_name() {
+fn every_object_is_served_under_a_name_of_its_own_that_a_get_finds() {
     for (key, value) in [
         (&b"/registry/pods/shop/caf\xe9"[..], "{}"),
         (b"/registry/pods//shop/web", "{}"),
+        (b"/registry/pods/web", "{}"),
+        (b"/registry/pods/shop/", "{}"),
+        (b"/registry/pods/shop/..", "{}"),
+        (b"/registry/pods/shop/web/1", "{}"),
+        (b"/registry/minions/shop/n1", "{}"),
         (b"/registry/pods/shop/7", r#"{"metadata":{"name":7}}"#),
     ] {
         let decoded = after_writing(&CATALOG, key, &[value, value]);
+        assert!(is_damaged(key, value.as_bytes()));
         assert!(!is_served(&decoded) && !decoded.could_be_anybodys());
     }
 }
 
 #[test]
-fn a_damaged_value_in_protobuf_is_noted_although_it_leaves_out_its_type() {
-    let cut_short = "\x12\x05\x12\x03\x52\x02n";
-    for named in ["\x0a\x05\x12\x03Pod", "\x0a\x04\x0a\x02v1", "\x0a\0"] {
-        let versions = [
-            r#"{"spec":{"nodeName":"n2"}}"#,
-            &format!("k8s\0{named}{cut_short}"),
-        ];
-        let decoded = after_writing(&CATALOG, POD_KEY, &versions);
-        assert!(!is_served(&decoded) && !decoded.could_be_anybodys());
+fn damaged_protobuf_is_refused_although_it_leaves_out_its_type() {
+    let lease = b"/registry/leases/shop/web";
+    for (key, object) in [
+        (POD_KEY, "\x12\x05\x12\x03\x52\x02n"),
+        (lease, "\x12\x04\x12\x02\x08\x07"),
+    ] {
+        for named in ["\x0a\x04\x0a\x02v1", "\x0a\0"] {
+            assert!(is_damaged(key, format!("k8s\0{named}{object}").as_bytes()));
+        }
     }
 }
 
 #[test]
-fn the_note_beside_a_pods_first_damage_is_the_plain_version_that_older_caches_read() {
-    let good = br#"{"spec":{"nodeName":"n1"}}"#;
-    for value in NOT_THAT_POD {
-        let note = note_for(POD_KEY, value.as_bytes(), &Value::from(&good[..]), 1);
-        assert_eq!(note.as_deref(), Some(&good[..]), "{value}");
+fn of_the_two_versions_in_a_note_of_0_5_each_collection_takes_its_own() {
+    let [other, pod] =
+        ["a", "b"].map(|app| json!({"metadata": {"labels": {"app": app}}}).to_string());
+    let length = (other.len() as u32).to_le_bytes();
+    let note = [b"\0two", &length, other.as_bytes(), pod.as_bytes()].concat();
+    for (plural, app) in [("configmaps", "a"), ("pods", "b")] {
+        let key = format!("/registry/{plural}/shop/web").into_bytes();
+        let decoded = decode_stored(
+            CATALOG.collection_of(&key).unwrap(),
+            &key,
+            b"{",
+            Some(&note),
+        );
+        for asked in ["a", "b"] {
+            let read = read_from(
+                &CATALOG,
+                &format!("/api/v1/{plural}?labelSelector=app={asked}"),
+                "",
+            );
+            assert_eq!(read.selector.matches(&key, &decoded), asked == app);
+        }
+    }
+}
+
+const TASK_KEY: &[u8] = b"/registry/example.com/tasks/shop/web";
+
+fn tasks(settings: &str) -> Catalog {
+    let kind =
+        "[[collection]]\ngroup = 'example.com'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'";
+    Catalog::new("/registry/", &format!("{kind}\n{settings}")).unwrap()
+}
+
+#[test]
+fn a_declared_kind_leaves_its_owner_only_by_a_whole_object() {
+    let with_fallback = "owner = 'status.host'\nselectable = ['spec.wish']\nfallbacks = { 'status.host' = 'spec.wish' }";
+    let (spec, status) = (r#"{"spec":{}}"#, r#"{"status":{"phase":"Running"}}"#);
+    for (settings, owned, mistakes, removals) in [
+        (
+            "owner = 'spec.host'",
+            r#"{"spec":{"host":"h1"}}"#,
+            [
+                status,
+                r#"{"size":1}"#,
+                r#"{"spec":{"host":["h1"]}}"#,
+                r#"{"spec":"{}"}"#,
+            ],
+            [spec, r#"{"spec":{"host":7}}"#],
+        ),
+        (
+            "owner = 'host'",
+            r#"{"host":"h1"}"#,
+            [
+                status,
+                "{}",
+                r#"{"host":{}}"#,
+                r#"{"metadata":{"name":"web"}}"#,
+            ],
+            [r#"{"size":1}"#, r#"{"host":null}"#],
+        ),
+        (
+            with_fallback,
+            r#"{"spec":{"wish":"h1"}}"#,
+            [
+                status,
+                "{}",
+                r#"{"spec":{"wish":[]}}"#,
+                r#"{"spec":{},"status":7}"#,
+            ],
+            [spec, r#"{"status":{"host":"h2"}}"#],
+        ),
+    ] {
+        let catalog = tasks(settings);
+        let collection = catalog.collection_of(TASK_KEY).unwrap();
+        for value in mistakes {
+            let decoded = after_writing(&catalog, TASK_KEY, &[owned, value, value]);
+            assert!(!is_served(&decoded), "{value}");
+            assert_eq!(
+                decoded.owner(collection, TASK_KEY),
+                Some(&b"h1"[..]),
+                "{value}"
+            );
+            assert!(is_refused(&catalog, TASK_KEY, [owned, value]), "{value}");
+            let lost = decode_stored(collection, TASK_KEY, value.as_bytes(), Some(LOST_VERSION));
+            assert!(lost.could_be_anybodys(), "{value}");
+        }
+        for value in removals {
+            assert!(
+                is_served(&after_writing(&catalog, TASK_KEY, &[owned, value])),
+                "{value}"
+            );
+            assert!(!is_refused(&catalog, TASK_KEY, [owned, value]), "{value}");
+        }
+        assert!(!is_refused(&catalog, TASK_KEY, [spec, status]));
+        assert!(is_refused(&catalog, TASK_KEY, ["unreadable", status]));
+    }
+    assert!(!is_refused(&tasks(""), TASK_KEY, ["unreadable", status]));
+}
+
+#[test]
+fn the_store_takes_whatever_a_kube_apiserver_may_write_and_no_imitation_without_a_uid() {
+    let catalog = tasks("owner = 'spec.host'");
+    let object = |version: &str, kind: &str, namespace: &str, rest: &str| {
+        let metadata = json!({"name": "web", "namespace": namespace, "uid": "u1"});
+        format!(r#"{{"apiVersion":"{version}","kind":"{kind}","metadata":{metadata}{rest}}}"#)
+    };
+    let deep = format!(
+        r#","spec":{{"x":{}{}}}"#,
+        "[".repeat(9000),
+        "]".repeat(9000)
+    );
+    let (task, lease) = ("example.com/v1", &b"/registry/leases/shop/web"[..]);
+    let retyped = "k8s\0\x0a\x09\x0a\x02v1\x12\x03Pod\x12\x15\x0a\x0f\x0a\x03web\x1a\x04shop\x2a\x02u1\x12\x02\x50\x07";
+    for (key, value) in [
+        (
+            lease,
+            object("coordination.k8s.io/v1beta1", "Lease", "shop", ""),
+        ),
+        (
+            POD_KEY,
+            "apiVersion: v1\nkind: Pod\nmetadata:\n  uid: u1\n".into(),
+        ),
+        (POD_KEY, retyped.into()),
+        (TASK_KEY, object("example.com/v2", "Task", "shop", "")),
+        (TASK_KEY, object(task, "Task", "shop", &deep)),
+        (TASK_KEY, object(task, "Task", "shop", r#","status":{}"#)),
+        // The collection is declared wrongly for these.
+        (TASK_KEY, object(task, "Chore", "shop", "")),
+        (
+            TASK_KEY,
+            object(task, "Task", "shop", r#","spec":{"host":[]}"#),
+        ),
+        (
+            b"/registry/example.com/tasks/web",
+            object(task, "Task", "", ""),
+        ),
+    ] {
+        let owned = r#"{"spec":{"host":"h1"}}"#;
+        assert!(!is_refused(&catalog, key, [owned, &value]), "{value:.200}");
+        let imitation = value
+            .replace("uid", "uix")
+            .replace("\x2a\x02u1", "\x12\x02u1");
+        assert!(
+            is_refused(&catalog, key, [owned, &imitation]),
+            "{value:.200}"
+        );
+    }
+    for value in [
+        &b"k8s:enc:kms:v2:x"[..],
+        b"\xd9\xd9\xf7\xa0",
+        retyped.as_bytes(),
+    ] {
+        assert!(!is_damaged_in(&catalog, TASK_KEY, value));
+    }
+    for (key, value) in [
+        (POD_KEY, object("v1", "Service", "shop", r#","spec":{}"#)),
+        (POD_KEY, object("v1", "Pod", "shop", r#","spec":7"#)),
+        (TASK_KEY, object(task, "Task", "staging", "")),
+        (TASK_KEY, object(task, "Task", "shop", ",")),
+        (TASK_KEY, "k8s\0\x0a".into()),
+    ] {
+        assert!(is_damaged_in(&catalog, key, value.as_bytes()), "{value}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a declared field reads as. No declaration keeps an object from being served.
+//! What a declared field reads as. Only the owner's can keep an object from being served.
 
 use tidemark_kube::{Catalog, Collection, Decoded, decode};
 
@@ -105,9 +105,9 @@ fn an_empty_field_reads_as_its_fallback_reads_at_a_cache_and_at_its_source() {
 
 #[test]
 fn a_list_or_an_object_reads_neither_as_the_default_nor_as_the_fallback() {
-    let catalog = tasks("fallbacks = { host = 'wish' }\ndefaults = { pool = 'all' }");
-    let value = br#"{"host":["n2"],"wish":"n1","pool":{"at":1}}"#;
-    assert!(selects(&catalog, TASKS, "host!=n1,host!=,pool!=all", value));
+    let catalog = tasks("fallbacks = { wish = 'host' }\ndefaults = { pool = 'all' }");
+    let value = br#"{"wish":["n2"],"host":"n1","pool":{"at":1}}"#;
+    assert!(selects(&catalog, TASKS, "wish!=n1,wish!=,pool!=all", value));
 }
 
 #[test]

@@ -108,10 +108,10 @@ fn a_spec_of_the_wrong_type_damages_only_a_pod() {
         (r#"{"spec":{"nodeName":7}}"#, true),
         (r#"{"spec":1,"spec":{}}"#, false),
     ] {
-        let defect = is_misshapen.then_some(Defect::PodShape);
+        let defect = is_misshapen.then_some(Defect::OwnerType("spec.nodeName".to_owned().into()));
         assert_eq!(defect_of(value.as_bytes()), defect, "{value}");
         assert_eq!(is_damaged(POD_KEY, value.as_bytes()), is_misshapen);
-        assert!(!is_damaged(b"/registry/tasks/a/b", value.as_bytes()));
+        assert!(!is_damaged(b"/registry/configmaps/a/b", value.as_bytes()));
     }
 }
 

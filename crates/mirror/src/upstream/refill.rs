@@ -234,7 +234,7 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
         let mut next = Some(first.context("a scan sent nothing")?);
         while let Some(block) = next {
             let mut records = source.read_block(&block)?;
-            replaced.complete_noted(&mut records).await;
+            replaced.complete_all(&mut records).await;
             part.extend(catalog, start, Revision(block.revision), records)?;
             next = source.patience.wait(blocks.message()).await?;
         }

@@ -1,13 +1,13 @@
 //! Finds the last readable version before a damaged value, whose labels and fields that value keeps.
 //!
-//! Tidemark's own blocks bring it along. This is for values that came over etcd's calls, or from a
-//! server that notes none.
+//! It is searched for in the key's history, unless it came along as a note: from another cache, or
+//! from a store in which 0.5.0 wrote it. A partial object that the store has judged has an empty one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use tidemark_history::Key;
-use tidemark_kube::{Decoded, note_of};
+use tidemark_kube::{Decoded, LOST_VERSION, note_of};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::ReplacedRequest;
@@ -50,46 +50,46 @@ impl ReplacedVersions {
         }
     }
 
-    /// The same for records that came in one of Tidemark's blocks. A pod without a spec has its
-    /// note there if it needs one.
-    pub async fn complete_noted(&mut self, records: impl IntoIterator<Item = &mut Arc<Record>>) {
-        for record in records {
-            if Self::may_lack_note(record) {
-                self.complete(record, None).await;
-            }
-        }
-    }
-
-    /// Whether [`complete_noted`](Self::complete_noted) has work to do for `record`.
-    pub fn may_lack_note(record: &Record) -> bool {
+    /// Whether the version before it would tell whom it concerns, or whether it is damaged at all.
+    pub fn is_incomplete(record: &Record) -> bool {
+        let is_partial = record.note.as_ref().is_some_and(Decoded::is_partial);
         could_be_anybodys(record)
+            || (is_partial && note_of(&record.value, record.version).is_none())
     }
 
     /// Completes both versions of each change.
     pub async fn complete_changes(&mut self, changes: &mut [Change]) {
         for Change { record, previous } in changes {
-            if let Some(previous) = previous {
-                self.complete(previous, None).await;
-            }
-            self.complete(record, previous.as_ref()).await;
+            self.complete_change(record, previous).await;
         }
+    }
+
+    /// Completes a version and the one that it replaced, which spares it a search.
+    pub async fn complete_change(
+        &mut self,
+        record: &mut Arc<Record>,
+        previous: &mut Option<Arc<Record>>,
+    ) {
+        if let Some(previous) = previous {
+            self.complete(previous, None).await;
+        }
+        self.complete(record, previous.as_ref()).await;
     }
 
     /// If `record` is damaged and lacks the version that it replaced, exchanges it for a copy that
     /// has it. `previous` is the key's version before it, if that is at hand.
     pub async fn complete(&mut self, record: &mut Arc<Record>, previous: Option<&Arc<Record>>) {
-        if !depends_on_replaced(record) {
+        if !Self::is_incomplete(record) {
             return;
         }
         if let Some(same) = self.held(record, 0) {
             *record = self.replacing(record, same.value.replaced().cloned());
             return;
         }
-        let mut without_spec = None;
+        let mut partial = None;
         let replaced = loop {
             // Boxed, so that this rare step adds nothing to the size of its callers' futures.
-            match Box::pin(self.search(record.clone(), previous.cloned(), &mut without_spec)).await
-            {
+            match Box::pin(self.search(record.clone(), previous.cloned(), &mut partial)).await {
                 Ok(replaced) => break replaced,
                 Err(failure) if is_compacted(&failure) => break None,
                 Err(failure) => {
@@ -97,7 +97,7 @@ impl ReplacedVersions {
                 }
             }
         };
-        let replaced = match without_spec {
+        let replaced = match partial {
             Some(later) if is_object(&self.replacing(&later, replaced.clone())) => {
                 Some((*later.value.read()).into())
             }
@@ -111,23 +111,27 @@ impl ReplacedVersions {
         self.completed.insert(record.key.clone(), record.clone());
     }
 
-    /// `record` as it is with this note. An object that stays one needs none.
-    fn replacing(&self, record: &Arc<Record>, replaced: Replaced) -> Arc<Record> {
-        let value = record.value.clone().replacing(replaced);
-        let noted = admit_as(&self.source.upstream.catalog(), (&**record).into(), value);
+    /// `record` as it is with this note. An object that stays one keeps only an empty note, which
+    /// spares the caches behind this one the same search.
+    fn replacing(&self, record: &Record, replaced: Replaced) -> Arc<Record> {
+        let with = |note| {
+            let value = record.value.clone().replacing(Some(note));
+            admit_as(&self.source.upstream.catalog(), record.into(), value)
+        };
+        let noted = with(replaced.unwrap_or_else(|| LOST_VERSION.into()));
         match is_object(&noted) {
-            true => record.clone(),
+            true => with(Arc::default()),
             false => noted,
         }
     }
 
-    /// Goes back from `version` until it meets a good one, or one with a note. Whether a pod without
-    /// a spec is good depends on what that finds, so the latest of those is left in `without_spec`.
+    /// Goes back from `version` until it meets a good one, or one with a note. Whether a partial
+    /// object is good depends on what that finds, so the latest of those is left in `partial`.
     async fn search(
         &mut self,
         mut version: Arc<Record>,
         mut previous: Option<Arc<Record>>,
-        without_spec: &mut Option<Arc<Record>>,
+        partial: &mut Option<Arc<Record>>,
     ) -> anyhow::Result<Replaced> {
         for _ in 0..MAX_STEPS_BACK {
             // Such a version has been completed, as far as that was possible.
@@ -135,26 +139,20 @@ impl ReplacedVersions {
                 return Ok(as_replaced(&before));
             }
             // A note that came with the value has been of no use.
-            if version.value.replaced().is_none() {
-                match self.noted_upstream(&version).await? {
-                    Some(Some(note)) => {
-                        let noted = self.replacing(&version, Some(note.clone()));
-                        if !could_be_anybodys(&noted) {
-                            return Ok(Some(note));
-                        }
-                    }
-                    Some(None) if is_object(&version) => return Ok(None),
-                    Some(None) | None => {}
-                }
+            if version.value.replaced().is_none()
+                && let Some(note) = self.noted_upstream(&version).await?
+                && !could_be_anybodys(&self.replacing(&version, Some(note.clone())))
+            {
+                return Ok(Some(note));
             }
             let Some(before) = self.read_before(&version).await? else {
                 // It was created and changed in one revision.
                 return Ok(Some(Arc::default()));
             };
-            if !depends_on_replaced(&before) {
+            if !Self::is_incomplete(&before) {
                 return Ok(as_replaced(&before));
             } else if is_object(&before) {
-                without_spec.get_or_insert_with(|| before.clone());
+                partial.get_or_insert_with(|| before.clone());
             }
             version = before;
         }
@@ -174,8 +172,7 @@ impl ReplacedVersions {
         both.find(is_wanted).cloned()
     }
 
-    /// `None` if upstream is etcd, which keeps no notes.
-    async fn noted_upstream(&mut self, version: &Record) -> anyhow::Result<Option<Replaced>> {
+    async fn noted_upstream(&mut self, version: &Record) -> anyhow::Result<Replaced> {
         let request = ReplacedRequest {
             key: version.key.to_vec().into(),
             mod_revision: version.mod_revision.0,
@@ -185,7 +182,7 @@ impl ReplacedVersions {
             return Ok(None);
         };
         revision_in(answer.header.as_ref(), self.source.start.identity)?;
-        Ok(Some(answer.value.map(|value| value[..].into())))
+        Ok(answer.value.map(|value| value[..].into()))
     }
 
     async fn read_before(&mut self, version: &Record) -> anyhow::Result<Option<Arc<Record>>> {
@@ -207,12 +204,6 @@ impl ReplacedVersions {
         let before = answer.kvs.first();
         Ok(before.map(|before| admit(&source.upstream.catalog(), before.into())))
     }
-}
-
-/// Whether the version before it would tell whom it concerns, or whether it is damaged at all.
-fn depends_on_replaced(record: &Record) -> bool {
-    let lacks_spec = record.note.as_ref().is_some_and(Decoded::lacks_spec);
-    could_be_anybodys(record) || (lacks_spec && record.version > 1)
 }
 
 fn could_be_anybodys(record: &Record) -> bool {

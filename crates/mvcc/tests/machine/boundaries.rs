@@ -310,20 +310,34 @@ fn a_read_only_state_refuses_every_write_also_after_a_snapshot() {
     assert_eq!(keys(&machine), 0);
 }
 
-/// Without a note, a cache cannot tell whose pod it was, and fails the reads of every node.
 #[test]
-fn a_value_that_was_created_damaged_replaces_nothing_after_a_put_that_keeps_it() {
-    const KEY: &str = "/registry/pods/default/a";
-    let keep = Command::Txn(txn(Request::RequestPut(pb::PutRequest {
-        key: KEY.into(),
-        ignore_value: true,
+fn only_a_put_that_is_vouched_for_gets_a_note_and_a_member_of_0_5_reads_a_plain_transaction() {
+    let write = |key: &'static str, value: &'static str| pb::PutRequest {
+        key: key.into(),
+        value: value.into(),
         ..Default::default()
-    })));
-    let mut machine = Machine::default();
-    apply(&mut machine, [put(KEY, "{damaged", 0)]);
-    for _ in 0..2 {
-        apply(&mut machine, [keep.clone()]);
-        let value = &machine.head().get(KEY.as_bytes()).unwrap().value;
-        assert_eq!(value.replaced().map(|note| note.len()), Some(0));
-    }
+    };
+    let puts = vec![write("a", "1"), write("b", "other")];
+    let mut request = txn(Request::RequestPut(write("a", "1")));
+    request
+        .success
+        .extend(txn(Request::RequestPut(write("b", "1"))).success);
+    let logged = Command::VouchedTxn(tidemark_mvcc::Vouched::new(puts), request.clone()).encode();
+    assert_eq!(logged[..2], Command::Txn(request.clone()).encode()[..2]);
+    assert_eq!(prost::Message::decode(&logged[2..]), Ok(request.clone()));
+
+    let (mut machine, mut old) = (Machine::default(), Machine::default());
+    apply(&mut machine, [Command::decode(logged).unwrap()]);
+    apply(&mut old, [Command::Txn(request)]);
+    let note = |key: &[u8]| {
+        machine
+            .head()
+            .get(key)
+            .unwrap()
+            .value
+            .replaced()
+            .map(|it| it.len())
+    };
+    assert_eq!([note(b"a"), note(b"b")], [Some(0), None]);
+    assert_eq!(machine.state().digest(0), old.state().digest(0));
 }

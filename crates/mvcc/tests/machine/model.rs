@@ -60,7 +60,7 @@ impl Model {
 
     fn step(&mut self, before: &Self, command: &Command) -> Result<Answer, Error> {
         match *command {
-            Command::Txn(ref request) => {
+            Command::Txn(ref request) | Command::VouchedTxn(_, ref request) => {
                 let response = self.txn(before, request)?;
                 return Ok(Answer::Txn(pb::TxnResponse {
                     header: self.header(),

@@ -18,7 +18,11 @@ pub fn judge(record: &Record, recovery: &Recovery, ledger: &Ledger) -> anyhow::R
             } => judge_resume(&model, query, *after, *source, messages)
                 .and_then(|()| judge_changes(&model, query, *after, messages)),
             Answer::Refused(after, source) => judge_refusal(&model, query, *after, *source),
-            Answer::Unreadable(since, key) => judge_failure(&model, query, *since, key),
+            Answer::Unreadable {
+                since,
+                key,
+                may_be_compacted,
+            } => judge_failure(&model, query, *since, key, *may_be_compacted),
             Answer::Healed { since, key, sent } => {
                 judge_healing(&model, ledger, *since, key, *sent)
             }
@@ -123,10 +127,18 @@ fn judge_refusal(
     Ok(())
 }
 
-/// A bad value may fail only its own readers.
-fn judge_failure(model: &Model, query: &Query, since: Revision, key: &str) -> anyhow::Result<()> {
+/// A bad value may fail only its own readers, unless the version that it replaced is compacted.
+fn judge_failure(
+    model: &Model,
+    query: &Query,
+    since: Revision,
+    key: &str,
+    may_be_compacted: bool,
+) -> anyhow::Result<()> {
+    let is_in_range = (query.start.as_str()..query.end.as_str()).contains(&key);
+    let could_be_anybodys = may_be_compacted && is_in_range && model.has_bad_overwrite(key, since);
     ensure!(
-        model.has_bad_value(query, key, since),
+        could_be_anybodys || model.has_bad_value(query, key, since),
         "needless failure: since {since}, {key} has had no bad value that concerns this reader"
     );
     Ok(())

@@ -39,7 +39,11 @@ pub(super) enum Answer {
     /// A watch from this revision was "too old", although all history is kept.
     Refused(Revision, Source),
     /// A read of this revision or a later one failed because of the value at this key.
-    Unreadable(Revision, String),
+    Unreadable {
+        since: Revision,
+        key: String,
+        may_be_compacted: bool,
+    },
     /// A watch that failed so was told to list again, as the value has been mended or deleted.
     Healed {
         since: Revision,
@@ -308,8 +312,12 @@ impl Client {
         });
     }
 
-    pub fn failed(&self, query: &Query, since: Revision, key: &str) {
-        self.note_answer(query, |_| Answer::Unreadable(since, key.to_owned()));
+    pub fn failed(&self, query: &Query, since: Revision, key: &str, may_be_compacted: bool) {
+        self.note_answer(query, |_| Answer::Unreadable {
+            since,
+            key: key.to_owned(),
+            may_be_compacted,
+        });
     }
 
     pub fn healed(&self, query: &Query, since: Revision, key: &str) {

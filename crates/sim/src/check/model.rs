@@ -21,8 +21,8 @@ pub struct Object {
 pub enum Flaw {
     /// It cannot be parsed, and so is selected by the node and the app of the last good version.
     Damaged,
-    /// It names another object than its key. It is selected by its own and by those of the last good version.
-    Misnamed,
+    /// It names another API version than its collection. It is selected by its own and by those of the last good version.
+    OtherVersion,
 }
 
 /// The node and the app of a key that has only ever been damaged.
@@ -278,6 +278,15 @@ impl Model {
                 (is_bad(it.after) && (selects(it.after) || selects(it.before)))
                     || (is_bad(it.before) && selects(it.before))
             })
+    }
+
+    /// Whether at some time from `since` on, `key` had a bad value that replaced another. A cache
+    /// that can no longer read that other one cannot tell whom the bad value concerns.
+    pub fn has_bad_overwrite(&self, key: &str, since: Revision) -> bool {
+        let later = self.events_of(key, since);
+        let versions = later.flat_map(|it| [it.before, it.after]);
+        let mut versions = versions.chain([self.version(key, since)]);
+        versions.any(|version| is_bad(version) && version.is_some_and(|it| it.count > 1))
     }
 
     /// The revisions from `since` on that have mended or deleted a bad value of `key`.

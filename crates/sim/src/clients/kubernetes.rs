@@ -58,7 +58,8 @@ impl Actor {
             };
             if let Err(Setback::Unreadable(key)) = &outcome {
                 let (Demand::AtLeast(since) | Demand::Exactly(since)) = demand;
-                self.log.failed(&query, since, key);
+                self.log
+                    .failed(&query, since, key, self.scenario.compacts());
             }
             self.log.server = cache;
             match outcome {
@@ -255,7 +256,8 @@ impl Actor {
             if let Err(setback) = self.follow_http(&selection, &mut position).await {
                 if let Setback::Unreadable(key) | Setback::Healed(key) = &setback {
                     let since = position.take().map_or(floor, |it| it.revision);
-                    self.log.failed(&selection.query, since, key);
+                    self.log
+                        .failed(&selection.query, since, key, self.scenario.compacts());
                     if matches!(setback, Setback::Healed(_)) {
                         self.log.healed(&selection.query, since, key);
                     }

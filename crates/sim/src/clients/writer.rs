@@ -27,6 +27,13 @@ const QUIET_PERIOD_MS: u128 = 3700;
 const QUIET_MS: u128 = 700;
 /// The only pods that get bad values, so that one transaction can heal them all.
 const FRAIL_PODS: [&str; 3] = ["ns0/o0", "ns0/o1", "ns1/o0"];
+const REFUSED_VALUES: [&str; 3] = [
+    r#"{"spec":{},}"#,
+    r#"{"metadata":{"name":"else"},"spec":{}}"#,
+    r#"{"spec":{"nodeName":[]}}"#,
+];
+/// No cache parses JSON that nests so deep.
+const TOO_DEEP: usize = 1001;
 
 /// A transaction, as the checker and as the store are told it.
 #[derive(Default)]
@@ -47,6 +54,9 @@ impl Actor {
             });
             let mut client = KvClient::new(self.channel(None));
             while self.random.random_bool(0.98) {
+                if self.scenario.emphasis == Emphasis::BadValues && self.random.random_bool(0.1) {
+                    self.offer_damage(&mut client).await;
+                }
                 let draft = self.draft(&last_written);
                 if let Err(setback) = self.send(&mut client, draft, &mut last_written).await {
                     self.log.count(Count::UnansweredWrites);
@@ -100,6 +110,17 @@ impl Actor {
         Ok(())
     }
 
+    /// The checker is not told of this write, so it finds a revision too many if the store takes it.
+    async fn offer_damage(&mut self, client: &mut KvClient<tonic::transport::Channel>) {
+        let key = self.key(PODS);
+        let value = pick(&mut self.random, &REFUSED_VALUES);
+        let request = TxnRequest {
+            success: vec![put(&key, value.into(), 0)],
+            ..TxnRequest::default()
+        };
+        _ = patiently(async { Ok(client.txn(request).await.ok()) }).await;
+    }
+
     fn draft(&mut self, last_written: &BTreeMap<String, Revision>) -> Draft {
         let mut draft = Draft::default();
         if self.scenario.emphasis == Emphasis::BadValues && self.random.random_bool(0.25) {
@@ -151,7 +172,7 @@ impl Actor {
             let key = format!("{PODS}{}", pick(&mut self.random, &FRAIL_PODS));
             let flaw = pick(
                 &mut self.random,
-                &[Flaw::Damaged, Flaw::Damaged, Flaw::Misnamed],
+                &[Flaw::Damaged, Flaw::Damaged, Flaw::OtherVersion],
             );
             self.add_put(draft, key, false, Some(flaw));
         }
@@ -182,13 +203,19 @@ impl Actor {
                 .repeat(25)
                 .into();
         }
-        if flaw == Some(Flaw::Misnamed) {
-            object["metadata"]["name"] = "o2".into();
+        if flaw.is_some() {
+            // With a uid a kube-apiserver may have written it, so the store takes it.
+            object["metadata"]["uid"] = format!("a{app}").into();
+        }
+        if flaw == Some(Flaw::OtherVersion) {
+            object["apiVersion"] = "v2".into();
         }
         object.sort_all_objects();
         let mut value = object.to_string().into_bytes();
         if flaw == Some(Flaw::Damaged) {
-            value.insert(value.len() - 1, b',');
+            let nest = "[".repeat(TOO_DEEP) + &"]".repeat(TOO_DEEP);
+            value.pop();
+            value.extend(format!(r#","x":{nest}}}"#).bytes());
         }
         draft.write.operations.push(Operation::Put(
             key.clone(),

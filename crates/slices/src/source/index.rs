@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tidemark_history::{
     Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, View,
 };
-use tidemark_kube::{Collection, Decoded, decode_stored, note_of};
+use tidemark_kube::{Collection, Decoded, LOST_VERSION, decode_stored, note_of};
 
 /// About 5 ms of decoding, for which every stream waits.
 const VERSIONS_PER_STEP: usize = 1024;
@@ -136,7 +136,8 @@ impl<N> Index<N> {
                 &self.collection,
                 &record.key,
                 &record.value.read(),
-                note_of(&record.value, record.version),
+                // The holder can search the history, so every holder gets a version that is in doubt.
+                note_of(&record.value, record.version).or(Some(LOST_VERSION)),
             )),
         }
     }

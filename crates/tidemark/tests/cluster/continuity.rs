@@ -207,7 +207,10 @@ async fn members_that_go_back_to_older_disks_in_turn_do_not_pass_for_a_rolling_r
     let disks = Vec::from_iter(stores.iter().map(Node::copy_disk));
     stores.iter().for_each(Node::start);
     cluster.ready().await;
-    stores[0].etcd().put_eventually(&pod_key("lost"), "").await;
+    stores[0]
+        .etcd()
+        .put_eventually(&pod_key("lost"), "{}")
+        .await;
     eventually("the cache to have it", async || {
         cache.etcd().try_get(&pod_key("lost")).await.ok()?
     })
@@ -251,7 +254,7 @@ async fn a_member_that_has_missed_a_write_does_not_vouch_for_older_disks() {
     cluster.stores.iter().for_each(Node::pause);
     let disks = Vec::from_iter(pair.iter().map(Node::copy_disk));
     cluster.stores.iter().for_each(Node::resume);
-    pair[0].etcd().put_eventually(&pod_key("lost"), "").await;
+    pair[0].etcd().put_eventually(&pod_key("lost"), "{}").await;
     eventually("the cache to have it", async || {
         cache.etcd().try_get(&pod_key("lost")).await.ok()?
     })

@@ -247,7 +247,12 @@ async fn an_edge_lends_nobody_its_rights() {
     let cluster = start(Cluster::builder().tls(), 1, &[]).await;
     let (full, edge) = (&cluster.caches[0], &cluster.caches[1]);
     let store = cluster.stores[0].etcd();
-    store.put(&pod_key("private-name"), "broken").await;
+    store
+        .put(
+            &pod_key("private-name"),
+            unreadable_pod("default", "private-name"),
+        )
+        .await;
     let client =
         |subject: &Subject, cache: &Node| Http::new(&cluster.credentials(subject), &cache.url);
     let (node, reader) = (Subject::node("big"), Subject::client("r", &[Role::Reader]));

@@ -48,14 +48,7 @@ async fn told_to_n1(others_change: bool) -> Vec<(String, (u16, Option<String>, V
     cluster.stores[0].start();
     full.start();
     full.ready().await;
-    // A member may begin its index 100 ms after it serves, and knows nothing of what is compacted by
-    // then. Once it has cut a slice, it has begun. This one names no owner, since the member must index
-    // without being asked.
-    edge.start();
-    edge.ready().await;
-    assert!(edge.http().names(PODS).await.is_empty());
-    assert!(edge.metric("tidemark_cache_slice_joins_total").await >= 1.0);
-    edge.kill();
+    cluster.stores[0].ready().await;
     let store = cluster.stores[0].etcd();
     let change_theirs = async || {
         let task = json!({"metadata": {"name": "n2", "namespace": "a"}});
@@ -137,9 +130,10 @@ async fn a_node_learns_nothing_of_another_nodes_pod_by_asking_for_it_or_from_an_
         assert_eq!(http.get(&format!("{PODS}/{name}")).await.status, status);
     }
 
-    store
-        .put(&pod_key("mine"), pod("payroll", "n2").to_string())
-        .await;
+    // Others are told the version that it names.
+    let mut moved = pod("mine", "n2");
+    (moved["apiVersion"], moved["metadata"]["uid"]) = ("payroll/v1".into(), "1".into());
+    store.put(&pod_key("mine"), moved.to_string()).await;
     for path in ["/mine", "?fieldSelector=spec.nodeName=n1"] {
         let answer = http.get(&format!("{PODS}{path}")).await;
         assert!(answer.status == 500 && !answer.text().contains("payroll"));
@@ -155,7 +149,9 @@ async fn an_idle_node_resumes_although_another_nodes_pod_was_damaged_meanwhile()
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     store.put_pod("theirs", "n2").await;
     let idle = store.put_pod("mine", "n1").await;
-    store.put(&pod_key("theirs"), "{").await;
+    store
+        .put(&pod_key("theirs"), unreadable_pod("default", "theirs"))
+        .await;
     store.put("/registry/large", [0; 200_000]).await;
     let trimmed = store.put("/registry/large", "").await;
     store.put("/registry/x", "").await;

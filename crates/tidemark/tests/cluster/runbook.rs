@@ -32,8 +32,12 @@ async fn status_and_metrics_count_unreadable_values_until_they_heal() {
         "--cache-urls",
         &cache.url,
     ];
-    store.put(&pod_key("a"), "{garbage").await;
-    store.put(&pod_key("b"), "[]").await;
+    store
+        .put(&pod_key("a"), unreadable_pod("default", "a"))
+        .await;
+    store
+        .put(&pod_key("b"), unreadable_pod("default", "b"))
+        .await;
     cache
         .reached(
             store

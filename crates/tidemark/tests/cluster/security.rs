@@ -322,7 +322,7 @@ async fn a_node_is_not_told_the_key_of_a_bad_value_that_is_not_its_own() {
     let cluster = fleet().await;
     cluster.stores[0]
         .etcd()
-        .put(&pod_key("theirs"), "not json")
+        .put(&pod_key("theirs"), unreadable_pod("default", "theirs"))
         .await;
     let reply = client(&cluster, Subject::node("n1")).get(OWN_PODS).await;
     assert_eq!(reply.status, 200);

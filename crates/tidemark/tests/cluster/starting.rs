@@ -144,7 +144,9 @@ async fn a_node_gets_its_own_pods_while_a_list_of_all_waits_for_the_state() {
     assert!(http.names("/api/v1/services").await.is_empty());
 
     store.put_pod("broken", "n1").await;
-    store.put(&pod_key("broken"), "{").await;
+    store
+        .put(&pod_key("broken"), unreadable_pod("default", "broken"))
+        .await;
     assert_eq!(http.get(ON_N1).await.status, 500);
     let warned = http.get(&format!("{ON_N1},metadata.name=b")).await;
     assert!(

@@ -66,11 +66,11 @@ async fn keys_that_a_cache_holds_are_served_to_etcds_clients_although_no_collect
     ] {
         let cluster = store_with_caches(&[prefix]).await;
         let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
-        store.put(key, "first").await;
+        store.put(key, "{}").await;
         cache.start();
         cache.ready().await;
-        store.put(key, "second").await;
-        assert_eq!(cache.etcd().get(key).await.unwrap(), "second");
+        store.put(key, "{ }").await;
+        assert_eq!(cache.etcd().get(key).await.unwrap(), "{ }");
         assert_eq!(cache.http().get(ON_N1).await.status, 429);
     }
 }

@@ -238,7 +238,7 @@ impl SliceStream {
                 biased;
                 message = self.responses.message() => {
                     let mut updates = self.read(message?)?;
-                    if !versions_in_pieces(&mut updates).any(|it| ReplacedVersions::may_lack_note(it)) {
+                    if !versions_in_pieces(&mut updates).any(|it| ReplacedVersions::is_incomplete(it)) {
                         self.apply_all(updates)?;
                         break;
                     }
@@ -255,8 +255,12 @@ impl SliceStream {
         let new = || ReplacedVersions::new(&self.upstream, self.start);
         let mut replaced = self.replaced.take().unwrap_or_else(new);
         let completing = async move {
-            let versions = Vec::from_iter(versions_in_pieces(&mut updates));
-            replaced.complete_noted(versions).await;
+            for piece in updates.iter_mut().filter_map(piece_in) {
+                replaced.complete_all(&mut piece.state).await;
+                for slices::Change { record, previous } in &mut piece.past {
+                    replaced.complete_change(record, previous).await;
+                }
+            }
             (updates, replaced)
         };
         self.completing = Some(completing.boxed());
@@ -477,15 +481,18 @@ fn join_of_record(upstream: &Upstream, after: Revision) -> Request {
 }
 
 fn versions_in_pieces(updates: &mut Updates) -> impl Iterator<Item = &mut Arc<Record>> {
-    let pieces = updates.iter_mut().filter_map(|update| match update {
-        Update::Joined { piece, .. } | Update::More(piece) => Some(piece),
-        Update::Changes { .. } | Update::Refused(..) => None,
-    });
-    pieces.flat_map(|piece| {
+    updates.iter_mut().filter_map(piece_in).flat_map(|piece| {
         let past =
             (piece.past.iter_mut()).flat_map(|it| it.previous.iter_mut().chain([&mut it.record]));
         piece.state.iter_mut().chain(past)
     })
+}
+
+fn piece_in(update: &mut Update<Arc<Record>>) -> Option<&mut slices::Piece<Arc<Record>>> {
+    match update {
+        Update::Joined { piece, .. } | Update::More(piece) => Some(piece),
+        Update::Changes { .. } | Update::Refused(..) => None,
+    }
 }
 
 /// The feed may hold several revisions that the window has yet to take.

@@ -13,13 +13,13 @@ async fn a_watch_from_far_beyond_the_store_is_cancelled_and_one_from_just_beyond
     let cluster = Cluster::start(1, 1).await;
     let store = cluster.stores[0].etcd();
     for node in cluster.nodes() {
-        let (etcd, head) = (node.etcd(), store.put(&pod_key("a"), "").await);
+        let (etcd, head) = (node.etcd(), store.put(&pod_key("a"), "{}").await);
         let mut near = etcd.watch("/registry/", head + 2).await;
         let mut far = etcd.watch("/registry/", head + 2_000_000).await;
         let ending = far.next().await;
         assert!(ending.canceled && ending.compact_revision == head + 1);
-        store.put(&pod_key("a"), "").await;
-        store.put(&pod_key("a"), "").await;
+        store.put(&pod_key("a"), "{}").await;
+        store.put(&pod_key("a"), "{}").await;
         assert_eq!(super::revisions(&near.events(1).await), [head + 2]);
     }
 }

@@ -5,6 +5,7 @@
 //! Helpers panic on failure, and a failing test prints the end of every node's log.
 
 mod cluster;
+mod damage;
 mod etcd;
 mod go_between;
 mod http;
@@ -15,6 +16,7 @@ mod proxy;
 use std::time::Duration;
 
 pub use cluster::{Builder, Cluster};
+pub use damage::*;
 pub use etcd::{Etcd, Watch, prefix_end};
 pub use go_between::{
     MAX_STREAMS, accept_restore, go_between, leave_note, refuse, start_as_if_on_etcd,

@@ -5,7 +5,10 @@ use std::ops::ControlFlow::{Break, Continue};
 use futures::FutureExt;
 
 use super::*;
-use crate::harness::{Cluster, Node, start_as_if_on_etcd, start_cache_behind};
+use crate::harness::{
+    Cluster, Node, start_as_if_on_etcd, start_cache_behind, start_with_damage_of_0_5,
+    unreadable_pod,
+};
 use crate::store::new_history::{back_up, restore};
 
 #[tokio::test]
@@ -46,14 +49,15 @@ async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_he
     let mut holder = http.watch(&watch_path(good, on_n2)).await;
     let mut bystander = http.watch(&watch_path(good, on_n1)).await;
 
-    store.put(key, "{garbage").await;
+    let unreadable = unreadable_pod("default", "b");
+    store.put(key, &unreadable).await;
     let updated = store.put_pod("c", "n1").await;
     assert!(expect_error(&mut everything, 500).await.contains(key));
     assert!(expect_error(&mut holder, 500).await.contains(key));
     expect_change(&mut bystander, "MODIFIED", "c", updated).await;
 
     for _ in ["before a restart", "after it"] {
-        assert_eq!(cache.etcd().get(key).await.unwrap(), "{garbage");
+        assert_eq!(cache.etcd().get(key).await.unwrap(), unreadable);
         for path in [
             PODS,
             &pod_path("b"),
@@ -82,15 +86,19 @@ async fn a_malformed_value_fails_only_the_answers_that_would_hold_it_until_it_he
     assert!(!healed.headers.contains_key("warning"));
 }
 
+async fn damage(store: &Etcd, name: &str) -> i64 {
+    let value = unreadable_pod("default", name);
+    store.put(&pod_key(name), value).await
+}
+
 /// Pod `bad` was on n1 and labelled `app=a`, and is then damaged twice. `new` has never been good.
 /// Returns the revision of a later write.
 async fn damage_a_pod(store: &Etcd) -> i64 {
     put_labelled(store, "bad", "n0", "z").await;
     put_labelled(store, "bad", "n1", "a").await;
     store.put_pod("waiting", "").await;
-    for value in [r#"{"spec": {"nodeName": "n2",}}"#, ""] {
-        store.put(&pod_key("bad"), value).await;
-        store.put(&pod_key("new"), value).await;
+    for name in ["bad", "new", "bad", "new"] {
+        damage(store, name).await;
     }
     put_labelled(store, "other", "n2", "b").await
 }
@@ -113,27 +121,11 @@ async fn assert_only_its_readers_fail(cache: &Node) {
 }
 
 #[tokio::test]
-async fn a_valid_value_that_is_no_pod_stays_with_the_readers_of_the_pod_that_it_replaced() {
-    let cluster = Cluster::start(1, 1).await;
-    let store = cluster.stores[0].etcd();
-    damage_a_pod(&store).await;
-    let encoded_twice = r#"{"spec": "{\"nodeName\": \"n1\"}"}"#;
-    let from_kubectl = r#"{"kind": "List", "items": [{"spec": {"nodeName": "n1"}}]}"#;
-    let in_protobuf = "k8s\0\x0a\x0f\x0a\x02v1\x12\x09ConfigMap\x12\x07\x0a\x05\x0a\x03bad";
-    for value in [encoded_twice, from_kubectl, in_protobuf] {
-        let written = store.put(&pod_key("bad"), value).await;
-        store.compact(written).await;
-        assert_only_its_readers_fail(&cluster.caches[0]).await;
-        cluster.caches[0].restart().await;
-        assert_only_its_readers_fail(&cluster.caches[0]).await;
-    }
-}
-
-#[tokio::test]
-async fn a_damaged_value_stays_with_its_readers_through_compaction_and_restore() {
-    let mut cluster = Cluster::start(1, 1).await;
-    let store = cluster.stores[0].etcd();
-    store.compact(damage_a_pod(&store).await).await;
+async fn a_value_that_was_damaged_in_0_5_stays_with_its_readers_through_compaction_and_restore() {
+    let mut cluster = start_with_damage_of_0_5("twice").await;
+    let url = cluster.stores[0].url.clone();
+    cluster.add_cache(&url, &[]).start();
+    cluster.ready().await;
     assert_only_its_readers_fail(&cluster.caches[0]).await;
 
     restore(&cluster, &back_up(&cluster).await).await;
@@ -146,7 +138,7 @@ async fn a_damaged_value_stays_with_its_readers_through_compaction_and_restore()
         assert_only_its_readers_fail(cache).await;
     }
     // The note passes from one damaged version to the next.
-    cluster.stores[0].etcd().put(&pod_key("bad"), "{").await;
+    damage(&cluster.stores[0].etcd(), "bad").await;
     for cache in &cluster.caches {
         assert_only_its_readers_fail(cache).await;
     }
@@ -155,10 +147,9 @@ async fn a_damaged_value_stays_with_its_readers_through_compaction_and_restore()
 /// Its feed brings the damaged version as the one that an event replaced, and without the note.
 #[tokio::test]
 async fn a_starting_cache_asks_the_store_whom_a_damaged_value_concerned() {
-    let mut cluster = Cluster::start(1, 0).await;
+    let mut cluster = start_with_damage_of_0_5("twice").await;
     let store = cluster.stores[0].etcd();
-    let damaged = damage_a_pod(&store).await;
-    store.compact(damaged).await;
+    let damaged = store.put_pod("other", "n2").await;
     start_cache_behind(&mut cluster, &[], |request| match request.uri().path() {
         "/tidemark.v1.Refill/Scan" => Break(std::future::pending().boxed()),
         _ => Continue(request),
@@ -174,15 +165,23 @@ async fn a_starting_cache_asks_the_store_whom_a_damaged_value_concerned() {
 }
 
 #[tokio::test]
+async fn a_value_that_the_store_had_to_take_could_be_anybodys_only_once_it_is_compacted() {
+    could_be_anybodys_only_once_it_is_compacted(Cluster::start(1, 1).await).await;
+}
+
+#[tokio::test]
 async fn in_front_of_etcd_a_damaged_value_could_be_anybodys_only_once_it_is_compacted() {
-    let cluster = start_as_if_on_etcd(&[]).await;
+    could_be_anybodys_only_once_it_is_compacted(start_as_if_on_etcd(&[]).await).await;
+}
+
+async fn could_be_anybodys_only_once_it_is_compacted(cluster: Cluster) {
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     let damaged = damage_a_pod(&store).await;
     assert_only_its_readers_fail(cache).await;
     cache.restart().await;
     assert_only_its_readers_fail(cache).await;
     store.compact(damaged).await;
-    store.put(&pod_key("bad"), "{").await;
+    damage(&store, "bad").await;
     assert_only_its_readers_fail(cache).await;
 
     store.delete(&pod_key("new")).await;
@@ -199,29 +198,28 @@ async fn in_front_of_etcd_a_damaged_value_could_be_anybodys_only_once_it_is_comp
 
 #[tokio::test]
 async fn deleting_a_copy_of_an_object_tells_nobody_that_the_original_went() {
-    let mut cluster = Cluster::start(1, 1).await;
+    let mut cluster = start_with_damage_of_0_5("copied").await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    cluster.add_cache(&url, &[]).start();
     cluster.add_edge(1, &[]).start();
     cluster.ready().await;
-    let store = cluster.stores[0].etcd();
-    let (original, on_n1) = (
-        pod("db", "n1").to_string(),
-        "fieldSelector=spec.nodeName=n1",
-    );
-    store.put(&pod_key("db"), &original).await;
-    for cache in &cluster.caches {
-        for copy in ["/registry/pods/staging/db", &pod_key("db-2")] {
-            let (http, copied) = (cache.http(), store.put(copy, &original).await);
-            let list = http.get(&format!("{PODS}?{on_n1}")).await;
+    for (original, node, copy) in [
+        ("db", "n1", "/registry/pods/staging/db"),
+        ("web", "n3", &pod_key("web-2")),
+    ] {
+        let own = format!("fieldSelector=spec.nodeName={node}");
+        let before = store.put_pod("good", "n2").await;
+        for http in cluster.caches.iter().map(Node::http) {
+            let list = http.get(&format!("{PODS}?{own}")).await;
             assert!(expect_status(&list, 500).contains(copy));
-            assert!(
-                http.names(&format!("{PODS}?fieldSelector=spec.nodeName=n2"))
-                    .await
-                    .is_empty()
-            );
-            store.delete(copy).await;
-            let mut watch = http.watch(&watch_path(copied, on_n1)).await;
+            let other = format!("{PODS}?fieldSelector=spec.nodeName=n2");
+            assert_eq!(http.names(&other).await, ["good"]);
+        }
+        store.delete(copy).await;
+        for http in cluster.caches.iter().map(Node::http) {
+            assert_eq!(http.names(&format!("{PODS}?{own}")).await, [original]);
+            let mut watch = http.watch(&watch_path(before, &own)).await;
             assert!(expect_error(&mut watch, 410).await.contains(copy));
-            assert_eq!(http.names(&format!("{PODS}?{on_n1}")).await, ["db"]);
         }
     }
 }
@@ -239,7 +237,7 @@ async fn a_revision_that_holds_a_malformed_value_is_not_sent_in_part() {
         large["padding"] = "x".repeat(padding).into();
         let values = [
             ("a", large.to_string()),
-            ("b", "{garbage".to_owned()),
+            ("b", unreadable_pod("default", "b")),
             ("c", pod("c", "n1").to_string()),
         ];
         store
@@ -255,7 +253,7 @@ async fn a_revision_that_holds_a_malformed_value_is_not_sent_in_part() {
 async fn a_value_that_heals_is_added_for_the_watchers_it_now_matches() {
     let cluster = Cluster::start(1, 1).await;
     let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
-    let broken = store.put(&pod_key("a"), b"\xff").await;
+    let broken = damage(&store, "a").await;
     let mut watch = http
         .watch(&watch_path(broken, "fieldSelector=spec.nodeName=n1"))
         .await;
@@ -344,12 +342,12 @@ async fn a_resume_that_meets_a_value_which_has_healed_is_told_to_list_again() {
     };
     let good = store.put_pod("a", "n1").await;
     for _ in 0..2 {
-        store.put(key, "{garbage").await;
+        damage(&store, "a").await;
         expect_resumes_to_get(good, 500).await;
     }
     store.put_pod("a", "n1").await;
     expect_resumes_to_get(good, 410).await;
-    store.put(key, "{garbage").await;
+    damage(&store, "a").await;
     store.delete(key).await;
     expect_resumes_to_get(good, 410).await;
 }

@@ -113,7 +113,10 @@ async fn lists_and_streamed_lists_select_the_same_objects_in_key_order() {
         .put("/registry/pods/other/d", r#"{"spec":{"nodeName":"n1"}}"#)
         .await;
     store
-        .put("/registry/leases/default/e", pod("e", "n1").to_string())
+        .put(
+            "/registry/leases/default/e",
+            r#"{"spec":{"nodeName":"n1"}}"#,
+        )
         .await;
 
     for (path, expected) in [

@@ -1,15 +1,22 @@
 //! Every cache and edge agrees on whom it concerns when an object is overwritten with something else.
 
-use super::*;
-use crate::harness::{Cluster, start_as_if_on_etcd};
+use std::ops::ControlFlow::Continue;
 
-const NOT_THAT_POD: [&str; 6] = [
+use tidemark_proto::etcdserverpb::PutRequest;
+
+use super::*;
+use crate::harness::{Cluster, refuse, start_cache_behind, start_with_damage_of_0_5};
+use crate::store::new_history::{back_up, restore};
+
+const NOT_THAT_POD: [&str; 8] = [
     "{}",
     r#"{"spec":"{}"}"#,
     r#"{"kind":"ConfigMap","metadata":{"labels":{"app":"shop"}}}"#,
     r#"{"apiVersion":"v2","spec":{}}"#,
     r#"{"metadata":{"name":"else"},"spec":{"nodeName":"elsewhere"}}"#,
     r#"{"metadata":{"labels":{"tier":2}},"spec":{}}"#,
+    r#"{"kind":"List","items":[{"spec":{"nodeName":"n1"}}]}"#,
+    "k8s\0\x0a\x0f\x0a\x02v1\x12\x09ConfigMap\x12\0",
 ];
 
 fn on_node(nth: usize) -> String {
@@ -45,6 +52,25 @@ async fn assert_only_their_nodes_fail(cluster: &Cluster) {
     }
 }
 
+fn pods_under(prefix: &str) -> String {
+    format!("[[collection]]\nplural = 'pods'\nowner = 'spec.nodeName'\nprefix = '{prefix}'")
+}
+
+/// Starts a cache that takes the store for etcd. Until then the store takes any value for `collections`.
+async fn declare_as_if_on_etcd(cluster: &mut Cluster, collections: &str) {
+    let file = declare(cluster, collections);
+    start_cache_behind(cluster, &["--collections", &file], |request| match request
+        .uri()
+        .path()
+        .starts_with("/tidemark.")
+    {
+        true => refuse(tonic::Status::unimplemented("")),
+        false => Continue(request),
+    })
+    .await;
+    cluster.ready().await;
+}
+
 fn declare(cluster: &Cluster, collections: &str) -> String {
     let path = cluster.path().join("collections.toml");
     std::fs::write(&path, collections).unwrap();
@@ -52,16 +78,18 @@ fn declare(cluster: &Cluster, collections: &str) -> String {
 }
 
 #[tokio::test]
-async fn an_overwritten_pod_fails_its_node_alone_under_any_prefix_and_after_compaction() {
+async fn a_pod_that_was_overwritten_in_0_5_fails_its_node_alone_under_any_prefix() {
     for prefix in ["pods", "workloads"] {
-        let mut cluster = Cluster::start(1, 0).await;
-        let pods = "[[collection]]\nplural = 'pods'\nowner = 'spec.nodeName'";
-        let file = declare(&cluster, &format!("{pods}\nprefix = '{prefix}'"));
-        let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
-        let arguments = ["--collections", &file];
-        cluster.add_cache(&url, &arguments).start();
-        cluster.ready().await;
-        store.compact(overwrite_pods(&store, prefix).await).await;
+        let mut cluster = start_with_damage_of_0_5("overwritten").await;
+        let file = declare(&cluster, &pods_under(prefix));
+        let (url, arguments) = (cluster.stores[0].url.clone(), ["--collections", &file]);
+        // Nothing says any more that this one never had a node, so it is written anew.
+        let (store, waiting) = (
+            cluster.stores[0].etcd(),
+            format!("/registry/{prefix}/other/waiting"),
+        );
+        store.delete(&waiting).await;
+        store.put(&waiting, "{}").await;
         cluster.add_cache(&url, &arguments).start();
         cluster.add_edge(1, &arguments).start();
         cluster.ready().await;
@@ -71,11 +99,97 @@ async fn an_overwritten_pod_fails_its_node_alone_under_any_prefix_and_after_comp
 
 #[tokio::test]
 async fn in_front_of_etcd_the_history_tells_whom_an_overwritten_pod_concerns() {
-    let cluster = start_as_if_on_etcd(&[]).await;
-    overwrite_pods(&cluster.stores[0].etcd(), "pods").await;
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let last = overwrite_pods(&store, "workloads").await;
+    declare_as_if_on_etcd(&mut cluster, &pods_under("workloads")).await;
     assert_only_their_nodes_fail(&cluster).await;
-    cluster.caches[0].restart().await;
+    store.compact(last).await;
     assert_only_their_nodes_fail(&cluster).await;
+}
+
+#[tokio::test]
+async fn in_front_of_etcd_a_partial_object_is_damaged_once_the_version_before_is_gone() {
+    const KEY: &str = "/registry/shop.example/placements/default/a";
+    const ON_H1: &str = "/apis/shop.example/v1/placements?fieldSelector=spec.host=h1";
+    let placements = "[[collection]]\ngroup = 'shop.example'\nversion = 'v1'\nkind = 'Placement'\n\
+                      plural = 'placements'\nowner = 'spec.host'\n";
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put(KEY, r#"{"spec":{"host":"h1"}}"#).await;
+    store.put(KEY, r#"{"status":{}}"#).await;
+    let web = "/registry/workloads/default/web";
+    store.put(web, r#"{"spec":{"nodeName":"n1"}}"#).await;
+    let emptied = store.put(web, "{}").await;
+    declare_as_if_on_etcd(
+        &mut cluster,
+        &[placements, &pods_under("workloads")].concat(),
+    )
+    .await;
+    let (cache, http) = (&cluster.caches[0], cluster.caches[0].http());
+    assert!(expect_status(&http.get(ON_H1).await, 500).contains(KEY));
+    assert!(http.names(&ON_H1.replace("h1", "h2")).await.is_empty());
+
+    store.compact(emptied).await;
+    cache.restart().await;
+    let http = cache.http();
+    assert!(expect_status(&http.get(ON_H1).await, 500).contains(KEY));
+    assert!(expect_status(&http.get(&on_node(1)).await, 500).contains(web));
+    store.put(web, r#"{"spec":{}}"#).await;
+    assert!(http.names(&on_node(1)).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_partial_object_that_the_store_has_judged_is_served_after_compaction_and_restore() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    store.put(&pod_key("kept"), "{}").await;
+    let keep = PutRequest {
+        key: pod_key("kept").into(),
+        ignore_value: true,
+        ..PutRequest::default()
+    };
+    store.kv().put(keep).await.unwrap();
+    for value in [
+        r#"{"spec":{"nodeName":"n1"}}"#,
+        r#"{"spec":{}}"#,
+        "{}",
+        "{}",
+    ] {
+        store.put(&pod_key("left"), value).await;
+    }
+    restore(&cluster, &back_up(&cluster).await).await;
+    cluster.add_cache(&url, &[]).start();
+    cluster.add_edge(1, &[]).start();
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        assert!(cache.http().names(&on_node(1)).await.is_empty());
+        assert_eq!(cache.http().names(PODS).await, ["kept", "left"]);
+    }
+}
+
+/// So it is with what an import brings, and with what a member of 0.5.0 has proposed.
+#[tokio::test]
+async fn a_partial_object_that_the_store_has_not_judged_never_looks_deleted() {
+    for is_compacted in [false, true] {
+        let mut cluster = Cluster::start(1, 0).await;
+        let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+        let last = overwrite_pods(&store, "workloads").await;
+        if is_compacted {
+            store.compact(last).await;
+        }
+        let file = declare(&cluster, &pods_under("workloads"));
+        cluster.add_cache(&url, &["--collections", &file]).start();
+        cluster.add_edge(1, &["--collections", &file]).start();
+        cluster.ready().await;
+        if !is_compacted {
+            assert_only_their_nodes_fail(&cluster).await;
+        }
+        for cache in &cluster.caches {
+            let message = expect_status(&cache.http().get(&on_node(0)).await, 500);
+            assert!(message.contains("default/p0"), "{message}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -102,19 +216,15 @@ async fn an_edge_looks_up_whom_a_damaged_secret_concerns() {
 
 #[tokio::test]
 async fn an_edge_is_not_sent_one_nodes_damaged_pods_for_another_node() {
-    let mut cluster = Cluster::start(1, 0).await;
+    let mut cluster = start_with_damage_of_0_5("copied").await;
     let store = cluster.stores[0].etcd();
-    let mut misnamed = pod("else", "n1");
-    misnamed["padding"] = "x".repeat(100_000).into();
-    store.put(&pod_key("bad"), misnamed.to_string()).await;
-    store.put_pod("good", "n2").await;
     cluster.add_edge(0, &[]).start();
     cluster.ready().await;
     let (edge, http) = (&cluster.caches[0], cluster.caches[0].http());
     let other = http.get(&on_node(2)).await;
     assert!(other.status == 200 && !other.headers.contains_key("warning"));
     assert!(edge.metric("tidemark_cache_slice_bytes").await < 50_000.0);
-    expect_status(&http.get(&on_node(1)).await, 500);
-    store.delete(&pod_key("bad")).await;
-    assert!(http.names(&on_node(1)).await.is_empty());
+    expect_status(&http.get(&on_node(5)).await, 500);
+    store.delete(&pod_key("large")).await;
+    assert!(http.names(&on_node(5)).await.is_empty());
 }

@@ -147,7 +147,8 @@ async fn exchange(url: &str, request: &str) -> String {
 #[tokio::test]
 async fn a_value_nested_too_deeply_fails_only_the_answers_that_hold_it() {
     let cluster = Cluster::start(1, 1).await;
-    let deep = format!(r#"{{"spec":{}{}}}"#, "[".repeat(10_000), "]".repeat(10_000));
+    let deep =
+        unreadable_pod("default", "deep").replace("[]", &("[".repeat(9000) + &"]".repeat(9000)));
     cluster.stores[0].etcd().put(&pod_key("deep"), deep).await;
     cluster.stores[0].etcd().put_pod("web", "n1").await;
     let http = cluster.caches[0].http();

@@ -34,12 +34,10 @@ async fn a_backup_replaces_a_file_only_when_that_is_asked_for() {
 
 #[tokio::test]
 async fn a_backup_takes_a_large_damaged_value_with_the_one_that_it_replaced() {
-    let cluster = stores(1, &[]).await;
-    let (etcd, mut large) = (cluster.stores[0].etcd(), pod("a", "n1"));
+    let mut large = pod("a", "n1");
     large["padding"] = noise(2_900_000).replace('\\', "/").into();
-    etcd.put(&pod_key("a"), large.to_string()).await;
     let junk = Vec::from_iter((0..3 << 20).map(|_| rand::random::<u8>()));
-    etcd.put(&pod_key("a"), junk).await;
+    let cluster = start_with_noted_value(&pod_key("a"), &junk, &large.to_string()).await;
     new_history::back_up(&cluster).await;
 }
 

@@ -207,20 +207,6 @@ fn json_of(bytes: usize) -> String {
 }
 
 #[tokio::test]
-async fn the_version_that_is_kept_beside_a_damaged_value_counts_against_the_quota() {
-    let cluster = stores(1, &["--quota-bytes=1MiB"]).await;
-    let etcd = cluster.stores[0].etcd();
-    etcd.put("/app/a", json_of(600_000)).await;
-    let refusal = etcd
-        .try_put("/app/a", "x".repeat(600_000))
-        .await
-        .unwrap_err();
-    assert!(Error::NoSpace.is(&refusal), "{refusal}");
-    etcd.put("/app/a", json_of(600_000)).await;
-    etcd.put("/app/a", "").await;
-}
-
-#[tokio::test]
 async fn tiny_writes_to_a_key_that_once_held_much_json_add_little_history() {
     let cluster = stores(1, &[]).await;
     let (store, etcd) = (&cluster.stores[0], cluster.stores[0].etcd());
@@ -235,10 +221,17 @@ async fn tiny_writes_to_a_key_that_once_held_much_json_add_little_history() {
 async fn a_full_store_takes_a_shorter_value_that_is_no_object() {
     let cluster = stores(1, &["--quota-bytes=1MiB"]).await;
     let etcd = cluster.stores[0].etcd();
-    etcd.put("/app/a", json_of(5000)).await;
-    etcd.put("/fill", "x".repeat((1 << 20) - 6000)).await;
-    etcd.put("/app/a", "x".repeat(4000)).await;
-    assert!(etcd.try_put("/app/a", "x".repeat(4001)).await.is_err());
+    let keys = Vec::from_iter((0..10).map(|nth| format!("/app/{nth}")));
+    for key in &keys {
+        etcd.put(key, json_of(50_000)).await;
+    }
+    etcd.put("/fill", "x".repeat((1 << 20) - 503_000)).await;
+    assert!(etcd.try_put(&keys[0], json_of(53_000)).await.is_err());
+    for key in &keys {
+        etcd.put(key, "x".repeat(50_000)).await;
+    }
+    let live_bytes = cluster.stores[0].metric("tidemark_store_live_bytes").await;
+    assert!(live_bytes <= f64::from(1 << 20));
 }
 
 #[tokio::test]

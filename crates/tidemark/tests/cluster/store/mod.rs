@@ -3,6 +3,7 @@
 mod backups;
 mod chosen_revisions;
 mod costly_requests;
+mod damaged_values;
 mod durability;
 mod formats;
 mod guarded_revokes;
