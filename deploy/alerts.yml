@@ -130,7 +130,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses an authority's clients until `tidemark certs --probe` has run"}
       - alert: TidemarkKindPassedOn
-        expr: tidemark_gateway_kind{reason=~"checking|elsewhere|unlistable"} == 1
+        expr: tidemark_gateway_kind{reason=~"checking|elsewhere|unlistable|unrecorded"} == 1
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot serve {{ $labels.resource }}: {{ $labels.reason }}"}

@@ -2,6 +2,18 @@
 rule_files: [alerts.yml]
 
 tests:
+  - name: KindPassedOn tells of a store that will not record the defaults
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_gateway_kind{instance="a", resource="pods", reason="unrecorded"}', values: "1x11"}
+      - {series: 'tidemark_gateway_kind{instance="a", resource="events", reason="expiring"}', values: "1x11"}
+    alert_rule_test:
+      - alertname: TidemarkKindPassedOn
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, resource: pods, reason: unrecorded}
+            exp_annotations: {summary: "a cannot serve pods: unrecorded"}
+
   - name: UntriedAuthority outwaits a probe that is on its way
     interval: 1m
     input_series:

@@ -36,7 +36,9 @@ def check(rig):
     api(1, "true")
     rig.settle(SETS)
     kv = Kv(STORE)
-    record = lambda: kv.call("KV/Range", f1="tidemark_defaults_registry")[2, 5]
+    # The first key is that of 0.5.0.
+    keys = "tidemark_defaults_registry", "/registry/tidemark%defaults"
+    record = lambda: [kv.call("KV/Range", f1=key)[2, 5] for key in keys]
     before = record()
     cache(1)
     threading.Thread(target=listed, args=(CACHES[1],), daemon=True).start()

@@ -1,24 +1,32 @@
 package suite
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"io"
+	"log"
+	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 
+	"tidemark/compat/internal/cluster"
 	"tidemark/compat/internal/harness"
 )
 
@@ -46,6 +54,39 @@ func (z *zoo) outcomeOf(kind string, watch *http.Response) string {
 		return fmt.Sprint(event.Object["code"])
 	}
 	return event.Type
+}
+
+// awaitExpiry reads a watch that has to end with 410, at the latest when a dead cache's lease does.
+func (z *zoo) awaitExpiry(url string) {
+	watch := json.NewDecoder(z.open(url).Body)
+	event := z.nextEvent(watch)
+	for event.Type != "ERROR" {
+		event = z.nextEvent(watch)
+	}
+	assert.EqualValues(z.t, http.StatusGone, event.Object["code"])
+}
+
+const defaultsKey = "/registry/tidemark%defaults"
+
+type defaultsRecord struct {
+	Defaults []string
+	Since    int64
+}
+
+func (z *zoo) recordOfDefaults() (record defaultsRecord) {
+	stored := sure(harness.EtcdClient(z.t, z.Store, z.Store.Endpoints()...).Get(z.t.Context(), defaultsKey)).Kvs[0]
+	require.NoError(z.t, json.Unmarshal(stored.Value, &record))
+	record.Since = min(record.Since, stored.ModRevision)
+	return record
+}
+
+// holdOtherDefaults does what a cache with other defaults would, and returns its death.
+func (z *zoo) holdOtherDefaults() (die func()) {
+	store, ctx, record := harness.EtcdClient(z.t, z.Store, z.Store.Endpoints()...), z.t.Context(), z.recordOfDefaults()
+	lease := sure(store.Grant(ctx, 600)).ID
+	sure(store.Put(ctx, defaultsKey+"-holder-1", "others", clientv3.WithLease(lease)))
+	sure(store.Put(ctx, defaultsKey, fmt.Sprintf(`{"defaults":[%q,"others"],"since":%d}`, record.Defaults[0], record.Since)))
+	return func() { sure(store.Revoke(ctx, lease)) }
 }
 
 // New defaults change objects at the same revision, so only a new list shows them to an informer.
@@ -79,13 +120,20 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 			cache.Crash()
 			cache.Launch().Await()
 		} else if round.expected == "410" {
-			// It ends with a 410, unless its client was sent away while no kube-apiserver ran.
+			// It ends cleanly or with a 410.
 			_, err := io.ReadAll(open.Body)
 			assert.NotErrorIs(t, err, context.DeadlineExceeded, "an open watch goes on after %s", round.name)
 		}
 		z.awaitOK(z.cache + sets)
+		if round.expected == "410" {
+			z.awaitExpiry(resume)
+		}
 		assert.Equal(t, round.expected, z.outcomeOf(sets, z.open(resume)), round.name)
 	}
+	// No second 410 follows when the leases of the earlier caches end.
+	open := z.open(z.listedAt(sets))
+	time.Sleep(10 * time.Second)
+	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, open))
 }
 
 // A cache that never reads the kind while kube-apiserver has its old gates must still not resume it.
@@ -96,51 +144,123 @@ func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing
 	z.cache = z.StartCaches(1)[0].HTTP
 	z.restartAPIServer(func(argv []string) []string { return append(argv, "--feature-gates=MaxUnavailableStatefulSet=true") })
 	z.awaitOK(z.cache + sets)
-	assert.Equal(t, "410", z.outcomeOf(sets, z.open(strings.Replace(resume, first, z.cache, 1))))
+	z.awaitExpiry(strings.Replace(resume, first, z.cache, 1))
 }
 
-// The informer may come from the caches of another prefix, but only if those were there first.
-func TestGatewayResumesNothingFromBeforeItsPrefixHadCachesIfAnotherHad(t *testing.T) {
-	t.Parallel()
-	for _, hadOther := range []bool{false, true} {
-		z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 1))
-		store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
-		if hadOther {
-			sure(store.Put(t.Context(), "tidemark_defaults_former", "any release"))
-		}
-		const maps = inDefault + "configmaps"
-		z.write("POST", maps, `{"metadata":{"name":"s"}}`)
-		before := maps + "?watch=1&resourceVersion=" + z.revision()
-		cache := z.StartCaches(1)[0]
-		z.cache = cache.HTTP
-		listed := z.listedAt(maps)
-		expected := map[bool]string{false: "MODIFIED", true: "410"}[hadOther]
-		assert.Equal(t, expected, z.outcomeOf(maps, z.open(z.cache+before)))
-
-		sure(store.Put(t.Context(), "tidemark_defaults_later", "any release"))
+// The upgrade from 0.5.0 makes no informer list again that 0.5.0 would have served, and serves none that it would have refused.
+func TestGatewayTakesOverTheLimitOfTheLastReleasesRecordOfDefaults(t *testing.T) {
+	z, cache := startShown(t)
+	const maps, key = inDefault + "configmaps", "tidemark_defaults_registry"
+	z.write("POST", maps, `{"metadata":{"name":"s"}}`)
+	z.listedAt(maps)
+	store, name := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...), z.recordOfDefaults().Defaults[0]
+	for _, c := range []struct {
+		name          string
+		puts          [][2]string
+		before, after string
+	}{
+		{"its first record", [][2]string{{key, name}, {"tidemark_defaults_later", "a"}}, "MODIFIED", "MODIFIED"},
+		{"a first record after another prefix's", [][2]string{{"tidemark_defaults_former", "a"}, {key, name}}, "410", "MODIFIED"},
+		{"an earlier upgrade", [][2]string{{key, "a"}, {key, name}}, "410", "MODIFIED"},
+		{"an upgrade since", [][2]string{{key, "a"}}, "410", "410"},
+		{"an upgrade under way", [][2]string{{key, name + ", beside others"}}, "410", "410"},
+	} {
 		cache.Crash()
+		sure(store.Delete(t.Context(), "tidemark_defaults", clientv3.WithPrefix()))
+		sure(store.Delete(t.Context(), defaultsKey))
+		before := z.revision()
+		for _, put := range c.puts {
+			sure(store.Put(t.Context(), put[0], put[1]))
+		}
+		after := z.revision()
 		cache.Launch().Await()
 		z.listedAt(maps)
-		assert.Equal(t, expected, z.outcomeOf(maps, z.open(z.cache+before)))
-		assert.Equal(t, "MODIFIED", z.outcomeOf(maps, z.open(listed)))
+		resume := z.cache + maps + "?watch=1&resourceVersion="
+		assert.Equal(t, c.before, z.outcomeOf(maps, z.open(resume+before)), c.name)
+		assert.Equal(t, c.after, z.outcomeOf(maps, z.open(resume+after)), c.name)
 	}
 }
 
-// A move leaves its source read-only, so the record of other defaults cannot be replaced.
-func TestGatewayListsFromAReadOnlyStoreAndResumesNothingFromOtherDefaults(t *testing.T) {
+// A move leaves its source read-only, so a record of other defaults cannot be replaced.
+func TestGatewayListsFromAReadOnlyStoreButServesNothingItselfUnderOtherDefaults(t *testing.T) {
 	t.Parallel()
 	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnTidemark.Start(t, 1), 1))
 	cache := z.StartCaches(1)[0]
 	z.cache = cache.HTTP
 	const maps = inDefault + "configmaps"
-	resume := z.listedAt(maps) + "&timeoutSeconds=5"
-	cache.Crash()
-	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
-	sure(store.Put(t.Context(), "tidemark_defaults_registry", "another release"))
-	sure(pb.NewMaintenanceClient(store.ActiveConnection()).Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}))
-	cache.Launch().Await()
 	z.listedAt(maps)
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	alarm := func(action pb.AlarmRequest_AlarmAction) {
+		sure(pb.NewMaintenanceClient(store.ActiveConnection()).Alarm(t.Context(), &pb.AlarmRequest{Action: action, Alarm: pb.AlarmType_CORRUPT}))
+	}
+	cache.Crash()
+	alarm(pb.AlarmRequest_ACTIVATE)
+	cache.Launch().Await()
+	resume := z.listedAt(maps)
+
+	cache.Crash()
+	alarm(pb.AlarmRequest_DEACTIVATE)
+	sure(store.Put(t.Context(), defaultsKey, `{"defaults":["another release"],"since":0}`))
+	alarm(pb.AlarmRequest_ACTIVATE)
+	cache.Launch().Await()
+	z.awaitOK(z.cache + maps)
+	for _, url := range []string{z.cache + maps, resume} {
+		answer := z.open(url)
+		assert.Equal(t, http.StatusOK, answer.StatusCode)
+		assert.Empty(t, answer.Header.Get(fromMemoryHeader))
+	}
+	cache.AwaitOutput("etcdctl alarm disarm")
+	_, metrics := fetch(t, z.client, "GET", z.cache+"/metrics", "")
+	assert.Regexp(t, `resource="configmaps".*reason="unrecorded"`, metrics)
+
+	alarm(pb.AlarmRequest_DEACTIVATE)
+	z.awaitFromMemory(maps)
 	z.expectExpired(z.open(resume))
+}
+
+// etcd gives "too many requests" the code of a full store.
+func TestGatewayResumesNothingWhileEtcdIsTooBusyForTheRecordOfDefaults(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, cluster.Description{Stores: []cluster.Node{etcd.Node}}, 1, "--feature-gates=MaxUnavailableStatefulSet=false"))
+	var isBusy atomic.Bool
+	var plainHTTP2 http.Protocols
+	plainHTTP2.SetUnencryptedHTTP2(true)
+	toEtcd := httputil.NewSingleHostReverseProxy(sure(url.Parse(etcd.Endpoint)))
+	toEtcd.Transport, toEtcd.FlushInterval, toEtcd.ErrorLog = &http.Transport{Protocols: &plainHTTP2}, -1, log.New(io.Discard, "", 0)
+	relay := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isBusy.Load() && strings.HasPrefix(r.URL.Path, "/etcdserverpb.KV/") {
+			body, _ := io.ReadAll(r.Body)
+			if r.Body = io.NopCloser(bytes.NewReader(body)); strings.HasSuffix(r.URL.Path, "/Txn") || bytes.Contains(body, []byte("tidemark_defaults")) {
+				w.Header().Set("Content-Type", "application/grpc")
+				w.Header().Set("Grpc-Status", fmt.Sprint(int(codes.ResourceExhausted)))
+				w.Header().Set("Grpc-Message", "etcdserver: too many requests")
+				return
+			}
+		}
+		toEtcd.ServeHTTP(w, r)
+	}))
+	relay.Config.Protocols = &plainHTTP2
+	relay.Start()
+	t.Cleanup(relay.Close)
+
+	cache := z.StartCaches(1)[0]
+	z.cache = cache.HTTP
+	sets := z.createStatefulSet()
+	resume := z.listedAt(sets)
+	cache.Crash()
+	z.APIServers[0].Crash()
+	z.APIServers[0].Argv = append(z.APIServers[0].Argv, "--feature-gates=MaxUnavailableStatefulSet=true")
+	z.APIServers[0].Launch().Await()
+	isBusy.Store(true)
+	cache.Argv[slices.Index(cache.Argv, "--upstream")+1] = relay.URL
+	cache.Launch().Await()
+	if watch := z.open(resume); watch.StatusCode != http.StatusTooManyRequests {
+		t.Fatalf("the resume got %s from memory at %q, and then %s", watch.Status, watch.Header.Get(fromMemoryHeader), z.outcomeOf(sets, watch))
+	}
+	isBusy.Store(false)
+	z.awaitFromMemory(sets)
+	z.awaitExpiry(resume)
 }
 
 // kube-apiserver asks the webhook at each get, and nothing in etcd says that the webhook was upgraded.
@@ -244,38 +364,56 @@ func TestGatewayHasAnInformerListAgainThatMovesFromTheLastCacheWithOldDefaults(t
 	assert.EqualValues(t, http.StatusGone, z.nextEvent(json.NewDecoder(z.open(resume).Body)).Object["code"])
 }
 
+// The second cache gets the same resume whether the informer listed at the dead cache or at a new one.
+func TestGatewayHasAnInformerListAgainWhoseCacheDiesJustAsAnotherRecordsNewDefaults(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2, "--feature-gates=MaxUnavailableStatefulSet=false"))
+	sets, upgraded := z.createStatefulSet(), z.APIServers[1]
+	behind := z.startCacheBefore(z.URL())
+	z.listedAt(sets)
+	upgraded.Crash()
+	upgraded.Argv = append(upgraded.Argv, "--feature-gates=MaxUnavailableStatefulSet=true")
+	ahead := z.startCacheBefore(upgraded.Launch().Await().HTTP)
+	z.awaitFromMemory(sets)
+	_, list := fetch(t, z.client, "GET", behind.HTTP+sets, "")
+	behind.Crash()
+	z.awaitExpiry(fmt.Sprint(ahead.HTTP, sets, "?watch=1&resourceVersion=", revisionOf(decodeAll(list)[0])))
+}
+
 // With such a bookmark, an informer could resume anywhere and would never hear that it has to list again.
 func TestGatewaySendsNoBookmarkPastTheEndOfATimeOfSeveralDefaults(t *testing.T) {
-	z, _ := startShown(t)
-	const key, maps = "tidemark_defaults_registry", inDefault + "configmaps"
+	z, cache := startShown(t)
+	const maps = inDefault + "configmaps"
 	z.listedAt(maps)
-	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
-	record := func() *mvccpb.KeyValue { return sure(store.Get(t.Context(), key)).Kvs[0] }
-	contested := sure(store.Put(t.Context(), key, string(record().Value)+", beside others")).Header.Revision
-	for revision := contested; ; {
-		watch := z.open(fmt.Sprint(z.cache, maps, "?watch=1&allowWatchBookmarks=true&timeoutSeconds=1&resourceVersion=", revision))
-		for _, event := range decodeAll(string(sure(io.ReadAll(watch.Body)))) {
-			if event["type"] == "ERROR" {
-				return
-			} else if event["type"] == "BOOKMARK" {
-				revision = revisionOf(at(event, "object"))
-			}
+	for _, isPaused := range []bool{false, true} {
+		die, before := z.holdOtherDefaults(), z.recordOfDefaults()
+		watch := json.NewDecoder(z.open(z.listedAt(maps) + "&allowWatchBookmarks=true").Body)
+		if isPaused {
+			// Another cache makes the removal.
+			cache.Signal(syscall.SIGSTOP)
+			store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+			sure(store.Put(t.Context(), defaultsKey, fmt.Sprintf(`{"defaults":[%q],"since":%d}`, before.Defaults[0], math.MaxInt64)))
+			z.write("POST", maps, `{"metadata":{"name":"later"}}`)
+			cache.Signal(syscall.SIGCONT)
 		}
-		if settled := record().ModRevision; settled > contested {
-			require.Less(t, revision, settled)
+		die()
+		var last int64
+		event := z.nextEvent(watch)
+		for ; event.Type != "ERROR"; event = z.nextEvent(watch) {
+			last = revisionOf(event.Object)
 		}
+		assert.EqualValues(t, http.StatusGone, event.Object["code"])
+		store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+		removal := sure(store.Get(t.Context(), defaultsKey)).Kvs[0].ModRevision
+		assert.Less(t, last, removal)
+		assert.Len(t, z.recordOfDefaults().Defaults, 1)
 	}
 }
 
-// The kind's history is held at its start until the next reading of the record.
-func TestGatewayBeginsToFollowAKindJustBeforeTheEndOfATimeOfSeveralDefaults(t *testing.T) {
+func TestGatewayBeginsToFollowAKindJustAtTheEndOfATimeOfSeveralDefaults(t *testing.T) {
 	z, _ := startShown(t)
-	const key = "tidemark_defaults_registry"
 	z.listedAt(inDefault + "configmaps")
-	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
-	sure(store.Put(t.Context(), key, string(sure(store.Get(t.Context(), key)).Kvs[0].Value)+", beside others"))
-	time.Sleep(4 * time.Second)
-	sure(store.Put(t.Context(), "other", ""))
+	z.holdOtherDefaults()()
 	list := z.open(z.cache + "/api/v1/namespaces")
 	// That is the answer if the end has come meanwhile.
 	for list.StatusCode == http.StatusTooManyRequests {

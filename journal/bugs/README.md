@@ -169,7 +169,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer kept old conversions after a restart of kube-apiserver and the cache](upgraded_webhook_is_missed.md)
 - [An informer kept old defaults after a rolling upgrade of kube-apiserver](rolling_upgrade_keeps_old_defaults.md)
 - [A resume of a passed-on kind crossed a restore if no namespace had changed since the backup](quiet_namespaces_let_resume_cross_restore.md)
-- [An informer keeps old defaults if its cache dies just as another notes new ones](stopped_cache_leaves_old_defaults.md) (**open**)
+- [An informer kept old defaults if its cache died just as another noted new ones](stopped_cache_leaves_old_defaults.md)
+- [A busy etcd made a cache skip the record of defaults](busy_store_skips_record_of_defaults.md)
 - [A bookmark took an informer past the end of a rolling upgrade](bookmark_past_end_of_upgrade.md)
 - [In front of kube-apiserver, a watch resumed across a restore that the cache had noticed](gateway_resumes_across_noticed_restore.md)
 - [A watch that is always passed on resumed across a restore that the cache had noticed](passed_on_resume_crosses_restore.md)
@@ -381,7 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A client that accepted zstd could not resume a quiet key](zstd_client_cannot_resume.md)
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md)
 - [Two tenants whose names differ only in `/` and `_` shared a record](tenants_share_a_key.md)
-- [In front of kube-apiserver, two prefixes that differ only in `/` and `_` share a record](prefixes_share_a_key.md) (**open**)
+- [In front of kube-apiserver, two prefixes that differed only in `/` and `_` shared a record](prefixes_share_a_key.md)
 - [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md) (**open**)
 - [An idle owner gets 410 after a compaction in a member's first 100 ms](new_member_forgets_idle_owner.md)
 - [A cache that was paused expires watches with nothing to read](paused_cache_expires_quiet_watch.md)

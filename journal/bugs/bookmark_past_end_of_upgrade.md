@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[A set of defaults that the feed orders](../new-defaults.md#the-record-is-a-set) has since replaced this fix.
+
 **Found by** a model that reran `bugs/scripts/rolling_upgrade_keeps_old_defaults.py`. It failed in 7 of 14 runs.
 
 **How it showed.** An informer's watch ended just after the record of defaults had [lost its mark](rolling_upgrade_keeps_old_defaults.md). It resumed from that revision, and kept the old defaults.

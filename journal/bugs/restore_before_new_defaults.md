@@ -2,6 +2,8 @@
 
 Status: fixed.
 
+[A set of defaults that the feed orders](../new-defaults.md#the-record-is-a-set) has since replaced this fix.
+
 **Found by** a model tester of the fixes in front of kube-apiserver.
 
 **How it showed.** etcd was restored with no flags, to a time before kube-apiserver got another gate. A running cache refused the second page of every new list.

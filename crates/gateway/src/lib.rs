@@ -37,5 +37,6 @@ pub use kinds::{KindReport, Way};
 pub use memory::{Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
 pub use options::{Authorizer, Options};
 pub use showing::{
-    Archive, Ending, List, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,
+    Archive, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition, Supply,
+    Unfetched, Version,
 };

@@ -7,10 +7,11 @@ use axum::body::Body;
 use http::Response;
 use http::request::Parts;
 use tidemark_net::Peer;
+use tokio::sync::watch;
 
 use crate::apiservers::JSON;
 use crate::kinds::PROTOBUF;
-use crate::showing::{Ending, Supply};
+use crate::showing::{Ending, Recording, Supply};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -134,18 +135,9 @@ pub trait Memory: Send + Sync + 'static {
     /// Answers any watch with the event "too old", in the client's format.
     fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body>;
 
-    /// Notes in the store which defaults kube-apiserver applies, and returns the revision at which
-    /// they last changed, or zero. If `have_changed`, that is now, whatever the store says. There is
-    /// no revision if the store will not keep the note.
-    async fn record_defaults(
-        &self,
-        defaults: &str,
-        have_changed: bool,
-    ) -> anyhow::Result<Option<i64>>;
-
-    /// Call each second with the defaults that the cache is being shown. It tells the other caches if
-    /// those differ from theirs. Returns the revision at which the last such time ended, or zero.
-    async fn review_defaults(&self, shown: &[String]) -> anyhow::Result<i64>;
+    /// Has the store record that this cache serves objects with the defaults `name`, and tells the
+    /// other caches that it still does for as long as the result is kept.
+    fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording>;
 
     /// What a continue token says, if a cache issued it.
     fn own_token(&self, token: &str) -> Option<OwnToken>;

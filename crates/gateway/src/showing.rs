@@ -42,8 +42,6 @@ pub enum Showing {
     Deleted(Version),
     /// The list that was announced.
     Listed(List),
-    /// kube-apiserver now applies other defaults, so every watcher has to list again.
-    NewDefaults,
     /// Nothing more comes until the kind is located again.
     Lost(Loss),
 }
@@ -114,12 +112,33 @@ pub struct Supply {
     /// For what the news does not bring.
     pub archive: Arc<dyn Archive>,
     /// A watcher at an earlier revision may hold objects as an earlier definition or earlier defaults
-    /// showed them. It has to list again, as it would at kube-apiserver.
-    pub defined_at: oneshot::Receiver<i64>,
+    /// showed them. It has to list again, as it would at kube-apiserver. The history begins once this
+    /// is known, and all of it has these defaults.
+    pub defined_at: oneshot::Receiver<(i64, Defaults)>,
     /// Only a custom kind has one.
     pub definition: Option<StoredDefinition>,
     /// An upgrade of that webhook leaves no sign in the store.
     pub is_converted_by_webhook: bool,
+}
+
+/// The defaults of a kube-apiserver, as the store's record had them when a history began.
+#[derive(Clone, Debug)]
+pub struct Defaults {
+    /// Made of its release and its feature gates.
+    pub name: String,
+    /// See [`Recording::Since`].
+    pub since: i64,
+}
+
+/// Whether the store's record has some defaults.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Recording {
+    /// Not yet, or the store does not say.
+    Pending,
+    /// It has. Clients of revisions before this one may hold others, which no cache serves any more.
+    Since(i64),
+    /// The record has to change, and the store will not let it, for this reason.
+    Refused(String),
 }
 
 /// Where the store has a kind's definition. The kind's history must not pass a write of it that may

@@ -12,6 +12,8 @@ pub const OWN_NAME: &str = "tidemark%";
 pub const LISTINGS: &str = "tidemark_prefix:";
 /// Where the caches of 0.5.0 kept their definitions. The tenant follows.
 const DEFINITIONS_OF_0_5: &str = "tidemark_definitions1";
+/// In a record, this stands for the revision of the write that stores it, which its writer cannot know.
+pub const THIS_WRITE: i64 = i64::MAX;
 
 const RECORD_NAME: &str = "/tidemark%collections";
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'/').add(b'%');

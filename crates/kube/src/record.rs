@@ -12,14 +12,12 @@ use tidemark_history::Revision;
 use crate::catalog::{Catalog, CatalogError};
 use crate::declaration::Declaration;
 use crate::meaning::Meaning;
-use crate::own_keys::normal_prefix;
+use crate::own_keys::{THIS_WRITE, normal_prefix};
 
 /// Raise it for a change that a reader of this format may not ignore. Further keys at the top are
 /// ignored, and a further key in a collection makes [that collection](crate::Collection::unknown_key)
 /// one that cannot be served.
 const FORMAT: u32 = 1;
-/// Stands for the revision of the write that stores it, which its writer cannot know.
-const THIS_WRITE: i64 = i64::MAX;
 
 /// The value of a prefix's record, which is JSON.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, Supply,
+    Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State, Supply,
     is_long_running,
 };
 use tidemark_history::{KeyRange, Revision, Topic};
@@ -18,8 +18,9 @@ use tidemark_mirror::selection::Selection;
 use tidemark_mirror::{Need, Settings, View};
 use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
+use tokio::sync::watch;
 
-use super::defaults_record::DefaultsRecord;
+use super::defaults::HeldDefaults;
 use super::shown::{Shown, follow};
 use crate::Cache;
 use crate::http::ShownKind;
@@ -92,7 +93,7 @@ pub struct GatewayMemory {
     cache: Arc<Cache>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
     root: Arc<str>,
-    defaults: DefaultsRecord,
+    defaults: HeldDefaults,
     window: Settings,
     built_in: Vec<Kind>,
 }
@@ -116,7 +117,7 @@ impl GatewayMemory {
         });
         Self {
             built_in: built_in.collect(),
-            defaults: DefaultsRecord::new(&root),
+            defaults: HeldDefaults::new(cache.mirror.clone(), &root),
             root: root.into(),
             window,
             cache,
@@ -183,7 +184,7 @@ impl Memory for GatewayMemory {
             history,
             self.window.clone(),
             is_shown_by_watches,
-            self.defaults.clearance.subscribe(),
+            self.defaults.keys.clone(),
             supply,
         ))
         .await
@@ -245,19 +246,8 @@ impl Memory for GatewayMemory {
         (self.cache.http()).end_watch(peer, request, Status::expired(message))
     }
 
-    async fn record_defaults(
-        &self,
-        defaults: &str,
-        have_changed: bool,
-    ) -> anyhow::Result<Option<i64>> {
-        (self
-            .defaults
-            .record(&self.cache.mirror, defaults, have_changed))
-        .await
-    }
-
-    async fn review_defaults(&self, shown: &[String]) -> anyhow::Result<i64> {
-        self.defaults.review(&self.cache.mirror, shown).await
+    fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
+        self.defaults.hold(name)
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {

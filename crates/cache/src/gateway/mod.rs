@@ -1,6 +1,6 @@
 //! Puts a cache behind a gateway, in front of kube-apiserver.
 
-mod defaults_record;
+mod defaults;
 mod memory;
 mod outages;
 mod shown;
@@ -16,7 +16,7 @@ use http::{Extensions, StatusCode};
 use tidemark_gateway::{Gateway, holding, is_long_running};
 use tidemark_net::{Peer, Security, Steering};
 
-pub use self::defaults_record::DEFAULTS_KEY_PREFIX;
+pub use self::defaults::DEFAULTS_KEY_PREFIX;
 use self::memory::GatewayMemory;
 pub use self::memory::catalog;
 pub use self::outages::follow_outages;

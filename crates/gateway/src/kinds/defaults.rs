@@ -6,8 +6,7 @@
 //! only if this name has changed. journal/new-defaults.md has the other options.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
@@ -15,55 +14,15 @@ use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::sync::{OnceCell, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::OnceCell;
 
 use super::string;
 use crate::apiservers::{JSON, Pinned, Query};
-use crate::memory::SharedMemory;
 
 /// Older releases ignore the filter, and send some megabytes.
 const GATES_PATH: &str = "/metrics?name%5B%5D=kubernetes_feature_enabled";
 const GATE_PREFIX: &str = "kubernetes_feature_enabled{";
 const REMEMBERED_PROCESSES: usize = 64;
-const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
-const REVIEW_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The defaults with which this cache's kinds are being shown. A client can carry objects with one
-/// set of them to a cache that has another, so all list again once only one set is left.
-#[derive(Default)]
-pub struct ShownDefaults {
-    names: Mutex<Vec<Weak<str>>>,
-    /// The revision since which only one set has been left.
-    settled_at: watch::Sender<i64>,
-}
-
-impl ShownDefaults {
-    /// Counts `name` as shown, until a time of several sets has ended after `since`. Returns that revision.
-    pub async fn show_until_settled(&self, name: &str, since: i64) -> i64 {
-        let name = Arc::<str>::from(name);
-        self.names.lock().push(Arc::downgrade(&name));
-        let mut settled_at = self.settled_at.subscribe();
-        let later = settled_at.wait_for(|it| *it > since).await;
-        *later.expect("we hold the sender")
-    }
-
-    pub async fn keep_reviewing(&self, memory: &SharedMemory) {
-        loop {
-            sleep(REVIEW_INTERVAL).await;
-            let mut shown = Vec::new();
-            (self.names.lock()).retain(|name| {
-                name.upgrade()
-                    .map(|it| shown.push(it.to_string()))
-                    .is_some()
-            });
-            match timeout(REVIEW_TIMEOUT, memory.review_defaults(&shown)).await {
-                Ok(Ok(revision)) => _ = self.settled_at.send_replace(revision),
-                failure => tracing::debug!(?failure, "cannot review the record of defaults"),
-            }
-        }
-    }
-}
 
 /// Asks each process once, however many kinds are followed there.
 #[derive(Default)]

@@ -29,7 +29,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::defaults::{KnownDefaults, ShownDefaults};
+use self::defaults::KnownDefaults;
 use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
 use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
 use self::reason::Reason;
@@ -66,7 +66,6 @@ struct Shared {
     memory: SharedMemory,
     routes: Arc<Routes>,
     defaults: KnownDefaults,
-    shown_defaults: ShownDefaults,
 }
 
 impl Shared {
@@ -97,16 +96,11 @@ pub async fn follow(servers: Arc<ApiServers>, memory: SharedMemory, routes: Arc<
             memory,
             routes,
             defaults: KnownDefaults::default(),
-            shown_defaults: ShownDefaults::default(),
         }),
         definitions: Definitions::default(),
         running: BTreeMap::new(),
     };
-    let shared = surveyor.shared.clone();
-    tokio::join!(
-        run_apart(surveyor.run()),
-        shared.shown_defaults.keep_reviewing(&shared.memory)
-    );
+    run_apart(surveyor.run()).await;
 }
 
 struct Surveyor {

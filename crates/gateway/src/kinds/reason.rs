@@ -27,6 +27,8 @@ pub enum Reason {
     Unsupported(String),
     /// kube-apiserver does not let the cache list or watch it.
     Unlistable(String),
+    /// The store will not record the defaults with which kube-apiserver shows it.
+    Unrecorded(String),
 }
 
 impl Reason {
@@ -42,7 +44,7 @@ impl Reason {
     pub fn is_a_finding(&self) -> bool {
         matches!(
             self,
-            Self::Elsewhere | Self::Unlistable(_) | Self::StillChecking
+            Self::Elsewhere | Self::Unlistable(_) | Self::Unrecorded(_) | Self::StillChecking
         )
     }
 
@@ -58,6 +60,7 @@ impl Reason {
             Self::Elsewhere => "elsewhere",
             Self::Unsupported(_) => "unsupported",
             Self::Unlistable(_) => "unlistable",
+            Self::Unrecorded(_) => "unrecorded",
         }
     }
 }
@@ -75,6 +78,14 @@ impl fmt::Display for Reason {
             Self::Expiring => "its objects expire, and kube-apiserver keeps no cache of them",
             Self::Elsewhere => "kube-apiserver keeps it in another etcd, or under another --prefix",
             Self::Unsupported(why) => return write!(out, "the cache cannot serve it: {why}"),
+            Self::Unrecorded(why) => {
+                return write!(
+                    out,
+                    "the store will not record kube-apiserver's defaults ({why}); end an alarm with \
+                     `etcdctl alarm disarm`, or let the cache's user write that key with \
+                     `etcdctl role grant-permission ROLE --prefix readwrite KEY`"
+                );
+            }
             Self::Unlistable(why) => {
                 return write!(out, "the cache's user lacks rights.yaml's rights: {why}");
             }

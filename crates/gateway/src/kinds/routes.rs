@@ -342,6 +342,14 @@ impl Routes {
         });
     }
 
+    /// Holds a kind's reads, and ends its watches cleanly, so that they resume in its next history.
+    pub(super) fn begin_anew(&self, kind: &Kind) {
+        self.modify(kind, |entry| {
+            std::mem::take(&mut entry.served).cancel();
+            entry.reason = Reason::Checking;
+        });
+    }
+
     /// Passes a kind's reads on, if they are being held for its check.
     pub(super) fn stop_holding(&self, kind: &Kind) {
         if let Some(entry) = self.entry(&kind.name()) {

@@ -11,8 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::Shared;
 use super::archive::KindArchive;
@@ -22,7 +23,7 @@ use super::reason::Reason;
 use super::wire::{Event, Wire};
 use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
-use crate::showing::{Ending, Loss, Showing, StoredDefinition, Supply};
+use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
 const RETRY: Duration = Duration::from_millis(200);
@@ -50,8 +51,9 @@ pub struct Supplier {
     pub is_converted_by_webhook: bool,
     /// When its definition last changed, or zero.
     pub defined_at: Since,
-    /// The name of the defaults that the kind's watchers have been shown, and since when they hold.
-    pub defaults: Mutex<Option<(String, Since)>>,
+    /// The defaults that the kind is shown with. They stay held from one run to the next, or two caches
+    /// with different defaults would keep removing each other's.
+    pub defaults: Mutex<Option<(String, watch::Receiver<Recording>)>>,
 }
 
 /// A revision of the history that the store had when it was noted.
@@ -80,7 +82,9 @@ struct Run<'a> {
     source: Arc<ArcSwapOption<Pinned>>,
     located: Notify,
     /// The other end of [`Supply::defined_at`], until it is known.
-    defined_at: Mutex<Option<oneshot::Sender<i64>>>,
+    defined_at: Mutex<Option<oneshot::Sender<(i64, Defaults)>>>,
+    /// Cancelled once reads may be held for it. Those that are being passed on go on until then.
+    may_take_reads: CancellationToken,
 }
 
 impl Supplier {
@@ -106,7 +110,7 @@ impl Supplier {
             ..
         } = &*shared;
         routes.wait_for_use(&self.kind).await;
-        let mut pause = FIRST_RETRIAL;
+        let (mut pause, mut is_unrecorded) = (FIRST_RETRIAL, false);
         loop {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
             let archive = Arc::new(KindArchive {
@@ -121,7 +125,11 @@ impl Supplier {
                 source: archive.source.clone(),
                 located: Notify::new(),
                 defined_at: Mutex::new(Some(announcer)),
+                may_take_reads: CancellationToken::new(),
             };
+            if !is_unrecorded {
+                run.may_take_reads.cancel();
+            }
             let supply = Supply {
                 showings,
                 archive,
@@ -145,6 +153,7 @@ impl Supplier {
                 reason = run.supply() => reason,
                 reason = run.check_prefix() => reason,
             };
+            is_unrecorded = matches!(reason, Reason::Unrecorded(_));
             if reason == Reason::Checking {
                 routes.set(&self.kind, reason);
                 if is_redefined {
@@ -154,6 +163,7 @@ impl Supplier {
                 continue;
             }
             routes.set(&self.kind, reason);
+            self.defaults.lock().take();
             if began.elapsed() > LAST_RETRIAL {
                 pause = FIRST_RETRIAL;
             }
@@ -174,6 +184,7 @@ impl Run<'_> {
         let Supplier { shared, kind, .. } = self.supplier;
         loop {
             self.located.notified().await;
+            self.may_take_reads.cancelled().await;
             loop {
                 match shares_prefix(shared).await {
                     Ok(true) => break shared.routes.set(kind, Reason::Shown),
@@ -240,12 +251,16 @@ impl Run<'_> {
     /// Follows the kind at one process. It succeeds if that showed it for a while, and then stopped.
     async fn follow(&self, server: &Server) -> Result<(), Failure> {
         let Supplier { shared, kind, .. } = self.supplier;
-        let locating = async {
-            let source = Pinned::to(&shared.servers, server).await?;
-            Ok::<_, Failure>((source, locate(shared, kind, server).await?))
-        };
-        let located = timeout(LOCATE_TIMEOUT, locating).await;
-        let (source, (revision, conduct)) = located.context("it does not answer")??;
+        let source = in_time(Pinned::to(&shared.servers, server)).await??;
+        let (located, checked) = tokio::join!(
+            in_time(locate(shared, kind, server)),
+            in_time(self.check_same_defaults(&source))
+        );
+        if let Ok(Err(found @ Failure::Found(_))) = checked {
+            return Err(found);
+        }
+        let (revision, conduct) = located??;
+        checked??;
         shared.routes.note_location(kind, revision, conduct);
         self.source.store(Some(Arc::new(source.clone())));
         self.show(Showing::Located(revision)).await;
@@ -268,7 +283,7 @@ impl Run<'_> {
         let outcome = tokio::select! {
             ended = self.watch(&source, revision, &opened) => ended,
             Err(failure) = listing => Err(failure),
-            Err(why) = self.check_defaults(&source) => Err(Failure::Refused(why)),
+            Err(failure) = self.hold_defaults(&source) => Err(failure),
             () = stays_unready(&source) => Ok(()),
             () = source.has_left_its_address() => Ok(()),
         };
@@ -276,45 +291,54 @@ impl Run<'_> {
         outcome
     }
 
-    /// Tells a new history how far back it may reach, and ends one whose watchers may have seen other defaults.
-    /// It runs beside the list, because a busy kube-apiserver may take a second to name its gates.
-    async fn check_defaults(&self, source: &Pinned) -> anyhow::Result<()> {
+    /// Ends the run if `source` has other defaults than the kind has been shown with. Its watchers
+    /// resume in the next run, and list again only when no cache has the earlier defaults any more.
+    async fn check_same_defaults(&self, source: &Pinned) -> Result<(), Failure> {
         let Supplier {
-            shared, defaults, ..
+            shared,
+            kind,
+            defaults,
+            ..
         } = self.supplier;
-        let current = shared.defaults.of(source).await?;
-        let shown =
-            (defaults.lock().clone()).and_then(|(name, since)| Some((name, since.get(shared)?)));
-        let since = match shown {
-            Some((shown, since)) if shown == current => since,
-            _ if self.defined_at.lock().is_none() => {
-                // The next run records the change, once nothing more is served in the old form.
-                self.show(Showing::NewDefaults).await;
-                return Ok(());
-            }
-            _ => {
-                let have_changed = shown.is_some();
-                let recording = shared.memory.record_defaults(&current, have_changed);
-                let recorded = timeout(LOCATE_TIMEOUT, recording).await;
-                match recorded.context("the store does not answer")?? {
-                    Some(since) => since,
-                    None if have_changed => shared.memory.store_revision().await? + 1,
-                    None => 0,
-                }
-            }
+        let Some(held) = defaults.lock().as_ref().map(|(name, _)| name.clone()) else {
+            return Ok(());
         };
-        *defaults.lock() = Some((current.clone(), Since::new(shared, since)));
-        if let Some(announcer) = self.defined_at.lock().take() {
-            let defined_at = since.max(self.supplier.defined_at.get(shared).unwrap_or(0));
-            (shared.routes).note_defined_at(&self.supplier.kind, defined_at);
-            _ = announcer.send(defined_at);
+        if shared.defaults.of(source).await.map_err(Failure::Refused)? == held {
+            return Ok(());
         }
-        let settled_at = (shared.shown_defaults)
-            .show_until_settled(&current, since)
-            .await;
-        *defaults.lock() = Some((current, Since::new(shared, settled_at)));
-        self.show(Showing::NewDefaults).await;
-        Ok(())
+        shared.routes.begin_anew(kind);
+        defaults.lock().take();
+        Err(Failure::Found(Reason::Checking))
+    }
+
+    /// Lets a new history begin once the store has recorded the defaults of `source`. It runs beside
+    /// the first list, because a busy kube-apiserver may take a second to name its gates.
+    async fn hold_defaults(&self, source: &Pinned) -> Result<Infallible, Failure> {
+        let Supplier {
+            shared,
+            kind,
+            defaults,
+            ..
+        } = self.supplier;
+        let name = shared.defaults.of(source).await.map_err(Failure::Refused)?;
+        let hold = || (name.clone(), shared.memory.hold_defaults(&name));
+        let mut recording = defaults.lock().get_or_insert_with(hold).1.clone();
+        loop {
+            let current = recording.borrow_and_update().clone();
+            if let Recording::Refused(why) = current {
+                return Err(Failure::Found(Reason::Unrecorded(why)));
+            }
+            if let Recording::Since(since) = current
+                && let Some(announcer) = self.defined_at.lock().take()
+            {
+                let defined_at = since.max(self.supplier.defined_at.get(shared).unwrap_or(0));
+                shared.routes.note_defined_at(kind, defined_at);
+                let name = name.clone();
+                _ = announcer.send((defined_at, Defaults { name, since }));
+                self.may_take_reads.cancel();
+            }
+            recording.changed().await.context("the cache has stopped")?;
+        }
     }
 
     async fn list(&self, source: &Pinned) -> Result<(), Failure> {
@@ -343,8 +367,7 @@ impl Run<'_> {
         let open = async |after| {
             let path = kind.watch_path(after, WATCH_SECONDS);
             let opening = source.open_stream(Query::get(&path, kind.accept()));
-            let answer = timeout(LOCATE_TIMEOUT, opening).await;
-            let (response, connection) = answer.context("it does not answer")??;
+            let (response, connection) = in_time(opening).await??;
             Failure::unless_ok(response.status(), "watch", source.server())?;
             Ok::<_, Failure>((Wire::new(response), connection, Instant::now()))
         };
@@ -381,6 +404,11 @@ impl Run<'_> {
             watch = reopened;
         }
     }
+}
+
+async fn in_time<T>(asking: impl Future<Output = T>) -> anyhow::Result<T> {
+    let answer = timeout(LOCATE_TIMEOUT, asking).await;
+    answer.context("it does not answer")
 }
 
 /// Returns once `source` has been unready for a while, and another server is ready. The watch of a

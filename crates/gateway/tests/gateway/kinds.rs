@@ -4,12 +4,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use http_body_util::BodyExt;
-use tidemark_gateway::{Ending, Gateway};
+use tidemark_gateway::{Ending, Gateway, Recording};
 use tokio::time::timeout;
 
 use crate::apiserver::PODS;
 use crate::memory::REVISION;
-use crate::world::{World, eventually, get, source, within_a_minute};
+use crate::world::{World, eventually, get, source, until_it_goes_to, within_a_minute};
 
 fn reason(gateway: &Gateway) -> Option<String> {
     gateway.report().kinds.pop().map(|kind| kind.reason)
@@ -294,29 +294,67 @@ async fn a_copy_that_lags_is_still_checked_for_a_change_that_no_survey_has_seen(
     assert_eq!(source(&answer), world.servers[0].url);
 }
 
+/// A restore can take the record back.
 #[tokio::test]
-async fn a_change_of_defaults_in_a_history_that_a_restore_has_replaced_expires_no_page() {
+async fn a_page_expires_by_the_record_of_defaults_under_which_the_history_began() {
     let world = World::new(1);
-    world.memory.0.lock().defaults_changed_at = 500;
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    let until_a_page_gets = async |expected| {
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    for (since, expected) in [(500, "410"), (0, "memory")] {
+        eventually("they are held", || !world.memory.held_releases().is_empty()).await;
+        world.memory.record(Recording::Since(since));
+        world.memory.0.lock().ending = Some(Ending::Broken);
+        world.script.lock().watch_refusal = Some(500);
+        std::mem::take(&mut world.script.lock().watches).cancel();
+        eventually("the history has ended", || {
+            world.memory.0.lock().ending.is_none()
+        })
+        .await;
+        world.script.lock().watch_refusal = None;
         let page = "/api/v1/pods?continue=ours-at-pods/a/p1";
-        while source(&get(&gateway, &ann, page, &[]).await) != expected {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        }
-    };
-    crate::world::within_a_minute(until_a_page_gets("410")).await;
-    {
-        let mut memory = world.memory.0.lock();
-        (memory.was_restored, memory.defaults_changed_at) = (true, 0);
-        memory.ending = Some(tidemark_gateway::Ending::Broken);
+        until_it_goes_to(&gateway, &ann, page, expected).await;
     }
-    world.script.lock().watch_refusal = Some(500);
-    std::mem::take(&mut world.script.lock().watches).cancel();
-    eventually("the history has ended", || {
-        world.memory.0.lock().ending.is_none()
+}
+
+#[tokio::test]
+async fn a_kind_is_passed_on_while_the_store_will_not_record_its_defaults() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    eventually("they are held", || !world.memory.held_releases().is_empty()).await;
+    world.memory.record(Recording::Refused("it is full".into()));
+    until_it_goes_to(&gateway, &ann, PODS, &world.servers[0].url).await;
+    let report = gateway.report().kinds.remove(0);
+    assert!(report.is_a_problem && report.reason == "unrecorded");
+    assert!(report.explanation.contains("etcdctl alarm disarm"));
+
+    world.memory.record(Recording::Since(0));
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+}
+
+#[tokio::test]
+async fn a_kind_that_moves_to_other_defaults_ends_its_watches_cleanly_and_lets_go_of_the_old() {
+    let world = World::new(2);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let watch = get(&gateway, &ann, "/api/v1/pods?watch=1", &[]).await;
+    assert_eq!(source(&watch), "memory");
+    eventually("they are held", || {
+        world.memory.held_releases() == ["v1.1.0"]
     })
     .await;
-    world.script.lock().watch_refusal = None;
-    crate::world::within_a_minute(until_a_page_gets("memory")).await;
+
+    eventually("it is watched", || {
+        !world.script.lock().own_watches.is_empty()
+    })
+    .await;
+    {
+        let mut script = world.script.lock();
+        (script.release, script.frozen) = ("v1.2.0".into(), script.own_watches[0].clone());
+    }
+    eventually("it has moved", || {
+        world.memory.held_releases() == ["v1.2.0"]
+    })
+    .await;
+    within_a_minute(watch.into_body().collect()).await.unwrap();
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
 }

@@ -1,5 +1,6 @@
 //! A cache with one built-in kind.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use axum::body::Body;
@@ -9,9 +10,10 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindName, Memory, OwnToken, Position, Showing, State, Supply, Withdrawn,
+    Doubt, Ending, Kind, KindName, Memory, OwnToken, Position, Recording, Showing, State, Supply, Withdrawn,
 };
 use tidemark_net::Peer;
+use tokio::sync::watch;
 
 use crate::world::eventually;
 
@@ -26,7 +28,8 @@ pub struct Contents {
     pub doubt: Option<Doubt>,
     /// What `doubt` becomes with the next probe.
     pub unnoticed_doubt: Option<Doubt>,
-    pub defaults_changed_at: i64,
+    /// By name. New ones are recorded at once.
+    pub defaults: BTreeMap<String, watch::Sender<Recording>>,
     /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
     pub lags_with_news: bool,
     pub pods: Vec<Value>,
@@ -42,6 +45,23 @@ pub struct Contents {
 
 #[derive(Default)]
 pub struct FakeMemory(pub Mutex<Contents>);
+
+impl FakeMemory {
+    /// Changes what the store's record says of all the defaults that have ever been held.
+    pub fn record(&self, recording: Recording) {
+        for sender in self.0.lock().defaults.values() {
+            sender.send_replace(recording.clone());
+        }
+    }
+
+    /// The releases whose defaults are being held.
+    pub fn held_releases(&self) -> Vec<String> {
+        let contents = self.0.lock();
+        let held = contents.defaults.iter().filter(|(_, it)| !it.is_closed());
+        let release = |name: &str| name.split(' ').next().unwrap().to_owned();
+        held.map(|(name, _)| release(name)).collect()
+    }
+}
 
 pub fn pods(count: usize) -> Vec<Value> {
     let pod = |index| json!({"metadata": {"namespace": "a", "name": format!("p{index}"), "resourceVersion": "7"}});
@@ -146,12 +166,11 @@ impl Memory for FakeMemory {
         Response::new(event.to_string().into())
     }
 
-    async fn record_defaults(&self, _: &str, _: bool) -> anyhow::Result<Option<i64>> {
-        Ok(Some(self.0.lock().defaults_changed_at))
-    }
-
-    async fn review_defaults(&self, _: &[String]) -> anyhow::Result<i64> {
-        Ok(0)
+    fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
+        let mut contents = self.0.lock();
+        let recorded = || watch::Sender::new(Recording::Since(0));
+        let recording = contents.defaults.entry(name.into());
+        recording.or_insert_with(recorded).subscribe()
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {

@@ -15,14 +15,14 @@ use tidemark_gateway::{
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings, WindowClock};
 use tidemark_net::threads::run_pooled;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::admit::{Admitter, Listed};
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past};
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
-use crate::gateway::defaults_record::Clearance;
+use crate::gateway::defaults::{Keys, Permit};
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
@@ -41,10 +41,8 @@ struct Follower {
     /// In the mirror's history.
     cursor: Cursor<Index>,
     definition: Option<StoredDefinition>,
-    clearance: watch::Receiver<Clearance>,
-    defined_at: i64,
-    /// For how long the cursor has stood before a write of the definition or of the record of
-    /// defaults, if it does.
+    permit: Permit,
+    /// For how long the cursor has stood before a write of the definition, if it does.
     held_ticks: Option<usize>,
     archive: Arc<dyn Archive>,
     /// How many fetches have failed since the last tick. A server that is away is not asked without end.
@@ -79,7 +77,7 @@ pub async fn follow(
     history: History<Index>,
     settings: Settings,
     is_shown_by_watches: bool,
-    clearance: watch::Receiver<Clearance>,
+    defaults_keys: Arc<Keys>,
     Supply {
         mut showings,
         archive,
@@ -88,6 +86,8 @@ pub async fn follow(
         is_converted_by_webhook,
     }: Supply,
 ) -> Ending {
+    // The supplier may drop this at any moment.
+    let shown = scopeguard::guard(shown, |shown| shown.end());
     let start = loop {
         match showings.recv().await {
             Some(Showing::Located(revision)) => break Revision(revision),
@@ -107,9 +107,13 @@ pub async fn follow(
         started = starting => started,
         () = gather(&mut showings, &mut news, limit) => None,
     };
-    let Some((defined_at, view)) = started else {
+    let Some(((defined_at, defaults), view)) = started else {
         return Ending::Broken;
     };
+    // A process that was lost this early may not have named its defaults.
+    news.extend(std::iter::from_fn(|| showings.try_recv().ok()));
+    let last_loss = news.iter().rposition(|it| matches!(it, Showing::Lost(_)));
+    news.drain(..last_loss.unwrap_or(0));
     let created_at = (definition.as_ref()).map(|it| definition::created_at(it, &view));
     let defined_at = defined_at.max(created_at.unwrap_or_default().0);
     if !view.has_state || !(view.floor..=view.revision()).contains(&start) {
@@ -125,13 +129,12 @@ pub async fn follow(
     let mut follower = Follower {
         cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
         matcher: Matcher::new(history, admitter.clone(), &view, start),
-        shown,
+        shown: shown.clone(),
         settings,
         admitter,
         keys,
         definition,
-        clearance,
-        defined_at,
+        permit: Permit::new(defaults_keys, defaults),
         held_ticks: None,
         archive,
         failed_fetches: 0,
@@ -218,7 +221,6 @@ impl Follower {
                 Some(showing) = showings.recv() => news.push(showing),
                 () = self.cursor.ready(), if self.held_ticks.is_none() => {}
                 () = definition::confirmation(&mut self.definition) => {}
-                Ok(()) = self.clearance.changed() => {}
                 () = self.shown.nudge.notified() => {}
                 Some((want, fetched)) = self.fetches.next() => {
                     self.failed_fetches += usize::from(matches!(fetched, Err(Unfetched::Failed)));
@@ -235,9 +237,11 @@ impl Follower {
 
     fn read_mirror(&mut self) -> Result<(), Ending> {
         let (view, mut events) = (self.shown.mirror.history().view(), Vec::new());
+        if !self.permit.reaches(&view.head) {
+            return Err(Ending::Broken);
+        }
         let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &view));
-        let cleared = self.clearance.borrow_and_update().limit(self.defined_at);
-        let through = (limit.into_iter().chain(cleared)).fold(view.revision(), Revision::min);
+        let through = limit.map_or(view.revision(), |it| it.min(view.revision()));
         let is_held = through < view.revision();
         if is_held && through <= self.matcher.stored().revision {
             self.held_ticks.get_or_insert(0);
@@ -287,7 +291,6 @@ impl Follower {
                 self.refused_since = (loss == Loss::Refused).then_some(since);
                 self.matcher.lose_supply();
             }
-            Showing::NewDefaults => return Err(Ending::Broken),
         }
         Ok(())
     }

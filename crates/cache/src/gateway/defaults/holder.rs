@@ -1,0 +1,241 @@
+//! Holds one name of defaults in the store, and keeps the record true for it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_gateway::Recording;
+use tidemark_history::{KeyRange, Revision};
+use tidemark_mirror::{Mirror, Need, Snapshot};
+use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_proto::etcdserverpb::kv_client::KvClient;
+use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
+use tidemark_proto::etcdserverpb::{
+    Compare, LeaseGrantRequest, LeaseKeepAliveRequest, LeaseRevokeRequest, PutRequest,
+    RangeRequest, RequestOp, TxnRequest,
+};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use super::record::{DEFAULTS_KEY_PREFIX, Keys, Record};
+use crate::refused_write::is_refused_write;
+
+/// Informers keep the old defaults for this long after the last cache with them has died. A cache
+/// that is silent for longer, while another has other defaults, costs them one more list.
+const LEASE_SECONDS: i64 = 8;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// Between two looks at the cache's own copy of the record and of its holders.
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Holder {
+    mirror: Arc<Mirror>,
+    keys: Arc<Keys>,
+    name: String,
+    /// Zero while it has none.
+    lease: AtomicI64,
+    /// Why the last attempt to keep the lease and its key failed, if it did.
+    lease_failure: Mutex<Option<Status>>,
+}
+
+impl Holder {
+    pub fn new(mirror: Arc<Mirror>, keys: Arc<Keys>, name: String) -> Self {
+        Self {
+            mirror,
+            keys,
+            name,
+            lease: AtomicI64::new(0),
+            lease_failure: Mutex::default(),
+        }
+    }
+
+    pub async fn hold(&self, recording: &watch::Sender<Recording>) -> Infallible {
+        tokio::join!(self.keep_lease(), self.keep_record(recording)).0
+    }
+
+    /// Spares the informers the wait for the lease's end.
+    pub async fn let_go(&self) {
+        let id = self.lease.load(Relaxed);
+        let mut leases = LeaseClient::new(self.mirror.shared_channel());
+        if id != 0 {
+            _ = in_time(leases.lease_revoke(LeaseRevokeRequest { id })).await;
+        }
+    }
+
+    async fn keep_lease(&self) -> Infallible {
+        loop {
+            let failure = in_time(self.renew()).await.err();
+            let is_passing = failure.as_ref().is_some_and(|it| !is_refused_write(it));
+            *self.lease_failure.lock() = failure;
+            sleep(match is_passing {
+                true => RETRY_PAUSE,
+                false => RENEWAL_INTERVAL,
+            })
+            .await;
+        }
+    }
+
+    async fn renew(&self) -> tonic::Result<()> {
+        let mut leases = LeaseClient::new(self.mirror.shared_channel());
+        let mut id = self.lease.load(Relaxed);
+        let is_alive = id != 0 && {
+            let renewal = futures::stream::iter([LeaseKeepAliveRequest { id }]);
+            let mut answers = leases.lease_keep_alive(renewal).await?.into_inner();
+            answers.message().await?.is_some_and(|it| it.ttl > 0)
+        };
+        if !is_alive {
+            let ttl = LEASE_SECONDS;
+            let granted = leases.lease_grant(LeaseGrantRequest { ttl, id: 0 }).await?;
+            id = granted.get_ref().id;
+            self.lease.store(id, Relaxed);
+        }
+        let (key, view) = (self.keys.holder(id), self.mirror.history().view());
+        if view.head.get(key.as_bytes()).is_none() {
+            let put = PutRequest {
+                key: key.into(),
+                value: self.name.clone().into(),
+                lease: id,
+                ..PutRequest::default()
+            };
+            self.put_unless_written_since(Revision(0), put).await?;
+        }
+        Ok(())
+    }
+
+    async fn keep_record(&self, recording: &watch::Sender<Recording>) -> Infallible {
+        let announce = |new: Recording| {
+            recording.send_if_modified(|old| std::mem::replace(old, new.clone()) != new)
+        };
+        let mut needs_proof = true;
+        loop {
+            let view = match needs_proof {
+                true => self.mirror.fresh_view(Need::Everything).await,
+                false => self.mirror.any_view(Need::Everything).await,
+            };
+            let Ok(state) = view.map(|it| it.head.clone()) else {
+                needs_proof = true;
+                announce(Recording::Pending);
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let held = self.keys.held_in(&state);
+            let settled = (self.keys.record_in(&state))
+                .filter(|(record, _)| record.amended(&self.name, &held) == *record);
+            needs_proof = settled.is_none();
+            let outcome = match settled {
+                Some((record, _)) => Ok(Recording::Since(record.since)),
+                None => {
+                    if matches!(*recording.borrow(), Recording::Since(_)) {
+                        announce(Recording::Pending);
+                    }
+                    let amending = in_time(self.amend(&state)).await;
+                    amending.map(|()| Recording::Pending)
+                }
+            };
+            drop(state);
+            match outcome {
+                Ok(outcome) => _ = announce(outcome),
+                Err(why) => {
+                    let (key, message) = (&self.keys.record, why.message());
+                    match is_refused_write(&why) {
+                        true => _ = announce(Recording::Refused(format!("{key}: {message}"))),
+                        false => tracing::debug!(key, message, "cannot write the record yet"),
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// Does nothing until our defaults have a holder, since another cache would remove them at once.
+    async fn amend(&self, state: &Snapshot) -> tonic::Result<()> {
+        let held = self.keys.held_in(state);
+        if !held.contains(&self.name) {
+            return self.lease_failure.lock().clone().map_or(Ok(()), Err);
+        }
+        let (found, written_at) = match self.keys.record_in(state) {
+            Some(found) => found,
+            None => (self.record_of_0_5().await?, Revision(0)),
+        };
+        let amended = found.amended(&self.name, &held);
+        let put = PutRequest {
+            key: self.keys.record.clone().into(),
+            value: amended.encode().into(),
+            ..PutRequest::default()
+        };
+        if self.put_unless_written_since(written_at, put).await? && amended.since != found.since {
+            let defaults = &self.name;
+            tracing::info!(
+                defaults,
+                "kube-apiserver's earlier release or feature gates are gone, so informers list again"
+            );
+        }
+        Ok(())
+    }
+
+    /// What the caches of 0.5.0 had noted, so that an upgrade neither misses a change nor invents one.
+    /// While their defaults differed, the value had a mark, and so is the name of none.
+    async fn record_of_0_5(&self) -> tonic::Result<Record> {
+        let read = async |keys: KeyRange| -> tonic::Result<Vec<_>> {
+            let (key, range_end) = keys.to_etcd();
+            let request = RangeRequest {
+                key,
+                range_end,
+                ..RangeRequest::default()
+            };
+            let channel = self.mirror.shared_channel();
+            match KvClient::new(channel.clone()).range(request).await {
+                // Then 0.5.0 could not read them either.
+                Err(why) if why.code() == Code::PermissionDenied => Ok(Vec::new()),
+                answer => {
+                    let answer = answer?.into_inner();
+                    self.mirror.check_origin(&channel, answer.header).await?;
+                    Ok(answer.kvs)
+                }
+            }
+        };
+        let own = KeyRange::key(self.keys.record_of_0_5.as_bytes());
+        let Some(own) = read(own).await?.pop() else {
+            return Ok(Record::default());
+        };
+        // Its first write noted no change, unless clients may have come from another prefix.
+        let all = read(KeyRange::prefix(DEFAULTS_KEY_PREFIX.as_bytes())).await?;
+        let is_change =
+            own.version > 1 || all.iter().any(|it| it.create_revision < own.mod_revision);
+        let name = String::from_utf8_lossy(&own.value).into_owned();
+        Ok(Record::only(
+            name,
+            if is_change { own.mod_revision } else { 0 },
+        ))
+    }
+
+    /// Returns whether it wrote. A key that does not exist was written at zero.
+    async fn put_unless_written_since(&self, at: Revision, put: PutRequest) -> tonic::Result<bool> {
+        let unchanged = Compare {
+            key: put.key.clone(),
+            target: CompareTarget::Mod.into(),
+            result: CompareResult::Equal.into(),
+            target_union: Some(TargetUnion::ModRevision(at.0)),
+            ..Compare::default()
+        };
+        let request = Some(RequestPut(put));
+        let write = TxnRequest {
+            compare: vec![unchanged],
+            success: vec![RequestOp { request }],
+            failure: Vec::new(),
+        };
+        let mut store = KvClient::new(self.mirror.shared_channel());
+        Ok(store.txn(write).await?.get_ref().succeeded)
+    }
+}
+
+async fn in_time<T>(call: impl Future<Output = tonic::Result<T>>) -> tonic::Result<T> {
+    let late = |_| Status::unavailable("the store does not answer");
+    timeout(CALL_TIMEOUT, call).await.map_err(late)?
+}

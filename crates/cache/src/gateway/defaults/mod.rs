@@ -1,0 +1,99 @@
+//! Keeps, under the prefix, the set of kube-apiserver's defaults that clients may hold.
+//!
+//! New defaults change objects with no new revision, and a cache keeps nothing on disk. So a cache
+//! adds its defaults to a [record] before it serves with them, and holds them by a lease in the store.
+//! A cache with other defaults removes those that nobody holds, and each removal ends all older watches.
+//!
+//! The record arrives on the feed, and a kind's history [stops before](Permit) a removal. So a lease
+//! decides only when informers list again, and a paused cache does no harm. See journal/new-defaults.md.
+
+mod holder;
+mod record;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_gateway::{Defaults, Recording};
+use tidemark_history::Revision;
+use tidemark_mirror::{Mirror, Snapshot};
+use tokio::sync::watch;
+
+use self::holder::Holder;
+pub use self::record::{DEFAULTS_KEY_PREFIX, Keys};
+
+pub struct HeldDefaults {
+    mirror: Arc<Mirror>,
+    pub keys: Arc<Keys>,
+    /// By name. Each has a receiver for each kind that is shown with it.
+    held: Arc<Mutex<BTreeMap<String, watch::Sender<Recording>>>>,
+}
+
+impl HeldDefaults {
+    pub fn new(mirror: Arc<Mirror>, prefix: &str) -> Self {
+        Self {
+            mirror,
+            keys: Keys::new(prefix).into(),
+            held: Arc::default(),
+        }
+    }
+
+    /// See [`tidemark_gateway::Memory::hold_defaults`].
+    pub fn hold(&self, name: &str) -> watch::Receiver<Recording> {
+        let mut held = self.held.lock();
+        if let Some(recording) = held.get(name) {
+            return recording.subscribe();
+        }
+        let (recording, receiver) = watch::channel(Recording::Pending);
+        held.insert(name.to_owned(), recording.clone());
+        let holder = Holder::new(self.mirror.clone(), self.keys.clone(), name.to_owned());
+        let (held, name) = (self.held.clone(), name.to_owned());
+        tokio::spawn(async move {
+            let release = async {
+                loop {
+                    recording.closed().await;
+                    // Another kind may have taken them up meanwhile.
+                    let mut held = held.lock();
+                    if recording.is_closed() {
+                        break held.remove(&name);
+                    }
+                }
+            };
+            tokio::select! {
+                _ = release => holder.let_go().await,
+                never = holder.hold(&recording) => match never {},
+            }
+        });
+        receiver
+    }
+}
+
+/// Tells one kind's history whether it may go on.
+pub struct Permit {
+    keys: Arc<Keys>,
+    defaults: Defaults,
+    /// The last write of the record that was found to allow it.
+    allowed_by: Option<Revision>,
+}
+
+impl Permit {
+    pub fn new(keys: Arc<Keys>, defaults: Defaults) -> Self {
+        Self {
+            keys,
+            defaults,
+            allowed_by: None,
+        }
+    }
+
+    /// Whether the history may be taken as far as `state`. Even a bookmark past a removal would let
+    /// its watcher resume with the defaults that were removed.
+    pub fn reaches(&mut self, state: &Snapshot) -> bool {
+        let written_at = (state.get(self.keys.record.as_bytes())).map(|it| it.mod_revision);
+        if written_at != self.allowed_by {
+            let Defaults { name, since } = &self.defaults;
+            let record = self.keys.record_in(state);
+            self.allowed_by = record.and_then(|(it, at)| it.allows(name, *since).then_some(at));
+        }
+        self.allowed_by.is_some()
+    }
+}
