@@ -1,15 +1,16 @@
-"""After a change to a CRD an informer gets 410, so that it gets the new defaults (docs/kubernetes.md, How far back a watch resumes).
+"""After a change to a CRD an informer gets 410, so that it gets the new form (docs/kubernetes.md, How far back a watch resumes).
 
-CRDs gain a default. One of two kube-apiservers hears of that late, since a relay holds what etcd sends it about CRDs. Informers list at
+CRDs gain a conversion webhook, which no OpenAPI document shows. One of two kube-apiservers hears of that late, since a relay holds what etcd sends it about CRDs. Informers list at
 a cache meanwhile. That cache dies, the kube-apiserver catches up, and they resume at another cache. Each must be told 410, or hold
 what a list gives. CONTROL=1 holds nothing back.
 """
 
+import base64
 import contextlib
 
 from rig import *
 
-DEFINITIONS, LATE = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions", BASE + 6
+DEFINITIONS, LATE, TO_LATE = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions", BASE + 6, BASE + 7
 
 
 def relay(port, target, flowing):
@@ -32,6 +33,14 @@ def relay(port, target, flowing):
         threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
 
 
+def convert(_method, _path, body):
+    review = json.loads(body)
+    request = review.pop("request")
+    objects = [it | {"apiVersion": request["desiredAPIVersion"], "size": "large"} for it in request["objects"]]
+    response = {"uid": request["uid"], "result": {"status": "Success"}, "convertedObjects": objects}
+    return 200, json.dumps(review | {"response": response}).encode()
+
+
 def check(rig):
     def listed(port, path):
         answer = until(lambda: (it := rig.call(port, path)).status == 200 and it, 30)
@@ -46,12 +55,16 @@ def check(rig):
     flowing = threading.Event()
     flowing.set()
     threading.Thread(target=relay, args=(SPARE, STORE, flowing), daemon=True).start()
-    rig.cache_flags = ("--apiservers", f"https://127.0.0.1:{API},https://127.0.0.1:{MOCK}")
+    rig.cache_flags = ("--apiservers", f"https://127.0.0.1:{API},https://127.0.0.1:{TO_LATE}")
     rig.start()
     # A cache follows kinds at either kube-apiserver, by turns.
     paths = {kind: rig.define(kind, {"size": {"type": "string"}}) for kind in ("Widget", "Gadget", "Gizmo", "Doodad")}
+    schema = {"openAPIV3Schema": {"type": "object", "properties": {"size": {"type": "string"}}}}
+    versions = [{"name": name, "served": True, "storage": name == "v1", "schema": schema} for name in ("v1", "v2")]
     for kind, path in paths.items():
         rig.write(path, {"apiVersion": "shop.example/v1", "kind": kind, "metadata": {"name": "w"}})
+        rig.write(f"{DEFINITIONS}/{kind.lower()}s.shop.example", {"spec": {"versions": versions}}, "PATCH")
+        paths[kind] = path.replace("/v1/", "/v2/")
     late = rig.spawn("late", *(f"http://127.0.0.1:{SPARE}" if it == STORE_URL else it for it in rig.api_argv(LATE)))
     rig.wait_ready("late", late, lambda: rig.call(LATE, "/readyz"))
     for path in paths.values():
@@ -59,20 +72,21 @@ def check(rig):
 
     if os.environ.get("CONTROL") != "1":
         flowing.clear()
-    schema = {"openAPIV3Schema": {"type": "object", "properties": {"size": {"type": "string", "default": "large"}}}}
-    change = {"spec": {"versions": [{"name": "v1", "served": True, "storage": True, "schema": schema}]}}
+    rig.mock(convert)
+    client = {"url": f"https://127.0.0.1:{MOCK}", "caBundle": base64.b64encode((rig.dir / "ca.crt").read_bytes()).decode()}
+    change = {"spec": {"conversion": {"strategy": "Webhook", "webhook": {"conversionReviewVersions": ["v1"], "clientConfig": client}}}}
     for kind in paths:
         rig.write(f"{DEFINITIONS}/{kind.lower()}s.shop.example", change, "PATCH")
     # The cache reaches the late one only now. If it asked that one for the CRDs, it would wait for them.
     time.sleep(2)
-    threading.Thread(target=relay, args=(MOCK, LATE, flowing), daemon=True).start()
-    is_reached = lambda: f'is ready url="https://127.0.0.1:{MOCK}"' in (rig.dir / "cache.log").read_text()
+    threading.Thread(target=relay, args=(TO_LATE, LATE, flowing), daemon=True).start()
+    is_reached = lambda: f'is ready url="https://127.0.0.1:{TO_LATE}"' in (rig.dir / "cache.log").read_text()
     need(until(is_reached, 30), "the cache does not use the second kube-apiserver")
     threading.Timer(5, flowing.set).start()
     held = {path: from_memory(path) for path in paths.values()}
     rig.kill(rig.cache)
     flowing.set()
-    need(until(lambda: all(listed(LATE, path)[0] == "large" for path in held), 30), "kube-apiserver does not apply the default")
+    need(until(lambda: all(listed(LATE, path)[0] == "large" for path in held), 30), "kube-apiserver does not use the webhook")
     rig.start_cache()
     for path, (size, revision) in held.items():
         if size != (now := from_memory(path)[0]):

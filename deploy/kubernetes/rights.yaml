@@ -22,6 +22,9 @@ rules:
   # To see its feature gates, which decide its defaults, and its authorizers.
   - nonResourceURLs: [/metrics, /flagz]
     verbs: [get]
+  # To see that it has heard of a change to a CRD. Kubernetes grants this to every user by default.
+  - nonResourceURLs: [/openapi/v3/*]
+    verbs: [get]
   # To verify the tokens of service accounts without a review. These are public keys.
   - nonResourceURLs: [/openid/v1/jwks]
     verbs: [get]

@@ -108,6 +108,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache behind one with a narrower prefix mixes two histories](wider_cache_mixes_histories.md)
 - [A bookmark carried an informer past a change of its CRD](bookmark_past_new_definition.md)
 - [Informers kept the old form if kube-apiserver applied a CRD late](definition_applied_late.md)
+- [A custom kind was listed at a kube-apiserver that had not heard of its new schema](kind_listed_at_late_apiserver.md)
 - [An informer keeps the old form if it changes caches after a CRD was applied late](resume_after_late_definition.md) (**open**)
 - [A watch resumed across a CRD that was deleted and made again](recreated_definition_resumes.md)
 - [A new history just above the last revision used that revision again](restore_just_above_last_revision.md)

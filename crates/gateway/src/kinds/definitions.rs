@@ -1,8 +1,8 @@
 //! Follows the definitions of custom kinds.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt};
@@ -10,6 +10,7 @@ use http::StatusCode;
 use serde_json::Value;
 
 use super::reason::Reason;
+use super::schema::Shape;
 use super::{Plan, elements, string};
 use crate::Kind;
 use crate::apiservers::{ApiServers, JSON, Query};
@@ -27,6 +28,8 @@ pub struct Stamp {
     pub generation: i64,
     /// A webhook can be upgraded, which changes objects with no sign in the store.
     pub is_converted_by_webhook: bool,
+    /// That of one version. A definition from before Kubernetes 1.22 may neither default nor prune.
+    pub shape: Option<Arc<Shape>>,
 }
 
 /// The definitions by name, each with the revision at which it was read.
@@ -134,6 +137,7 @@ fn plan(definition: &Value, version: &Value) -> Plan {
             .as_i64()
             .unwrap_or_default(),
         is_converted_by_webhook: spec["conversion"]["strategy"] == "Webhook",
+        shape: (spec["preserveUnknownFields"] != true).then(|| Shape::of(schema).into()),
     };
     Plan {
         kind,

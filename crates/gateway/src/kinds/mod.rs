@@ -13,6 +13,7 @@ mod listing;
 mod location;
 mod reason;
 mod routes;
+mod schema;
 mod supplier;
 mod wire;
 
@@ -46,9 +47,9 @@ const SURVEY_RETRY: Duration = Duration::from_millis(200);
 /// How long reads are held while a ready kube-apiserver keeps failing the survey.
 const HOLD_WHILE_FAILING: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// kube-apiserver applies a changed definition a moment after storing it. If it takes longer than
-/// this, it ends our watch when it does, and the kind is listed once more. If that list differs
-/// from the first, the kind's watchers are told to list again.
+/// kube-apiserver applies a changed definition a moment after storing it. One that takes longer than
+/// this [shows an older schema](schema), and is not listed from. If it is after all, it ends our watch
+/// once it has caught up. If the next list differs from the first, the kind's watchers are told to list again.
 const DEFINITION_SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -263,6 +264,9 @@ impl Surveyor {
                 }),
                 is_converted_by_webhook: (plan.definition.as_ref())
                     .is_some_and(|it| it.is_converted_by_webhook),
+                changed_shape: (plan.definition.as_ref())
+                    .filter(|_| was_ever_changed || is_redefined)
+                    .and_then(|it| it.shape.clone()),
                 defaults: Mutex::default(),
             };
             AbortOnDropHandle::new(tokio::spawn(async move {

@@ -71,7 +71,10 @@ impl fmt::Display for Reason {
             Self::Shown => "served as kube-apiserver has shown it",
             Self::Unused => "nobody has read it yet",
             Self::Checking => "not yet found in the store",
-            Self::StillChecking => "kube-apiserver or the store does not answer the cache's checks",
+            Self::StillChecking => {
+                "kube-apiserver or the store does not answer the cache's checks, or kube-apiserver lags \
+                 behind the CRD and needs a restart; the cache's log says which"
+            }
             Self::NotServed => "kube-apiserver does not serve it",
             Self::Unknown => "not a kind or version that this Tidemark knows",
             Self::Aggregated => "an APIService hands it to another server",

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -20,6 +21,7 @@ use super::archive::KindArchive;
 use super::listing::list;
 use super::location::{Failure, locate, shares_prefix};
 use super::reason::Reason;
+use super::schema::Shape;
 use super::wire::{Event, Wire};
 use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
@@ -32,6 +34,8 @@ const FIRST_RETRIAL: Duration = Duration::from_secs(1);
 const LAST_RETRIAL: Duration = Duration::from_secs(120);
 /// How long the first reads of a kind are held while kube-apiserver refuses to locate it.
 const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(3);
+/// A group's OpenAPI document can take megabytes, so it is not asked for again at once.
+const PAUSE_AFTER_OTHER_SCHEMA: Duration = Duration::from_millis(500);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// kube-apiserver itself gives up on a page after a minute.
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,6 +53,8 @@ pub struct Supplier {
     /// Only a custom kind has one.
     pub definition: Option<StoredDefinition>,
     pub is_converted_by_webhook: bool,
+    /// Only if its definition has had another before, by which a kube-apiserver may still go.
+    pub changed_shape: Option<Arc<Shape>>,
     /// When its definition last changed, or zero.
     pub defined_at: Since,
     /// The defaults that the kind is shown with. They stay held from one run to the next, or two caches
@@ -85,6 +91,8 @@ struct Run<'a> {
     defined_at: Mutex<Option<oneshot::Sender<(i64, Defaults)>>>,
     /// Cancelled once reads may be held for it. Those that are being passed on go on until then.
     may_take_reads: CancellationToken,
+    has_met_other_schema: AtomicBool,
+    has_stopped_holding: AtomicBool,
 }
 
 impl Supplier {
@@ -126,6 +134,8 @@ impl Supplier {
                 located: Notify::new(),
                 defined_at: Mutex::new(Some(announcer)),
                 may_take_reads: CancellationToken::new(),
+                has_met_other_schema: false.into(),
+                has_stopped_holding: false.into(),
             };
             if !is_unrecorded {
                 run.may_take_reads.cancel();
@@ -153,6 +163,7 @@ impl Supplier {
                 reason = run.supply() => reason,
                 reason = run.check_prefix() => reason,
             };
+            is_redefined |= run.may_have_passed_on_old_form();
             is_unrecorded = matches!(reason, Reason::Unrecorded(_));
             if reason == Reason::Checking {
                 routes.set(&self.kind, reason);
@@ -242,6 +253,7 @@ impl Run<'_> {
             }
             self.show(Showing::Lost(loss)).await;
             if is_unproven || refused_since.is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED) {
+                self.has_stopped_holding.store(true, Relaxed);
                 shared.routes.stop_holding(kind);
             }
             sleep(RETRY).await;
@@ -252,8 +264,13 @@ impl Run<'_> {
     async fn follow(&self, server: &Server) -> Result<(), Failure> {
         let Supplier { shared, kind, .. } = self.supplier;
         let source = in_time(Pinned::to(&shared.servers, server)).await??;
+        let locating = async {
+            let location = locate(shared, kind, server).await?;
+            self.check_schema(&source).await?;
+            Ok::<_, Failure>(location)
+        };
         let (located, checked) = tokio::join!(
-            in_time(locate(shared, kind, server)),
+            in_time(locating),
             in_time(self.check_same_defaults(&source))
         );
         if let Ok(Err(found @ Failure::Found(_))) = checked {
@@ -291,14 +308,36 @@ impl Run<'_> {
         outcome
     }
 
+    /// Fails while `source` may go by an earlier definition of the kind.
+    async fn check_schema(&self, source: &Pinned) -> Result<(), Failure> {
+        let Some(shape) = &self.supplier.changed_shape else {
+            return Ok(());
+        };
+        let published = Shape::published(source, &self.supplier.kind).await?;
+        if published.as_ref() == Some(shape) {
+            return match self.may_have_passed_on_old_form() {
+                true => Err(self.begin_anew()),
+                false => Ok(()),
+            };
+        }
+        self.has_met_other_schema
+            .fetch_or(published.is_some(), Relaxed);
+        sleep(PAUSE_AFTER_OTHER_SCHEMA).await;
+        Err(Failure::Refused(anyhow!(
+            "its OpenAPI document does not show the CRD's present schema; if that lasts, restart it"
+        )))
+    }
+
+    /// If so, the next run must resume none of those clients.
+    fn may_have_passed_on_old_form(&self) -> bool {
+        self.has_met_other_schema.load(Relaxed) && self.has_stopped_holding.load(Relaxed)
+    }
+
     /// Ends the run if `source` has other defaults than the kind has been shown with. Its watchers
     /// resume in the next run, and list again only when no cache has the earlier defaults any more.
     async fn check_same_defaults(&self, source: &Pinned) -> Result<(), Failure> {
         let Supplier {
-            shared,
-            kind,
-            defaults,
-            ..
+            shared, defaults, ..
         } = self.supplier;
         let Some(held) = defaults.lock().as_ref().map(|(name, _)| name.clone()) else {
             return Ok(());
@@ -306,9 +345,14 @@ impl Run<'_> {
         if shared.defaults.of(source).await.map_err(Failure::Refused)? == held {
             return Ok(());
         }
-        shared.routes.begin_anew(kind);
         defaults.lock().take();
-        Err(Failure::Found(Reason::Checking))
+        Err(self.begin_anew())
+    }
+
+    /// Ends the kind's watches cleanly. The result ends the run.
+    fn begin_anew(&self) -> Failure {
+        self.supplier.shared.routes.begin_anew(&self.supplier.kind);
+        Failure::Found(Reason::Checking)
     }
 
     /// Lets a new history begin once the store has recorded the defaults of `source`. It runs beside

@@ -56,6 +56,10 @@ pub struct Script {
     pub dropped_authorities: HashMap<String, String>,
     pub refuses_the_proxy: bool,
     pub api_services: Vec<Value>,
+    /// Its one CRD, if any.
+    pub definition: Option<Value>,
+    /// Its OpenAPI document of any group.
+    pub open_api: Value,
     /// The status of the cache's own watches, unless that is 200.
     pub watch_refusal: Option<u16>,
     /// Cancelling it ends those that are open.
@@ -143,6 +147,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
+        _ if request.uri.to_string().contains("?watch=true") && is_own => return silent_watch(),
         "/exec" | "/exec%" => return switch_to_echo(),
         _ => {}
     }
@@ -225,7 +230,10 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" if script.is_unready => (500, json!({})),
-        "readyz" | "api" | "apis" | "customresourcedefinitions" => (200, json!({})),
+        "readyz" | "api" | "apis" => (200, json!({})),
+        "customresourcedefinitions" => (200, json!({"items": script.definition.as_slice()})),
+        _ if path.contains("/customresourcedefinitions/") => (200, json!(script.definition)),
+        _ if path.starts_with("/openapi/") => (200, script.open_api.clone()),
         "apiservices" => (200, json!({"items": script.api_services})),
         "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),

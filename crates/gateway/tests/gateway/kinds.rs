@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use http_body_util::BodyExt;
+use serde_json::json;
 use tidemark_gateway::{Ending, Gateway, Recording};
 use tokio::time::timeout;
 
@@ -357,4 +358,38 @@ async fn a_kind_that_moves_to_other_defaults_ends_its_watches_cleanly_and_lets_g
     .await;
     within_a_minute(watch.into_body().collect()).await.unwrap();
     until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+}
+
+#[tokio::test]
+async fn a_custom_kind_is_listed_only_where_the_open_api_document_has_its_new_schema() {
+    const LIST: &str = "/apis/shop.example/v1/pods";
+    let schema = |default| json!({"properties": {"size": {"type": "string", "default": default}}});
+    let document = |it| json!({"components": {"schemas": {"example.shop.v1.Pod": schema(it)}}});
+    let world = World::new(1);
+    world.script.lock().open_api = document("old");
+    world.script.lock().definition = Some(json!({
+        "metadata": {"name": "pods.shop.example", "generation": 2, "resourceVersion": "7"},
+        "spec": {
+            "group": "shop.example", "names": {"plural": "pods"}, "scope": "Namespaced",
+            "versions": [{"name": "v1", "served": true, "schema": {"openAPIV3Schema": schema("new")}}],
+        },
+        "status": {
+            "acceptedNames": {"kind": "Pod", "listKind": "PodList"},
+            "conditions": [{"type": "Established", "status": "True"}],
+        },
+    }));
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let one = format!("{LIST}?fieldSelector=metadata.name%3Dp1");
+    assert_eq!(
+        source(&get(&gateway, &ann, &one, &[]).await),
+        world.servers[0].url
+    );
+    assert!(world.seen(LIST).is_empty());
+
+    world.script.lock().open_api = document("new");
+    until_it_goes_to(&gateway, &ann, &one, "memory").await;
+    eventually("it is listed", || !world.seen(LIST).is_empty()).await;
+    // Whoever was passed on meanwhile may hold the old form.
+    let page = get(&gateway, &ann, &format!("{LIST}?continue=ours"), &[]).await;
+    assert_eq!(source(&page), "410");
 }
