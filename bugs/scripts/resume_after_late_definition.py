@@ -79,14 +79,22 @@ def check(rig):
         rig.write(f"{DEFINITIONS}/{kind.lower()}s.shop.example", change, "PATCH")
     # The cache reaches the late one only now. If it asked that one for the CRDs, it would wait for them.
     time.sleep(2)
+    # The informers' revision lies well within the time in which the first one converts.
+    for number, path in enumerate(paths.values()):
+        listed(API, path)
+        rig.write(f"{DEFAULT}/configmaps", {"metadata": {"name": f"later-{number}"}})
+    rig.write(f"{DEFAULT}/configmaps", {"metadata": {"name": "last"}})
     threading.Thread(target=relay, args=(TO_LATE, LATE, flowing), daemon=True).start()
     is_reached = lambda: f'is ready url="https://127.0.0.1:{TO_LATE}"' in (rig.dir / "cache.log").read_text()
     need(until(is_reached, 30), "the cache does not use the second kube-apiserver")
     threading.Timer(5, flowing.set).start()
     held = {path: from_memory(path) for path in paths.values()}
+    print("  the informers hold", [size for size, _ in held.values()])
     rig.kill(rig.cache)
     flowing.set()
     need(until(lambda: all(listed(LATE, path)[0] == "large" for path in held), 30), "kube-apiserver does not use the webhook")
+    # The late one would refuse the resume itself, since it has only now begun to convert.
+    rig.cache_flags = ()
     rig.start_cache()
     for path, (size, revision) in held.items():
         if size != (now := from_memory(path)[0]):

@@ -339,6 +339,16 @@ func TestGatewayHasInformersOfAServiceWithoutIPFamiliesListAgainAfterKubeAPIServ
 		`{"apiVersion":"v1","kind":"Service","metadata":{"name":"old","namespace":"default"},"spec":{"clusterIP":"None"}}`))
 	assert.Equal(t, "MODIFIED", outcomeAfterRestart(), "after a restart of the cache alone")
 	assert.Equal(t, "410", outcomeAfterRestart("--service-cluster-ip-range=fd00::/112,10.96.0.0/12"), "with another primary family")
+
+	// With no write in between, the informer's revision is the one at which the next kube-apiserver starts.
+	resume := z.listedAt(services)
+	cache.Crash()
+	z.APIServers[0].Crash()
+	z.APIServers[0].Argv = append(z.APIServers[0].Argv, "--service-cluster-ip-range=10.96.0.0/12,fd00::/112")
+	z.APIServers[0].Launch().Await()
+	cache.Launch().Await()
+	z.awaitOK(z.cache + services)
+	assert.Equal(t, "410", z.outcomeOf(services, z.open(resume)), "from an idle etcd")
 }
 
 // Its revision is later than the other cache's change, so nothing tells that cache what it has seen.

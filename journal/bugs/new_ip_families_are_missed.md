@@ -11,6 +11,8 @@ Status: fixed.
 **Fix.** While the store has such a service, services are treated like [a kind with a conversion webhook](upgraded_webhook_is_missed.md): a watch resumes from before the cache followed them only where kube-apiserver would.
 An encrypted service counts too, since the cache cannot tell. For both, the history also ends if the kind is located again after such a resume and before its first list, because that list would have nothing to be compared with. No test forces that moment.
 
+A resume from the very revision at which kube-apiserver had started was still served, as that of a quiet kind. The cache's own write of the record had hidden that, until the record moved onto the feed. Now a refusal by kube-apiserver also ends the search for a quiet past.
+
 No other flag has this effect in 1.37. Only services and claims have a hook that completes them on a read, and that of claims takes no setting. The defaults and conversions of built-in kinds read only feature gates.
 
 **Test.** `TestGatewayHasInformersOfAServiceWithoutIPFamiliesListAgainAfterKubeAPIServerRestarts` in `compat/suite` failed without the fix. It also demands the resume in a cluster with no such service, and after a restart of the cache alone.

@@ -8,8 +8,8 @@ use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State, Supply,
-    is_long_running,
+    Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State,
+    Supply, is_long_running,
 };
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};

@@ -10,7 +10,8 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindName, Memory, OwnToken, Position, Recording, Showing, State, Supply, Withdrawn,
+    Doubt, Ending, Kind, KindName, Memory, OwnToken, Position, Recording, Showing, State, Supply,
+    Withdrawn,
 };
 use tidemark_net::Peer;
 use tokio::sync::watch;
@@ -194,7 +195,9 @@ impl State for Contents {
             return Some(REVISION + 1);
         }
         let revision = 7 + i64::from(self.has_other_prefix);
-        (key == "namespaces/default" || key.starts_with("pods/")).then_some(revision)
+        let is_definition = key.contains("/customresourcedefinitions/pods.");
+        (key == "namespaces/default" || key.starts_with("pods/") || is_definition)
+            .then_some(revision)
     }
 
     fn value(&self, _: &str) -> Option<Vec<u8>> {

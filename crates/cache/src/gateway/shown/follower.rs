@@ -324,7 +324,12 @@ impl Follower {
                 self.matcher.note_compacted_past(floor, &revisions)
             }
             Past::Forgotten(below) => self.forgotten_below = self.forgotten_below.max(below),
-            Past::Unlike(below) => self.matcher.limit_past(below),
+            // Nor does it help that the kind was quiet. kube-apiserver vouches for that from the very
+            // revision at which it started, which its predecessor may have handed out.
+            Past::Unlike(below) => {
+                self.matcher.limit_past(below);
+                self.forgotten_below = self.forgotten_below.max(below);
+            }
             Past::Unanswered => {}
         }
     }
