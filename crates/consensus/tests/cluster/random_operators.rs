@@ -23,6 +23,8 @@ struct Seen {
     /// Each history is judged by itself.
     told: BTreeMap<u64, Told>,
     last_value: u64,
+    /// Values whose writes were said to have had no effect. No history may hold one.
+    refused: BTreeSet<u64>,
     /// When each history's overrule succeeded.
     founded: BTreeMap<u64, Instant>,
     /// Those of them whose founder then went on to wait, and not to serve.
@@ -58,8 +60,7 @@ async fn use_member(machine: usize, client: Client, seen: Arc<Mutex<Seen>>) {
         let (value, began, before) = (seen.lock().new_value(), Instant::now(), history());
         let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
         if outcome.is_err_and(|error| error != Error::Unknown) {
-            let mut seen = seen.lock();
-            seen.told.entry(before).or_default().refused.insert(value);
+            seen.lock().refused.insert(value);
         }
         if let Some(place) = outcome.ok().filter(|_| history() == before) {
             let mut seen = seen.lock();
@@ -301,6 +302,9 @@ impl Run {
         let mut seen = self.seen.lock();
         let told = seen.told.entry(self.cluster.status(leader).history);
         told.or_default().assert_kept_in(&ledger);
+        let mut published = seen.told.values().flat_map(|it| &it.ledger).chain(&ledger);
+        let applied = published.find(|it| seen.refused.contains(it));
+        assert_eq!(applied, None, "a refused write was applied");
     }
 }
 
