@@ -76,6 +76,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The --collections of {{ $labels.instance }} differ from the store's; run tidemark collections apply, or restart it without them"}
+      - alert: TidemarkRefusedUpstream
+        expr: tidemark_cache_refused_members > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses a server in its upstream; `tidemark status` says what to do"}
       - alert: TidemarkUnreadableValues
         expr: tidemark_cache_malformed_values + tidemark_cache_foreign_values > 0
         labels: {severity: page}

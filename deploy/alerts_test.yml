@@ -150,6 +150,18 @@ tests:
           - exp_labels: {severity: page, instance: restored}
             exp_annotations: {summary: "restored refuses watches from a revision, because etcd was restored; restore it with --bump-revision, or run `tidemark accept-restore`"}
 
+  - name: RefusedUpstream ignores a member that is upgraded at once
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_cache_refused_members{instance="upgrading"}', values: "0 0 0 0 0 1 1 0"}
+      - {series: 'tidemark_cache_refused_members{instance="waiting"}', values: "0 1x6"}
+    alert_rule_test:
+      - alertname: TidemarkRefusedUpstream
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: waiting}
+            exp_annotations: {summary: "waiting refuses a server in its upstream; `tidemark status` says what to do"}
+
   - name: NoKubeAPIServer waits for the last one
     interval: 1m
     input_series:

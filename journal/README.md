@@ -40,6 +40,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [trust](trust.md) | Trusting members and contents, and not addresses and connections |
 | [restores-of-etcd](restores-of-etcd.md) | Noticing a restore of etcd by its Raft index, and refusing reused revisions |
 | [timelines](timelines.md) | A random id for each term of the store, by which a cache tells a restart from a rollback |
+| [upstream-calls](upstream-calls.md) | One way to call upstream, and the three outcomes of a failed write |
 | [stray-members](stray-members.md) | Which history a cache believes, and following members that move |
 | [sparing-etcd](sparing-etcd.md) | Mass deletes and old resumes in front of etcd |
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |

@@ -15,17 +15,17 @@ A *position* is an identity, a timeline and a revision.
 
 **The store.**
 
-1. A leader's first command in its term begins a timeline, with a random id of 64 bits. The state lists the last 1,024, each with the revisions at which it began and ended. Snapshots hold the list.
-2. A timeline ends at the next one, or at the first command of another term, whichever is first. A member that finds itself in no timeline proposes one.
+1. A leader's first command in its term begins a timeline, with a random id of 64 bits. The state lists the last 1,024, each with the revisions at which it began and ended. Snapshots hold the list and the term of its last, and replace both.
+2. A timeline ends at the next one, or at the first command of another term, whichever is first. A member that finds itself in no timeline proposes one, with a new id for each attempt.
 3. The header of each answer names the server's newest timeline, if that reaches the header's revision. A probe's answer lists the timelines from the caller's on.
 4. A call may name a position. The server carries it out only if it has that identity, and lists that timeline as reaching that revision. If it does not, it passes a read barrier and looks again. Then it refuses, and nothing has happened.
 
 **A cache** keeps such a list too. Its newest timeline ends at the highest revision that the cache has seen in any answer, relayed ones included. That is its position.
 
-5. Every call that it passes on names its position.
-6. It uses or relays an answer only if the header names its newest timeline, which then grows, or an earlier one at a revision within it. An answer with an unknown timeline waits for a probe.
-7. Only a probe adds timelines. Its list must reach the cache's position *as that is when the answer is taken*, in one step under the lock of rule 6. And its revision must be no lower than the position was when the probe was sent.
-8. A member that fails rule 7 has diverged. It proves nothing, and the cache alerts. If its list is only too short to tell, it counts as a vote for another history, and the cache starts over once most members say so.
+5. Every call that it passes on names its position, and so do its own writes and its reads of single records. A serializable read names only the identity.
+6. It uses or relays an answer only if the header names its newest timeline, which then grows, or an earlier one at a revision within it. An answer with an unknown timeline waits for a probe, which is sent at once. If it is withheld, the outcome of its write is unknown.
+7. Only a probe adds timelines. One that adds none is judged by rule 6, since later answers may have overtaken it. Otherwise its list must reach the cache's position *as that is when the answer is taken*, in one step under the lock of rule 6. And its revision must be no lower than the position was when the probe was sent.
+8. A member that fails rule 7 has diverged. It proves nothing, and the cache alerts. If its list only begins too late to tell, the cache asks another. If that list is full, it counts as a vote for another history, and the cache starts over once most members say so.
 
 A cache answers the caches behind it by rules 3 and 4, from its own list.
 
@@ -38,7 +38,7 @@ The number of that term may have been used before, but the id has not. So two st
 **All that a cache has taken lies on the way to its position.** By induction. An answer in the newest timeline is before or after the position in one log, and the later of the two is kept. An answer in an earlier timeline is within the part that the next one continues.
 A probe moves the position only to a history that contains it. An answer of the old history may wait in a socket while a probe reaches the new one. Whichever is taken second then fails rule 6 or 7, so no stream needs to be fenced off.
 
-**A write reaches only a history that has all that the cache had seen,** by rules 4 and 5. That also covers refusals, which have no header. A cache's own reads name no position: rule 6 rejects another history's data, and an older state of its own history is true.
+**A write reaches only a history that has all that the cache had seen,** by rules 4 and 5. That also covers refusals, which have no header. The feed and the bulk reads name no position: rule 6 rejects another history's data, and an older state of its own history is true.
 
 | Case | What happens |
 | --- | --- |
@@ -49,7 +49,7 @@ A probe moves the position only to a history that contains it. An answer of the 
 | An edge | The same rules. Each message of a slice stream has a header. It keeps its slices through a restart of all members |
 | A proxy or balancer | Nothing depends on which process answers, or on which connection |
 | Elections without writes | The cache's last timelines may all end at its revision. Any of them will do for rule 7, as they name the same keys. So a disk that lacks only elections, leases or compactions passes, as it did before |
-| A restore, an import or an overrule | These take a new identity, which the [vote](trust.md#may-another-history-replace-mine) decides on. The cache then takes that history's list. A backup holds no timelines |
+| A restore, an import or an overrule | These take a new identity, which the [vote](trust.md#may-another-history-replace-mine) decides on. The cache then takes that history's list. A backup holds no timelines. An emptied cluster draws a new identity too, whatever its first revision |
 | etcd, or caches in front of it | No timelines. Runs and the comparison stay for these. The way is chosen once for each history, by the answer with which the cache takes it on |
 
 **The step from 0.5.0.** The command is written as a trim to revision 0 with one more field, which 0.5.0 applies as a trim that frees nothing. So it needs no agreement on versions, and a member that is down does not hold it back.
@@ -61,4 +61,5 @@ A call that names a position also names a run that no server has, so that 0.5.0 
 
 - A process that is itself set back, with its memory, and goes on leading in its term.
 - A member that joins a majority which went back, if their logs have different entries under one term and index. Raft then takes them for equal. The members' comparison of states finds that.
-- A cache that starts after the store went back has no position.
+- A cache that starts after the store went back has no position. One that had seen less than the store lost goes on, and lets the clients of other caches resume.
+- A RangeStream that is passed on has its header at its end, so it does not raise the position.

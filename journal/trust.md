@@ -2,6 +2,7 @@
 
 **Result.** A running cache leaves its history only if most of the members that it knows have left it, and goes on with an unknown
 server process only after comparing all that it holds. This supersedes the verdicts of `continuity.md` and the vote of `stray-members.md`.
+For Tidemark's store, [timelines](timelines.md) have superseded the first section. It stands for etcd, without the run of a cluster and the comparison of an edge's slices.
 
 ## Is this still my history?
 

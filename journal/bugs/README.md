@@ -45,7 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Clocks that were behind hide writes since an overrule](slow_clocks_hide_writes_since_overrule.md)
 - [Members that have restarted join a founder's old disk](restarted_members_join_old_disk.md)
 - [A founder's old disk revives an overrule that was made twice and given up](old_disk_revives_repeated_overrule.md)
-- [Behind an HTTP/2 proxy, a cache confirms the writes of a stray of 0.4.0](released_stray_takes_proxied_writes.md) (**open**)
+- [Behind an HTTP/2 proxy, a cache confirms the writes of a stray of 0.4.0](released_stray_takes_proxied_writes.md)
 - [A member refilled from a wrong log helped to outvote the healthy one](log_copy_outvotes_healthy.md)
 - [A removed member's overrule went on beside the store](disowned_overrule_splits_the_store.md)
 - [A replaced process counted again after the others had restarted](replaced_process_counts_after_restarts.md)
@@ -72,7 +72,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [A passed-on watch resumes past the rest of a revision](passed_on_resume_skips_rest_of_revision.md) (**open**)
 - [In front of etcd, a cancelled Lock call could give a lock two holders](cancelled_lock_at_etcd_frees_holder.md)
-- [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md) (**open**)
+- [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md)
+- [A proxy's error page reached etcd's clients as a gRPC answer](proxy_page_passed_as_grpc.md)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
 - [A watch that was passed on to etcd could lack `prev_kv`](passed_on_watch_lacks_previous_value.md)
 - [In front of etcd, a candidate whose lease had ended was told that it leads](campaign_at_etcd_outlives_its_lease.md)
@@ -179,7 +180,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, memory resumed from a lost revision that the cache had never seen](lagging_cache_resumes_across_noticed_restore.md)
 - [For two minutes after a restore by the manual, watches from new lists got 410](lawful_restore_expires_new_lists.md)
 - [A cache that missed the last writes before a restore of etcd resumes from them](lone_cache_missed_end_of_history.md)
-- [A cache misses that all members went back past a write outside its prefix](old_disk_passes_after_write_outside_prefix.md) (**open**)
+- [A cache misses that all members went back past a write outside its prefix](old_disk_passes_after_write_outside_prefix.md)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 - [A serializable read outside the prefix missed a write that the cache had acknowledged](passed_on_read_misses_own_write.md)
 

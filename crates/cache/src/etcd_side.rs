@@ -2,30 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use axum::Router;
 use prometheus_client::registry::Registry;
-use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
-use tidemark_history::{KeyRange, Reader, Revision};
+use tidemark_etcd::{Authority, Backend, Error, Responder};
+use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
+use tidemark_kv::Timelines;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Index, Need};
-use tidemark_net::{Caller, WaitingConnection};
-use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
-use tonic::transport::Channel;
 
 use crate::handoff::Resume;
 use crate::{Cache, HttpApi, Unproven};
 
-/// Keeps a request from spinning on a member that answers probes and still refuses it.
-const RESEND_PAUSE: Duration = Duration::from_millis(20);
-/// Long enough for a probe to reach the next member. The feed need not catch up meanwhile.
-const PROBE_WAIT: Duration = Duration::from_millis(200);
 /// So many reads may share the probes' connection at once, which must not wait for them.
 const MAX_SHORTCUTS: usize = 128;
 
@@ -43,7 +36,6 @@ impl Cache {
                 cache: self.clone(),
                 advertised_urls,
                 shortcuts: Arc::new(Semaphore::new(MAX_SHORTCUTS)),
-                shortcut: None,
             }),
             registry,
             shutdown,
@@ -51,13 +43,10 @@ impl Cache {
     }
 }
 
-#[derive(Clone)]
 struct EtcdSide {
     cache: Arc<Cache>,
     advertised_urls: Vec<String>,
     shortcuts: Arc<Semaphore>,
-    /// Set in a copy that passes one read on over the probes' connection.
-    shortcut: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 impl EtcdSide {
@@ -188,84 +177,18 @@ impl Backend for EtcdSide {
         self.advertised_urls.clone()
     }
 
-    fn authority(&self) -> Authority {
-        Authority::Upstream(Arc::new(self.clone()))
-    }
-}
-
-#[async_trait]
-impl Upstream for EtcdSide {
-    fn channel(&self) -> Channel {
-        let mirror = &self.cache.mirror;
-        let probed = self.shortcut.as_ref().and_then(|_| mirror.probed_channel());
-        probed.unwrap_or_else(|| mirror.shared_channel())
+    fn timelines(&self, identity: HistoryId) -> Option<Timelines> {
+        self.cache.mirror.timelines(identity)
     }
 
     /// The caches behind this one read the record of definitions through it.
-    fn shortcut_for(&self, key: &[u8]) -> Option<Box<dyn Upstream>> {
+    fn shortcut_for(&self, key: &[u8]) -> Option<OwnedSemaphorePermit> {
         let shortcuts = HttpApi::is_own_key(key).then(|| self.shortcuts.clone())?;
-        Some(Box::new(Self {
-            shortcut: Some(shortcuts.try_acquire_owned().ok()?.into()),
-            ..self.clone()
-        }))
+        shortcuts.try_acquire_owned().ok()
     }
 
-    fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
-        self.cache.mirror.channel_for_renewals()
-    }
-
-    fn test_for_replacement(&self) -> Option<Box<dyn Fn() -> bool + Send + Sync>> {
-        Some(Box::new(self.cache.mirror.test_for_replacement()?))
-    }
-
-    fn is_etcd(&self) -> bool {
-        self.cache.mirror.leads_to_etcd()
-    }
-
-    async fn check_origin(
-        &self,
-        channel: &Channel,
-        header: Option<ResponseHeader>,
-    ) -> Result<(), Status> {
-        self.cache.mirror.check_origin(channel, header).await
-    }
-
-    fn redials(&self) -> u64 {
-        self.cache.mirror.redials()
-    }
-
-    fn redial(&self, seen: u64) {
-        self.cache.mirror.redial(seen);
-    }
-
-    fn probed_channel(&self) -> Option<Channel> {
-        self.cache.mirror.probed_channel()
-    }
-
-    fn trusted_run(&self) -> u64 {
-        self.cache.mirror.trusted_run()
-    }
-
-    fn proven_runs(&self) -> Vec<u64> {
-        self.cache.mirror.proven_runs()
-    }
-
-    async fn vouch_for(&self, channel: Channel) -> Option<u64> {
-        self.cache.mirror.vouch_for(channel).await
-    }
-
-    fn waiting_connection(&self, caller: &Caller) -> Option<Arc<WaitingConnection>> {
-        Some(self.cache.mirror.waiting_connection(caller))
-    }
-
-    fn dedicated_channel(&self) -> Channel {
-        self.cache.mirror.dedicated_channel()
-    }
-
-    /// The channels lead to whichever member answered the latest probe, so this starts one.
-    async fn find_another(&self) {
-        sleep(RESEND_PAUSE).await;
-        _ = timeout(PROBE_WAIT, self.cache.mirror.fresh_view(Need::Changes)).await;
+    fn authority(&self) -> Authority {
+        Authority::Upstream(self.cache.mirror.clone())
     }
 }
 

@@ -85,6 +85,11 @@ impl Collector for Exporter {
                 &gauge(now.strays.len()),
             ),
             (
+                "refused_members",
+                "Members of upstream that this cache does not use, because of their release or kind.",
+                &gauge(now.refused.len()),
+            ),
+            (
                 "revisions_refused",
                 "1 while a restore of etcd keeps the cache from serving watches and pages from a revision.",
                 &gauge(usize::from(now.revisions != Verdict::Trusted)),

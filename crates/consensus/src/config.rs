@@ -47,6 +47,9 @@ pub struct Config {
     /// If this member is the first leader of a new cluster, it commits this command before any
     /// member serves. It is applied before the history has an identity.
     pub first_command: Option<Bytes>,
+    /// Makes a command of a random number that is never zero. In each term in which this member leads,
+    /// it logs one before any that is proposed.
+    pub term_command: Option<fn(u64) -> Bytes>,
     /// The protocol number that this member gives as its own. See
     /// [`Status::lowest_version`](crate::Status::lowest_version).
     pub version: u32,
@@ -69,6 +72,7 @@ impl Config {
             commit_delay: Duration::ZERO,
             snapshot_log_bytes: 256 << 20,
             first_command: None,
+            term_command: None,
             version: tidemark_proto::PROTOCOL,
             resizes_freely: false,
         }

@@ -68,9 +68,6 @@ pub struct Status {
     pub last_round: u64,
     /// The highest revision that a discarded history may have given out, or zero.
     pub issued_elsewhere: i64,
-    /// Members hand this on through a rolling restart, and take a new one after most voters were down.
-    /// Zero until it is known.
-    pub cluster_uptime_id: u64,
     /// Whether this member may answer, and if not, why.
     pub phase: Phase,
     /// The current Raft term.

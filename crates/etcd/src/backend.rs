@@ -6,17 +6,17 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tidemark_history::{KeyRange, Reader, Revision, View};
-use tidemark_kv::{Error, TxnOutcome};
-use tidemark_net::{Caller, WaitingConnection};
+use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
+use tidemark_kv::{Error, Timelines, TxnOutcome};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_slices::source::Cataloged;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tonic::Status;
-use tonic::transport::Channel;
+
+use crate::upstream::Upstream;
 
 /// A copy of the history that the front end can answer reads and watches from.
 #[async_trait]
@@ -115,9 +115,10 @@ pub trait Backend: Send + Sync + 'static {
         0
     }
 
-    /// The same for members of the store that have restarted in turn. Zero says nothing.
-    fn cluster_uptime_id(&self) -> u64 {
-        0
+    /// The timelines of history `identity`, which are empty if the server holds another. They reach
+    /// every view that was read before. `None` if the store has no timelines, as etcd has not.
+    fn timelines(&self, _identity: HistoryId) -> Option<Timelines> {
+        None
     }
 
     /// Whether it is a cache that has keys, and misses no objects among them.
@@ -146,6 +147,11 @@ pub trait Backend: Send + Sync + 'static {
         BTreeMap::new()
     }
 
+    /// Room on the probes' connection, if other caches cannot serve until their read of `key` is answered.
+    fn shortcut_for(&self, _key: &[u8]) -> Option<OwnedSemaphorePermit> {
+        None
+    }
+
     /// Who decides writes.
     fn authority(&self) -> Authority;
 }
@@ -166,87 +172,6 @@ pub enum Authority {
     Local(Arc<dyn Store>),
     /// This process is a cache. What it cannot answer is passed on.
     Upstream(Arc<dyn Upstream>),
-}
-
-/// The servers that requests are passed on to.
-#[async_trait]
-pub trait Upstream: Send + Sync + 'static {
-    /// The shared connection to the upstream server that is currently believed healthy.
-    fn channel(&self) -> Channel;
-
-    /// A new connection to that server, for a stream whose reader may stall and would then use up
-    /// the shared connection's flow-control window.
-    fn dedicated_channel(&self) -> Channel;
-
-    /// A connection to that server for a call that may wait for ever, if it is not to take the shared one.
-    fn waiting_connection(&self, _caller: &Caller) -> Option<Arc<WaitingConnection>> {
-        None
-    }
-
-    /// While [`Upstream::channel`] leads nowhere, a connection to a server beside which no other
-    /// can be the store, with its run.
-    fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
-        None
-    }
-
-    /// The [`Backend::cluster_uptime_id`], or else the [`Backend::run_id`], of the server that the other
-    /// channels are meant to reach. Zero says nothing.
-    fn trusted_run(&self) -> u64 {
-        0
-    }
-
-    /// The runs behind a balancer that have just proved to have that server's history.
-    fn proven_runs(&self) -> Vec<u64> {
-        Vec::new()
-    }
-
-    /// The run of the server behind `channel`, if it proves to have that history.
-    async fn vouch_for(&self, _channel: Channel) -> Option<u64> {
-        None
-    }
-
-    /// How often [`Upstream::redial`] has replaced the shared connection.
-    fn redials(&self) -> u64 {
-        0
-    }
-
-    /// Replaces the shared connection, unless that was done since [`Upstream::redials`] gave `seen`.
-    /// Calls that are under way keep the old one.
-    fn redial(&self, _seen: u64) {}
-
-    /// The one connection that is known to reach the trusted server, even through a balancer.
-    fn probed_channel(&self) -> Option<Channel> {
-        None
-    }
-
-    /// For a server that takes any call, whatever run it names: a test of whether the trusted one has
-    /// gone since now.
-    fn test_for_replacement(&self) -> Option<Box<dyn Fn() -> bool + Send + Sync>> {
-        None
-    }
-
-    /// Whether it is etcd itself, whose answers need [`Upstream::check_origin`].
-    fn is_etcd(&self) -> bool {
-        false
-    }
-
-    /// Fails if the answer that has just come on `channel` may be from a member that has left the cluster.
-    async fn check_origin(
-        &self,
-        _channel: &Channel,
-        _header: Option<pb::ResponseHeader>,
-    ) -> Result<(), Status> {
-        Ok(())
-    }
-
-    /// A way past the clients' calls, if other caches cannot serve until their read of `key` is answered.
-    fn shortcut_for(&self, _key: &[u8]) -> Option<Box<dyn Upstream>> {
-        None
-    }
-
-    /// Called when a server did not take a request. Returns, after a short pause, when it is worth
-    /// asking for a channel again.
-    async fn find_another(&self);
 }
 
 /// A member that is told to stop goes on taking writes while this is held, for up to a second.

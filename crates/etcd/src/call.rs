@@ -8,7 +8,7 @@ use prost::Message;
 use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
-use tidemark_net::{Peer, threads};
+use tidemark_net::{Peer, not_serving, not_taken, threads};
 use tidemark_proto::{etcdserverpb as pb, v3electionpb, v3lockpb};
 use tokio::runtime::Handle;
 use tonic::Status;
@@ -22,7 +22,7 @@ use crate::metrics::{Kind, Method};
 use crate::records::RecordWrites;
 use crate::route::{Route, allowed_runs};
 use crate::tally::Tally;
-use crate::unsent::not_serving;
+use crate::write_error::other_history;
 use crate::{access, bulk};
 
 /// A response up to this size needs no part of its client's share of memory.
@@ -66,17 +66,16 @@ impl<B: Backend> Call<B> {
             peer.connection.cancel_answer_at(deadline);
         }
         peer.caller.act_for(route.client);
-        let is_own =
-            |run| [front.backend.cluster_uptime_id(), front.backend.run_id()].contains(&run);
+        let is_own = |run| run == front.backend.run_id();
         if route.run != 0 && !is_own(route.run) && !allowed_runs(&head.headers).any(is_own) {
-            return Err(crate::unsent::other_run());
+            return Err(other_history());
         }
         if route.needs_leader
             && method.kind != Kind::Health
             && !*front.backend.has_leader().borrow()
             && front.substitutes(method.kind).is_none()
         {
-            return Err(Error::NoLeader.into());
+            return Err(not_taken(Error::NoLeader));
         }
         let budget = front.request_budget.clone();
         let reader =
@@ -93,6 +92,24 @@ impl<B: Backend> Call<B> {
             must_include: None,
             reader,
         })
+    }
+
+    /// Refuses the call unless this server's history contains all that the calling cache has seen. A
+    /// member that passes the call on leaves that to the next.
+    pub async fn check_position(&self) -> Result<(), Status> {
+        if self.lacks_position() && self.front.substitutes(self.method.kind).is_none() {
+            // It may only lag.
+            let caught_up = self.front.backend.barrier_for_watches().await;
+            caught_up.map_err(|why| not_serving(why.message()))?;
+            if self.lacks_position() {
+                return Err(other_history());
+            }
+        }
+        Ok(())
+    }
+
+    fn lacks_position(&self) -> bool {
+        (self.route.position).is_some_and(|it| !self.front.has_reached(it))
     }
 
     /// The requests of a streaming call.
@@ -138,6 +155,8 @@ impl<B: Backend> Call<B> {
     pub fn authority(&self) -> Result<Authority, Status> {
         match self.front.substitutes(self.method.kind) {
             None if self.is_for_another_history() => Err(not_serving("it keeps another history")),
+            // A member may have begun to serve since the call arrived.
+            None if self.lacks_position() => Err(other_history()),
             None => Ok(self.front.authority.clone()),
             Some(_) if self.route.from_member => Err(not_serving("it is starting or stopping")),
             Some(members) => Ok(Authority::Upstream(members)),
@@ -335,6 +354,7 @@ macro_rules! headed {
 }
 
 headed!(
+    pb::WatchResponse,
     pb::CompactionResponse,
     pb::LeaseGrantResponse,
     pb::LeaseRevokeResponse,

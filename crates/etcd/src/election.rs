@@ -1,5 +1,6 @@
 //! The Election service. The leader is whoever is first in a [line](crate::waiting_line).
 
+use futures::StreamExt;
 use prost::Message;
 use tidemark_history::{KeyRange, Record, Revision};
 use tidemark_kv::query::{header, key_value};
@@ -12,12 +13,13 @@ use tidemark_proto::v3electionpb::{
 use tonic::Status;
 
 use crate::access;
-use crate::backend::{Authority, Backend, Upstream};
+use crate::backend::{Authority, Backend};
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Reply, ResponseWriter};
 use crate::pass_on::{ended, ended_by};
 use crate::records::RecordWrites;
+use crate::upstream::Upstream;
 use crate::waiting_line::{self, Candidate, Changes};
 
 /// The piece in which an Observe stream leaves.
@@ -177,11 +179,9 @@ async fn relay_leaders<B: Backend>(
     let opening = call.subscribe_upstream(upstream, request);
     let (mut leaders, _channel) = writer.unless_abandoned(opening).await??;
     loop {
-        let next: Option<LeaderResponse> = writer
-            .unless_abandoned(leaders.message())
-            .await?
-            .map_err(ended_by)?;
-        writer.put(&next.ok_or_else(ended)?).await?;
+        let next = writer.unless_abandoned(leaders.next()).await?;
+        let leader: LeaderResponse = next.ok_or_else(ended)?.map_err(ended_by)?;
+        writer.put(&leader).await?;
         writer.flush().await?;
     }
 }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
+use tidemark_kv::Position;
 use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::acknowledged::Acknowledged;
-use crate::backend::{Authority, Backend, Upstream};
+use crate::backend::{Authority, Backend};
 use crate::budget::Budget;
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
+use crate::upstream::Upstream;
 
 /// The memory for large requests that are being received or served.
 const REQUEST_BUDGET_BYTES: usize = 256 << 20;
@@ -164,6 +166,12 @@ impl<B: Backend> Front<B> {
         }
     }
 
+    /// Whether this server's history contains `position`, as far as it has got.
+    pub fn has_reached(&self, position: Position) -> bool {
+        let timelines = self.backend.timelines(position.identity);
+        timelines.is_some_and(|it| it.reaches(position.timeline, position.revision))
+    }
+
     pub fn header(&self, identity: HistoryId, revision: Revision) -> Option<ResponseHeader> {
         let responder = self.backend.responder();
         Some(ResponseHeader {
@@ -171,6 +179,7 @@ impl<B: Backend> Front<B> {
             member_id: responder.member_id,
             revision: revision.0,
             raft_term: responder.raft_term,
+            timeline: (self.backend.timelines(identity)).map_or(0, |it| it.id_at(revision)),
         })
     }
 

@@ -15,10 +15,11 @@ use tidemark_proto::etcdserverpb::{
 use tonic::Status;
 
 use crate::access;
-use crate::backend::{Authority, Backend, Upstream};
+use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Reply, RequestReader, ResponseWriter};
+use crate::upstream::Upstream;
 
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
@@ -201,9 +202,9 @@ async fn renew<B: Backend>(
                 require_no_secret(call, &**upstream, request.id).await?;
             }
             // Only a server whose history is known to be the cache's may say that a lease has ended.
-            if let Some(server) = upstream.channel_for_renewals()
-                && let Ok(answer @ LeaseKeepAliveResponse { ttl: 1.., .. }) =
-                    call.ask_once(server, call.method.path, request).await
+            let path = call.method.path;
+            if let Some(answer @ LeaseKeepAliveResponse { ttl: 1.., .. }) =
+                call.ask_for_renewal(&**upstream, path, request).await
             {
                 return Ok(answer);
             }
@@ -220,13 +221,11 @@ async fn require_no_secret<B: Backend>(
     id: i64,
 ) -> Result<(), Status> {
     let request = LeaseTimeToLiveRequest { id, keys: true };
-    let answer: LeaseTimeToLiveResponse = if let Some(server) = upstream.channel_for_renewals()
-        && let Ok(answer) = call.ask_once(server, TIME_TO_LIVE, request).await
-    {
-        answer
-    } else {
-        call.ask_upstream(upstream, TIME_TO_LIVE, request).await?
-    };
+    let answer: LeaseTimeToLiveResponse =
+        match call.ask_for_renewal(upstream, TIME_TO_LIVE, request).await {
+            Some(answer) => answer,
+            None => call.ask_upstream(upstream, TIME_TO_LIVE, request).await?,
+        };
     let holds_secret = answer.keys.iter().any(|key| SECRETS.contains(key));
     Ok(access::require(!holds_secret)?)
 }

@@ -35,9 +35,14 @@ impl RevocableBody {
         let mut sending = pin!(sending);
         match tokio::time::timeout(patience, &mut sending).await {
             Ok(outcome) => Some(outcome),
-            Err(_) if self.take().is_some() => None,
+            Err(_) if self.revoke() => None,
             Err(_) => Some(sending.await),
         }
+    }
+
+    /// Whether it was taken back in time. If not, a connection has begun to send it.
+    pub fn revoke(&self) -> bool {
+        self.take().is_some()
     }
 
     fn take(&self) -> Option<Bytes> {

@@ -3,13 +3,17 @@
 use std::str::FromStr;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
+use tidemark_kv::Position;
+use tidemark_net::HOPS;
 use tokio::time::Instant;
 use tonic::Status;
 
-const HOPS: &str = "tidemark-hops";
+use crate::upstream::Expected;
+
 const FROM_MEMBER: &str = "tidemark-from-member";
 const FROM_CACHE: &str = "tidemark-from-cache";
 const HISTORY: &str = "tidemark-member-history";
+const POSITION: &str = "tidemark-position";
 const RUN: &str = "tidemark-run";
 const OTHER_RUN: &str = "tidemark-other-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
@@ -30,8 +34,12 @@ pub struct Route {
     /// The history that such a member keeps, or zero if it does not know yet. Only a member of
     /// that history may take the write.
     pub history: u64,
-    /// The run of the server, or of its cluster, that the last cache trusts. No other may take the call,
-    /// since a proxy can lead one connection to several, unless [`allow_runs`] adds it. Zero says nothing.
+    /// All that the last cache has seen. Only a server whose history contains it may take the call.
+    pub position: Option<Position>,
+    /// It is a serializable read, which a server that lags may answer. The next server is not told.
+    pub may_be_stale: bool,
+    /// In place of a position, the process that the last cache trusts. No other may take the call, since a
+    /// proxy can lead one connection to several. Zero says nothing.
     pub run: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
@@ -51,13 +59,20 @@ impl Route {
                 "tidemark: the caches' upstreams form a cycle",
             ));
         }
+        let position = headers.get(POSITION).map(|value| {
+            let position = value.to_str().ok().and_then(|it| it.parse().ok());
+            position.ok_or_else(|| Status::invalid_argument(format!("{POSITION} is malformed")))
+        });
+        let position = position.transpose()?;
         let is_set = |name| headers.get(name).is_some_and(|value| value == "true");
         Ok(Self {
             needs_leader: is_set(HAS_LEADER),
             from_member: is_set(FROM_MEMBER),
             from_cache: is_set(FROM_CACHE),
             history: number(headers, HISTORY),
-            run: number(headers, RUN),
+            position,
+            may_be_stale: false,
+            run: position.map_or_else(|| number(headers, RUN), |_| 0),
             spares_secrets: is_set(SPARES_SECRETS),
             client: headers
                 .contains_key(CLIENT)
@@ -65,6 +80,21 @@ impl Route {
             hops,
             deadline: None,
         })
+    }
+
+    /// This route, for a server that must have what is `expected`.
+    pub fn expecting(self, expected: Expected) -> Self {
+        let (position, run) = match expected {
+            Expected::Nothing => (self.position, 0),
+            Expected::Run(run) => (None, run),
+            Expected::Position(it) if self.may_be_stale => (Some(it.identity.into()), 0),
+            Expected::Position(position) => (Some(position), 0),
+        };
+        Self {
+            position,
+            run,
+            ..self
+        }
     }
 
     /// Adds this route to a request for the next server.
@@ -77,7 +107,13 @@ impl Route {
             self.client
                 .map(|client| (HeaderName::from_static(CLIENT), client.into())),
         );
-        for (name, id) in [(HISTORY, self.history), (RUN, self.run)] {
+        if let Some(position) = self.position {
+            let value = HeaderValue::try_from(position.to_string());
+            headers.insert(POSITION, value.expect("it is plain text"));
+        }
+        // 0.5.0 ignores a position, but refuses a call that names a run which is not its own.
+        let run = self.position.map_or(self.run, |it| it.timeline);
+        for (name, id) in [(HISTORY, self.history), (RUN, run)] {
             if id != 0 {
                 headers.insert(name, id.into());
             }
@@ -94,14 +130,7 @@ impl Route {
     }
 }
 
-/// Lets the servers of `runs` take a request too.
-pub fn allow_runs(headers: &mut HeaderMap, runs: impl Iterator<Item = u64>) {
-    for run in runs.filter(|&run| run != 0) {
-        headers.append(OTHER_RUN, run.into());
-    }
-}
-
-/// What [`allow_runs`] has added.
+/// Behind a balancer, a cache of 0.5.0 names further runs that may take its call.
 pub fn allowed_runs(headers: &HeaderMap) -> impl Iterator<Item = u64> {
     (headers.get_all(OTHER_RUN).iter()).filter_map(|value| value.to_str().ok()?.parse().ok())
 }

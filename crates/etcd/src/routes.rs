@@ -129,14 +129,10 @@ impl<B: Backend> Front<B> {
                 }
             };
             let reply = async {
-                handler(Call::admit(
-                    front.clone(),
-                    method.clone(),
-                    tally.clone(),
-                    head,
-                    request,
-                )?)
-                .await
+                let call =
+                    Call::admit(front.clone(), method.clone(), tally.clone(), head, request)?;
+                call.check_position().await?;
+                handler(call).await
             };
             reply.await.unwrap_or_else(|status| {
                 method.refusals.inc();

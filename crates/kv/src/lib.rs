@@ -14,12 +14,16 @@ pub mod protobuf;
 pub mod query;
 pub mod replaced;
 pub mod secrets;
+mod store_kind;
+mod timelines;
 pub mod validate;
 
 pub use cost::Cost;
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
 pub use packing::{Packer, directory_of, keep_packed, keep_packed_by};
+pub use store_kind::StoreKind;
+pub use timelines::{Mismatch, Position, Timeline, Timelines};
 
 /// The key that a cache or the store writes when it needs one more revision. It holds no data.
 pub const ADVANCE_KEY: bytes::Bytes = bytes::Bytes::from_static(b"tidemark_advance_key");

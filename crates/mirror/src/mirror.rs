@@ -9,12 +9,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision};
 use tidemark_kube::Catalog;
-use tidemark_net::{Caller, Dialer, WaitingConnection, threads};
-use tidemark_proto::etcdserverpb::ResponseHeader;
+use tidemark_kv::Timelines;
+use tidemark_net::{Dialer, threads};
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tonic::Status;
-use tonic::transport::Channel;
 
 use crate::barrier::Holding;
 use crate::holds::{Hold, Holds};
@@ -210,82 +208,13 @@ impl Mirror {
         self.window_lost.subscribe()
     }
 
-    /// The connection that clients' calls to upstream share. It leads to the member that answered
-    /// the latest probe, which keeps requests out of cycles: a cache answers a probe only after its
-    /// own was answered, so the chain of such members ends at the store.
-    pub fn shared_channel(&self) -> Channel {
-        self.upstream.members.preferred().passing_on()
-    }
-
-    /// How often [`Mirror::redial`] has replaced that connection.
-    pub fn redials(&self) -> u64 {
-        self.upstream.members.preferred().redials()
-    }
-
-    /// Replaces that connection, unless that was done since [`Mirror::redials`] gave `seen`.
-    pub fn redial(&self, seen: u64) {
-        self.upstream.members.preferred().redial(seen);
-    }
-
-    /// The connection of that probe while it lasts, for a tiny call that must not queue behind clients' calls.
-    pub fn probed_channel(&self) -> Option<Channel> {
-        self.upstream.members.preferred().probed_channel()
-    }
-
-    /// The runs at that address that have just proved to have this history, and so may take a call too.
-    pub fn proven_runs(&self) -> Vec<u64> {
-        self.upstream.members.preferred().proven_runs()
-    }
-
-    /// The run of the server behind `channel`, if it proves to have the trusted one's history.
-    pub async fn vouch_for(&self, channel: Channel) -> Option<u64> {
-        let vouching = self.upstream.members.vouch_for(channel).await;
-        (vouching.inspect_err(|why| tracing::debug!("a server gets no calls: {why}"))).ok()
-    }
-
-    /// What a call on [`Mirror::shared_channel`] should name, so that no other server takes it.
-    pub fn trusted_run(&self) -> u64 {
-        self.upstream.members.preferred().trusted_run()
-    }
-
-    /// If that server is etcd, which names no run: a test of whether it has gone since now.
-    pub fn test_for_replacement(&self) -> Option<impl Fn() -> bool + use<>> {
-        self.upstream.members.preferred().test_for_replacement()
-    }
-
-    /// Where to renew leases while that connection leads nowhere, and the run to name there.
-    pub fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
-        self.upstream.members.channel_for_renewals()
-    }
-
-    /// Whether calls go to etcd itself, and so need [`Mirror::check_origin`].
-    pub fn leads_to_etcd(&self) -> bool {
-        self.upstream.members.lead_to_etcd()
-    }
-
-    /// Fails if the answer that has just come on `channel` may be a stray's. A refusal has no `header`.
-    pub async fn check_origin(
-        &self,
-        channel: &Channel,
-        header: Option<ResponseHeader>,
-    ) -> tonic::Result<()> {
-        let checking = match self.leads_to_etcd() {
-            true => self.upstream.members.check_origin(channel, header).await,
-            false => self.upstream.check_identity(header).await,
-        };
-        checking.map_err(|why| {
-            let why = why.root_cause();
-            Status::unavailable(format!("tidemark: lost the upstream server: {why}"))
+    /// The timelines of history `identity`, which are empty if the mirror follows another. `None` if it
+    /// follows one that has none.
+    pub fn timelines(&self, identity: HistoryId) -> Option<Timelines> {
+        let followed = self.upstream.members.followed();
+        followed.read(|timelines| match followed.identity == identity {
+            true => timelines.clone(),
+            false => Timelines::default(),
         })
-    }
-
-    /// A connection to the member of [`Mirror::shared_channel`], for a call that may wait for ever.
-    pub fn waiting_connection(&self, caller: &Caller) -> Arc<WaitingConnection> {
-        self.upstream.members.preferred().waiting_connection(caller)
-    }
-
-    /// A new connection to the member of [`Mirror::shared_channel`].
-    pub fn dedicated_channel(&self) -> Channel {
-        self.upstream.members.preferred().dial()
     }
 }

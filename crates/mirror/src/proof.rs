@@ -1,5 +1,6 @@
 //! Holds reads at the [`Barrier`], and tells the mirror's other parts what the probes have found.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arc_swap::ArcSwap;
@@ -36,7 +37,7 @@ pub struct Proof {
     /// What every request asks of the barrier, kept up under its lock so that they need not take it.
     holding: ArcSwap<Holding>,
     staleness: AtomicU64,
-    probe_wanted: Notify,
+    pub probe_wanted: Arc<Notify>,
     /// The answer to the latest probe.
     probed: watch::Sender<Probed>,
     names_history: AtomicBool,
@@ -59,7 +60,7 @@ impl Proof {
             barrier: Mutex::new(Barrier::new(max_waiting)),
             holding: ArcSwap::from_pointee(Holding::Nothing),
             staleness: AtomicU64::new(0),
-            probe_wanted: Notify::new(),
+            probe_wanted: Arc::default(),
             probed: watch::Sender::default(),
             names_history: false.into(),
             skipped_revision: Mutex::default(),

@@ -33,27 +33,22 @@ pub struct Report {
     pub waiting_reads: usize,
     pub malformed_values: usize,
     pub foreign_values: usize,
-    // A cache from before 0.3.0 does not report these.
-    #[serde(default)]
     pub edge: bool,
-    #[serde(default)]
     pub slices: usize,
-    #[serde(default)]
     pub slice_bytes: usize,
     /// The members of upstream that serve a history which the cache does not follow.
-    #[serde(default)]
     pub strays: Vec<String>,
     /// For each of those whose history an overrule began, how the operator makes the cache follow it.
     #[serde(default)]
     pub choices: BTreeMap<String, String>,
-    /// The URLs of the cluster's members, which the cache turns to when configured ones fail.
+    /// For each member of upstream that the cache refuses, why, and what to do.
     #[serde(default)]
+    pub refused: Vec<String>,
+    /// The URLs of the cluster's members, which the cache turns to when configured ones fail.
     pub members: Vec<String>,
     /// The addresses in `--upstream` whose members have left the cluster.
-    #[serde(default)]
     pub departed: Vec<String>,
     /// Whether those are so many that the cache would find no majority at its next start.
-    #[serde(default)]
     pub cannot_restart: bool,
     /// See [`Mirror::restore_verdict`].
     #[serde(default)]
@@ -109,6 +104,7 @@ impl Report {
                 .filter_map(|it| Some((it.address(), it.choice.lock().clone()?)))
                 .collect(),
             strays: members.strays().map(|it| it.address()).collect(),
+            refused: members.refusals(),
             cannot_restart: 2 * departed.len() >= members.count(),
             departed,
             revisions: mirror.restore_verdict(),

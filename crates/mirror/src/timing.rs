@@ -24,8 +24,6 @@ pub const HEDGE_DELAY: Duration = Duration::from_millis(50);
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the servers that were trusted get to vouch for an unknown one, before it is compared.
 pub const VOUCH_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a server that gets no probes takes clients' calls, before it must prove itself again.
-pub const VOUCH_LIFETIME: Duration = Duration::from_millis(500);
 /// How often the watch that goes with a connection to etcd is used, so that no proxy ends it as idle.
 pub const SENTINEL_KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// How long an unknown server may take at first for one step of a comparison.

@@ -56,6 +56,18 @@ pub enum Command {
     /// Begins or ends refusing every change to the keys, and to which leases exist. Members before
     /// version 2 cannot read it.
     ReadOnly(bool),
+    /// Begins the timeline with this id. It lasts until the next, or until a command of another term.
+    BeginTimeline(u64),
+}
+
+/// The message of [`Command::Trim`] and of [`Command::BeginTimeline`]. To 0.5.0 the second is a trim
+/// that frees nothing, so a leader can log it without knowing every member's release.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct TrimOrTimeline {
+    #[prost(int64, tag = "1")]
+    through: i64,
+    #[prost(fixed64, tag = "2")]
+    timeline: u64,
 }
 
 /// The puts of a transaction for which its proposer has found that no reader needs to know what they
@@ -139,6 +151,13 @@ impl Command {
             Self::Expire(expiry) => frame(EXPIRE, expiry),
             Self::Raise(revision) => frame(RAISE, &revision.0),
             Self::ReadOnly(is_read_only) => frame(READ_ONLY, is_read_only),
+            &Self::BeginTimeline(timeline) => frame(
+                TRIM,
+                &TrimOrTimeline {
+                    through: 0,
+                    timeline,
+                },
+            ),
         }
     }
 
@@ -152,7 +171,11 @@ impl Command {
             | Self::Revoke(_)
             | Self::GuardedRevoke(_)
             | Self::Expire(_) => true,
-            Self::Compact(_) | Self::Trim(_) | Self::Raise(_) | Self::ReadOnly(_) => false,
+            Self::Compact(_)
+            | Self::Trim(_)
+            | Self::Raise(_)
+            | Self::ReadOnly(_)
+            | Self::BeginTimeline(_) => false,
         }
     }
 
@@ -202,7 +225,13 @@ impl Command {
                 }
             }
             COMPACT => Self::Compact(Revision(Message::decode(message)?)),
-            TRIM => Self::Trim(Revision(Message::decode(message)?)),
+            TRIM => match Message::decode(message)? {
+                TrimOrTimeline {
+                    through,
+                    timeline: 0,
+                } => Self::Trim(Revision(through)),
+                TrimOrTimeline { timeline, .. } => Self::BeginTimeline(timeline),
+            },
             GRANT => Self::Grant(Message::decode(message)?),
             RENEW => Self::Renew(Message::decode(message)?),
             REVOKE => Self::Revoke(Message::decode(message)?),

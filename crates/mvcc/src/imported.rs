@@ -20,6 +20,8 @@ impl State {
         Some(Self {
             leases: Leases::restore(leases.collect(), ttls.len() as u64, records)?,
             is_read_only: false,
+            timelines: Default::default(),
+            timeline_term: None,
             compacted: head.revision,
             view: History::new(HistoryId(0), head, ()).draft().clone(),
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
-use tidemark_kv::{Error, TxnOutcome};
+use tidemark_kv::{Error, Timelines, TxnOutcome};
 
 use crate::{Command, Expiry, Lease, LeaseId, Leases, Vouched, snapshot};
 
@@ -44,6 +44,9 @@ pub struct State {
     pub leases: Leases,
     /// See [`Command::ReadOnly`].
     pub is_read_only: bool,
+    /// The latest timelines. A member that has been upgraded from 0.5.0 may list fewer than the others.
+    pub timelines: Timelines,
+    pub(crate) timeline_term: Option<u64>,
     pub(crate) compacted: Revision,
 }
 
@@ -76,6 +79,10 @@ pub struct Machine {
     /// watch may still start at it.
     pub(crate) compacted: Revision,
     is_read_only: bool,
+    /// While the newest goes on, its end is brought up to date only when it is needed.
+    timelines: Timelines,
+    /// The term in which the newest began, until a command of another term has ended it.
+    timeline_term: Option<u64>,
     published: Published,
 }
 
@@ -90,6 +97,8 @@ impl Default for Machine {
             view: history.draft().clone(),
             leases: Leases::default(),
             is_read_only: false,
+            timelines: Timelines::default(),
+            timeline_term: None,
             compacted: NEVER_COMPACTED,
         };
         let published = Published {
@@ -102,6 +111,8 @@ impl Default for Machine {
             leases: Leases::default(),
             compacted: NEVER_COMPACTED,
             is_read_only: false,
+            timelines: Timelines::default(),
+            timeline_term: None,
             published,
         };
         machine.publish();
@@ -121,12 +132,18 @@ impl Machine {
             view: self.history.draft().clone(),
             leases: self.leases.clone(),
             is_read_only: self.is_read_only,
+            timelines: self.timelines(),
+            timeline_term: self.timeline_term,
             compacted: self.compacted,
         }
     }
 
     /// Applies a command that entered the log in `term`. One that fails changes nothing.
     pub fn apply(&mut self, command: Command, term: u64) -> Result<Outcome, Error> {
+        // After a rollback, that term's revisions may be ones that this timeline has made before.
+        if self.timeline_term.is_some_and(|own| own != term) {
+            (self.timelines, self.timeline_term) = (self.timelines(), None);
+        }
         if self.is_read_only && command.is_write() {
             return Err(Error::ReadOnly);
         }
@@ -158,6 +175,10 @@ impl Machine {
             Command::Trim(through) => self.history.trim(through.min(self.compacted - 1)),
             Command::Raise(to) => self.raise(to.max(revision + 1))?,
             Command::ReadOnly(is_read_only) => self.is_read_only = is_read_only,
+            Command::BeginTimeline(id) => {
+                (self.timelines, self.timeline_term) = (self.timelines(), Some(term));
+                self.timelines.begin(id, revision);
+            }
         }
         Ok(Outcome::Done(self.revision()))
     }
@@ -169,6 +190,7 @@ impl Machine {
             compacted <= revision,
             "revision {compacted} is compacted, but the head is {revision}"
         );
+        // This comes first, so that whoever reads a view then finds the timelines that reach it.
         self.published.state.store(Arc::new(self.state()));
         match self.outgoing.take() {
             Some(followed) => {
@@ -206,12 +228,21 @@ impl Machine {
         self.leases = restored.leases;
         self.compacted = restored.compacted;
         self.is_read_only = restored.is_read_only;
+        (self.timelines, self.timeline_term) = (restored.timelines, restored.timeline_term);
         self.switch_to(restored.history);
         Ok(())
     }
 
     pub(crate) fn revision(&self) -> Revision {
         self.history.draft().revision()
+    }
+
+    fn timelines(&self) -> Timelines {
+        let mut timelines = self.timelines.clone();
+        if self.timeline_term.is_some() {
+            timelines.extend_to(self.revision());
+        }
+        timelines
     }
 
     /// Writes a version or a tombstone, and returns the version that it replaced.

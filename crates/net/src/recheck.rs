@@ -6,7 +6,7 @@ use http::Request;
 use rustls::pki_types::UnixTime;
 
 use crate::server::FromFn;
-use crate::{Peer, Responding, Service};
+use crate::{HOPS, Peer, Responding, Service, not_serving};
 
 impl Peer {
     /// Whether a new handshake would succeed. If not, the connection begins to close. A stream that
@@ -30,7 +30,12 @@ pub(crate) fn while_trusted(service: impl Service) -> impl Service {
         if peer.confirm_trust() {
             return service.respond(request);
         }
-        // In HTTP/2, this tells a client that even a write is safe to repeat.
+        // Tidemark's processes take no reset for proof that nothing has happened.
+        if request.headers().contains_key(HOPS) {
+            let refusal = not_serving("the caller has to show its certificate again");
+            return Box::pin(ready(Ok(refusal.into_http())));
+        }
+        // In HTTP/2, this tells any other client that even a write is safe to repeat.
         let refusal = h2::Error::from(h2::Reason::REFUSED_STREAM);
         Box::pin(ready(Err(refusal.into())))
     })

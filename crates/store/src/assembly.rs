@@ -8,6 +8,7 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_consensus::{Config, Disk, Fatal, Node};
 use tidemark_etcd::Error;
+use tidemark_mvcc::Command;
 use tidemark_net::{Caller, Dialer, Peer, monitoring};
 use tidemark_proto::tidemark::v1::departure_server::DepartureServer;
 use tidemark_proto::tidemark::v1::lone_store_server::LoneStoreServer;
@@ -21,7 +22,7 @@ use crate::replica::Replica;
 use crate::retirement::Retirement;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
-use crate::{discarded_revisions, expiry, metrics, retention, wrong_state};
+use crate::{discarded_revisions, expiry, metrics, retention, timeline, wrong_state};
 
 /// How much a store keeps. Give every member the same: the leader's history limits are the ones
 /// in force, and each member applies its own quota to the writes that it takes.
@@ -41,12 +42,13 @@ pub struct Limits {
 /// The routes expect a [`tidemark_net::Peer`] in each request. Keep serving them until the future
 /// completes: after `shutdown` a leader first hands over to another member.
 pub fn assemble(
-    config: Config,
+    mut config: Config,
     limits: Limits,
     disk: Arc<dyn Disk>,
     dialer: Dialer,
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
+    config.term_command = Some(|id| Command::BeginTimeline(id).encode());
     let replica = Replica::default();
     let published = replica.machine.published();
     let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());
@@ -111,6 +113,7 @@ pub fn assemble(
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},
             never = discarded_revisions::skip(&member) => match never {},
+            never = timeline::keep_named(&member, seed) => match never {},
             never = packing => match never {},
             never = retention::run(member.clone(), limits) => match never {},
         };

@@ -1,9 +1,9 @@
 //! This member's connections to the etcd API of the others.
 
 use std::collections::BTreeMap;
+use std::error::Error as _;
 
 use parking_lot::Mutex;
-use tidemark_etcd::never_arrived;
 use tidemark_net::Dialer;
 use tonic::Status;
 use tonic::transport::Channel;
@@ -31,8 +31,8 @@ impl Channels {
         shared.get(url).cloned()
     }
 
-    /// Makes `call`, and once more on a new connection if it never arrived. A connection that has
-    /// outlasted this member's certificate refuses its next call.
+    /// Makes a `call` that is safe to repeat, and once more on a new connection if the first fails. One
+    /// that has outlasted this member's certificate refuses its next call.
     pub async fn ask<A, F: Future<Output = Result<A, Status>>>(
         &self,
         url: &str,
@@ -41,7 +41,7 @@ impl Channels {
         let unfit = || Status::unavailable(format!("this member may not dial {url}"));
         let channel = || self.to(url).ok_or_else(unfit);
         match call(channel()?).await {
-            Err(failure) if never_arrived(&failure) => {
+            Err(failure) if failure.source().is_some() => {
                 self.shared.lock().remove(url);
                 call(channel()?).await
             }

@@ -22,6 +22,7 @@ mod retention;
 mod retirement;
 mod service;
 mod substitutes;
+mod timeline;
 mod values;
 mod wrong_state;
 

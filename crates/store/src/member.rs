@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_consensus::{self as consensus, ChangeError, Node, Patience, Phase};
-use tidemark_etcd::{Error, not_serving};
+use tidemark_etcd::Error;
 use tidemark_history::Origin;
 use tidemark_mvcc::{Command, Published};
+use tidemark_net::{not_serving, not_taken};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::Status;
@@ -148,7 +149,7 @@ impl Member {
 
     fn refusal(&self, error: consensus::Error) -> Status {
         match error {
-            consensus::Error::NoLeader => Error::NoLeader.into(),
+            consensus::Error::NoLeader => not_taken(Error::NoLeader),
             consensus::Error::Overloaded => Error::TooManyRequests.into(),
             consensus::Error::TooLarge => Error::RequestTooLarge.into(),
             consensus::Error::Stopped => Error::Stopped.into(),

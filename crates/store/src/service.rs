@@ -14,10 +14,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Patience, Phase};
 use tidemark_etcd::{Authority, Backend, Error, Responder, StopDelay, Store, Upstream};
-use tidemark_history::{Reader, Revision, View};
-use tidemark_kv::TxnOutcome;
+use tidemark_history::{HistoryId, Reader, Revision, View};
 use tidemark_kv::query::header;
 use tidemark_kv::secrets::SECRETS_PREFIX;
+use tidemark_kv::{Timelines, TxnOutcome};
 use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
 use tidemark_net::parse_url;
 use tidemark_proto::etcdserverpb as pb;
@@ -143,8 +143,12 @@ impl Backend for Service {
         self.0.run_id
     }
 
-    fn cluster_uptime_id(&self) -> u64 {
-        self.0.member.status.borrow().cluster_uptime_id
+    fn timelines(&self, identity: HistoryId) -> Option<Timelines> {
+        let state = self.0.member.published.state();
+        Some(match state.view.identity == identity {
+            true => state.timelines.clone(),
+            false => Timelines::default(),
+        })
     }
 
     fn predecessors(&self) -> BTreeMap<u64, u64> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidemark_consensus as consensus;
-use tidemark_etcd::Upstream;
+use tidemark_etcd::{Lane, Target, Upstream};
+use tidemark_kv::StoreKind;
 use tidemark_net::Dialer;
 use tonic::transport::Channel;
 
@@ -64,8 +65,16 @@ impl Search {
 
 #[async_trait]
 impl Upstream for Search {
-    fn channel(&self) -> Channel {
-        self.member().1.clone()
+    fn store_kind(&self) -> StoreKind {
+        StoreKind::Tidemark
+    }
+
+    fn target(&self, lane: Lane<'_>) -> Option<Target> {
+        match lane {
+            Lane::Shared | Lane::Waiting(_) => Some(self.member().1.clone().into()),
+            Lane::Dedicated => Some(self.dedicated_channel().into()),
+            Lane::Probes | Lane::Renewals => None,
+        }
     }
 
     fn dedicated_channel(&self) -> Channel {

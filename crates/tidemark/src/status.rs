@@ -364,7 +364,11 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
         report.collections_refused.clone(),
         report.collections_differ.clone(),
     ];
-    let strays = report.strays.iter().map(stray);
+    let strays = report
+        .strays
+        .iter()
+        .map(stray)
+        .chain(report.refused.clone());
     strays.chain(others.into_iter().flatten()).collect()
 }
 

@@ -11,7 +11,6 @@ use tidemark_kube::own_keys;
 use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_mirror::{Mirror, Need};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{Compare, PutRequest, RequestOp, TxnRequest};
 use tokio::sync::Notify;
@@ -107,7 +106,7 @@ async fn get_past(mirror: &Mirror, revision: Revision) -> anyhow::Result<()> {
         success: vec![RequestOp { request: Some(put) }],
         failure: Vec::new(),
     };
-    KvClient::new(mirror.shared_channel()).txn(write).await?;
+    mirror.txn(write).await?;
     // A mirror hears of a write outside its keys only when it asks.
     mirror.fresh_view(Need::Changes).await?;
     Ok(())

@@ -4,7 +4,6 @@
 //! member adds no delay. Each submodule adds one concern to [`Engine`].
 
 mod cached_log;
-mod cluster_uptime;
 mod comparison;
 mod election;
 mod generations;
@@ -38,7 +37,6 @@ use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
 use self::cached_log::CachedLog;
-use self::cluster_uptime::ClusterUptime;
 use self::comparison::Comparison;
 use self::election::Election;
 use self::generations::Generations;
@@ -151,7 +149,6 @@ pub struct Engine<R: Send + 'static> {
     incarnation: u64,
     /// The tick at which this incarnation began.
     incarnated_at: u64,
-    cluster_uptime: ClusterUptime,
     generations: Generations,
     /// The number of ticks so far. However long this process stalls, that counts as one tick, so it
     /// does not mistake its own stall for silence from a peer.
@@ -238,7 +235,6 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation: random_id(&mut random),
             incarnated_at: 0,
-            cluster_uptime: ClusterUptime::default(),
             generations: Generations::default(),
             now: 0,
             raft: raft.expect("the settings are valid"),
@@ -421,7 +417,6 @@ impl<R: Send + 'static> Engine<R> {
         self.flush_proposals();
         self.replicate();
         self.update_readiness();
-        self.join_cluster_uptime();
         if std::mem::take(&mut self.reports_due) {
             self.send_reports();
         }
@@ -476,7 +471,6 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.status.send_modify(|status| {
             status.id = self.id;
             status.history = self.membership.history;
-            status.cluster_uptime_id = self.cluster_uptime.id;
             status.predecessors = self.membership.superseded.clone();
             let members = self.membership.members.iter();
             status.members = Vec::from_iter(members.map(|member| Member {

@@ -288,7 +288,6 @@ impl<R: Send + 'static> Engine<R> {
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
             disputes: Some(self.disputes.clone()),
-            cluster_uptime_id: Some(self.cluster_uptime.id),
             receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
                 (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
             })),
@@ -440,7 +439,6 @@ impl<R: Send + 'static> Engine<R> {
             peer.objection = None;
         }
         peer.report = Some(report.clone());
-        self.cluster_uptime.note(&report);
         if is_compatible {
             self.note_versions(membership.members.iter().map(|it| it.id), lowest_version);
         }

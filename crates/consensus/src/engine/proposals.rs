@@ -18,6 +18,7 @@ use super::rounds::Rounds;
 use super::{Engine, Readiness};
 use crate::applier::Replier;
 use crate::config::ELECTION_TICKS;
+use crate::membership::random_id;
 use crate::wire::{Entry, frame};
 use crate::{Error, Patience, commands};
 
@@ -57,6 +58,8 @@ pub struct Proposals<R> {
     /// On the leader: entries to append, which wait for the next round.
     offered: VecDeque<Offered>,
     rounds: Rounds,
+    /// The last term in which this member has logged its [`Config::term_command`](crate::Config::term_command).
+    opened_term: u64,
 }
 
 struct Offered {
@@ -75,6 +78,7 @@ impl<R> Default for Proposals<R> {
             wake_at: None,
             offered: VecDeque::new(),
             rounds: Rounds::default(),
+            opened_term: 0,
         }
     }
 }
@@ -168,6 +172,13 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn append_offered(&mut self) {
+        let term = self.raft.term;
+        if let Some(command) = self.shared.config.term_command
+            && std::mem::replace(&mut self.proposals.opened_term, term) != term
+        {
+            let command = command(random_id(&mut self.random));
+            self.append(Entry::with_commands(0, 0, vec![command]));
+        }
         let Proposals {
             offered, rounds, ..
         } = &mut self.proposals;

@@ -30,11 +30,11 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
             run_id: call.front.backend.run_id(),
             ..ProbeResponse::default()
         },
-        None => own_answer(&call.front, Some((&keys, Revision(request.known)))).await?,
+        None => own_answer(&call.front, &request, Some(&keys)).await?,
         // The caller has to learn of this cache's histories, so the answer is still its own. Upstream
         // only adds since when the keys have been quiet.
         Some(upstream) => {
-            let mut answer = own_answer(&call.front, None).await?;
+            let mut answer = own_answer(&call.front, &request, None).await?;
             let asking = call.ask_upstream(&*upstream, call.method.path, request);
             match asking.await {
                 Ok(ProbeResponse {
@@ -56,15 +56,17 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     call.reply(answer).await
 }
 
-/// `held` is the range and the caller's revision, if this server holds those keys.
+/// `held` is the request's range, if this server holds those keys.
 async fn own_answer<B: Backend>(
     front: &Front<B>,
-    held: Option<(&KeyRange, Revision)>,
+    request: &ProbeRequest,
+    held: Option<&KeyRange>,
 ) -> Result<ProbeResponse, Status> {
     // Only the window is read, so a cache that is starting can answer.
     front.backend.barrier_for_watches().await?;
     let view = front.view();
-    let quiet = held.map(|(keys, known)| quiet_after(&view, keys, known));
+    let quiet = held.map(|keys| quiet_after(&view, keys, Revision(request.known)));
+    let timelines = front.backend.timelines(view.identity);
     let predecessors = front.backend.predecessors();
     Ok(ProbeResponse {
         header: front.header(view.identity, view.revision()),
@@ -73,7 +75,8 @@ async fn own_answer<B: Backend>(
         names_history: front.backend.names_history(),
         era: front.backend.era(),
         run_id: front.backend.run_id(),
-        cluster_uptime_id: front.backend.cluster_uptime_id(),
+        has_timelines: timelines.is_some(),
+        timelines: timelines.map_or(Vec::new(), |it| it.since(request.timeline)),
         predecessors: predecessors.keys().copied().collect(),
         discarded_in: predecessors
             .into_iter()

@@ -23,13 +23,14 @@ use tonic::Status;
 use super::read::{
     SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_after_turn, upstream_for_read,
 };
-use crate::backend::{Backend, Upstream};
+use crate::backend::Backend;
 use crate::budget::Claim;
 use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::old_revisions::Origin;
+use crate::upstream::Upstream;
 
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;

@@ -17,12 +17,13 @@ use tonic::Status;
 use super::{send, write};
 use crate::access::Footprint;
 use crate::acknowledged;
-use crate::backend::{Authority, Backend, Upstream};
+use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
 use crate::old_revisions::Origin;
+use crate::upstream::{Lane, Upstream};
 
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 pub const SMALL_KEYS: usize = 2048;
@@ -45,6 +46,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
             .await?;
         if request.serializable {
             call.must_include = call.front.acknowledged.latest(call.front.backend.era());
+            call.route.may_be_stale = true;
             let reply = pass_on_range(&call, &*upstream, request.clone(), &keys).await;
             if !must_ask_again(&mut call, &reply) {
                 return reply;
@@ -85,10 +87,12 @@ async fn pass_on_range<B: Backend>(
     keys: &KeyRange,
 ) -> Reply {
     if let Some(key) = keys.single_key() {
-        let shortcut = upstream.shortcut_for(key);
-        let framed = call
-            .ask_upstream_framed(shortcut.as_deref().unwrap_or(upstream), request.clone())
-            .await?;
+        let shortcut = call.front.backend.shortcut_for(key);
+        let lane = match shortcut {
+            Some(_) => Lane::Probes,
+            None => Lane::Shared,
+        };
+        let framed = (call.exchange(upstream, lane, call.method.path, request.clone())).await?;
         // If there is no memory for the answer, it is dropped and fetched again as a large
         // read, which holds nothing while it waits.
         if let Some(reply) = call.try_reply(framed.len(), || framed) {
@@ -101,6 +105,7 @@ async fn pass_on_range<B: Backend>(
 /// Whether a serializable read has reached a server that may lack a write which this one has
 /// acknowledged. It is then passed on again as a linearizable one.
 fn must_ask_again<B: Backend>(call: &mut Call<B>, reply: &Reply) -> bool {
+    call.route.may_be_stale = false;
     call.must_include.take().is_some() && reply.as_ref().is_err_and(acknowledged::is_due_to_lag)
 }
 
@@ -130,6 +135,7 @@ pub async fn txn<B: Backend>(
         }
         if is_serializable(&request) {
             call.must_include = call.front.acknowledged.latest(call.front.backend.era());
+            call.route.may_be_stale = true;
             let reply = write::pass_on(call, &*upstream, request.clone(), &footprint).await;
             if !must_ask_again(call, &reply) {
                 return reply;

@@ -13,11 +13,12 @@ use tidemark_proto::etcdserverpb::{
 
 use super::send;
 use crate::access::Footprint;
-use crate::backend::{Authority, Backend, Upstream};
+use crate::backend::{Authority, Backend};
 use crate::budget::Claim;
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
 use crate::old_revisions::Origin;
+use crate::upstream::Upstream;
 use crate::{access, bulk, waiting_line};
 
 /// An answer of up to this many values is small enough to be held whole.

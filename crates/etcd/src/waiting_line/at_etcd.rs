@@ -26,9 +26,10 @@ use tonic::transport::Channel;
 
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
 use super::{TXN, branch, may_have_been_committed, written_at};
-use crate::backend::{Backend, Upstream};
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::route::Route;
+use crate::upstream::{Lane, Upstream};
 
 const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
 /// Enough to outlast the loss of one member, and of the connection to the next.
@@ -97,11 +98,11 @@ impl<B: Backend> AtEtcd<B> {
 
     /// Completes at the first event of `keys` after `revision`, or a while after the watch has failed.
     async fn watch(&self, keys: Vec<Bytes>, revision: i64) {
-        let connection = self.upstream.waiting_connection(&self.call.peer.caller);
-        let channel =
-            (connection.as_ref()).map_or_else(|| self.upstream.channel(), |it| it.channel.clone());
-        if first_event(channel, keys, revision).await.is_err() {
-            connection.inspect(|connection| connection.retire());
+        let Some(target) = self.upstream.target(Lane::Waiting(&self.call.peer.caller)) else {
+            return sleep(PAUSE_AFTER_WATCH).await;
+        };
+        if first_event(target.channel, keys, revision).await.is_err() {
+            target.waiting.inspect(|connection| connection.retire());
             sleep(PAUSE_AFTER_WATCH).await;
         }
     }

@@ -88,7 +88,7 @@ fn may_have_been_committed(failure: &Status) -> bool {
     matches!(
         failure.code(),
         Unavailable | Cancelled | DeadlineExceeded | Unknown | Internal
-    ) && !Error::NoLeader.is(failure)
+    ) && !tidemark_net::was_not_taken(failure)
 }
 
 /// What follows `NAME/` in the key of a caller with this lease.

@@ -12,9 +12,10 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, RequestOp, TxnRequest, TxnResponse};
 
 use super::{TXN, created_at, key_suffix};
-use crate::backend::{Backend, Upstream};
+use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::Reply;
+use crate::upstream::Upstream;
 
 /// If `request` joins a line, puts a write of its key first in its failure branch, and returns true.
 pub fn write_key_if_taken_over(request: &mut TxnRequest) -> bool {

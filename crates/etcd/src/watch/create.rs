@@ -17,8 +17,9 @@ use super::sharing::Shape;
 use super::source::{Local, Source};
 use super::stream::{NO_WATCH, Watch, WatchStream};
 use crate::access;
-use crate::backend::{Backend, Upstream};
+use crate::backend::Backend;
 use crate::call::Call;
+use crate::upstream::Upstream;
 
 /// The most watches on one stream. A progress request has to visit them all.
 const MAX_WATCHES: usize = 100_000;

@@ -9,11 +9,11 @@ use tidemark_history::{Cursor, KeyRange, Revision, Topic};
 use tidemark_kv::Error;
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::RangeRequest;
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tokio::sync::Mutex;
 
 use crate::backend::{Authority, Backend};
 use crate::front::{Front, HistoryKey};
+use crate::upstream::Lane;
 
 pub struct OldStarts<B: Backend> {
     front: Arc<Front<B>>,
@@ -140,10 +140,12 @@ impl<B: Backend> OldStarts<B> {
                 count_only: true,
                 ..RangeRequest::default()
             };
-            match KvClient::new(upstream.channel()).range(request).await {
-                Ok(answer)
-                    if answer.get_ref().header.unwrap_or_default().cluster_id == history.0 =>
-                {
+            match upstream
+                .range(Lane::Shared, request)
+                .await
+                .map_err(tonic::Status::from)
+            {
+                Ok(answer) if answer.header.unwrap_or_default().cluster_id == history.0 => {
                     known.lowest_served = Some(revision);
                 }
                 Err(status) if status.code() == tonic::Code::Unavailable => {

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::Error;
 use tidemark_net::Descriptor;
@@ -18,8 +19,8 @@ use tidemark_proto::etcdserverpb::{
 use tidemark_proto::mvccpb::Event;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
+use tonic::Status;
 use tonic::transport::Channel;
-use tonic::{Status, Streaming};
 
 use super::ending::Ending;
 use super::events::Change;
@@ -40,7 +41,7 @@ pub struct Relay {
     /// Without a handle, the connection would stop the pings that notice a frozen server.
     _channel: RelayChannel,
     requests: mpsc::Sender<WatchRequest>,
-    responses: Streaming<WatchResponse>,
+    responses: BoxStream<'static, Result<WatchResponse, Status>>,
     identity: HistoryId,
     wants_previous: bool,
     /// The rest of the last response, in whole revisions.
@@ -73,13 +74,13 @@ impl Relay {
         let (requests, mut queued) = mpsc::channel(1);
         let onward = futures::stream::iter([create])
             .chain(futures::stream::poll_fn(move |cx| queued.poll_recv(cx)));
-        let mut responses: Streaming<WatchResponse> =
-            call.stream_upstream(channel.0.clone(), onward).await?;
+        let mut responses =
+            (call.stream_upstream::<_, WatchResponse>(channel.0.clone(), onward)).await?;
         let created = responses
-            .message()
+            .next()
             .await
-            .map_err(ended_by)?
-            .ok_or_else(ended)?;
+            .ok_or_else(ended)?
+            .map_err(ended_by)?;
         let header = created.header.unwrap_or_default();
         let relay = Self {
             _channel: channel,

@@ -1,6 +1,7 @@
 //! The front end over a scripted backend and a paused clock, for what takes minutes or needs an
 //! exact order of events.
 
+mod outcomes;
 mod reads;
 mod slices;
 mod watches;
@@ -105,11 +106,14 @@ struct NeverAsked;
 
 #[async_trait]
 impl Upstream for NeverAsked {
-    fn channel(&self) -> Channel {
-        panic!("a read fell through")
+    fn store_kind(&self) -> tidemark_kv::StoreKind {
+        tidemark_kv::StoreKind::Tidemark
+    }
+    fn target(&self, _: tidemark_etcd::Lane<'_>) -> Option<tidemark_etcd::Target> {
+        Some(self.dedicated_channel().into())
     }
     fn dedicated_channel(&self) -> Channel {
-        self.channel()
+        panic!("a read fell through")
     }
     async fn find_another(&self) {}
 }

@@ -10,7 +10,6 @@ use futures::stream::FuturesUnordered;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kube::own_keys::{listing_key, normal_prefix, record_key};
 use tidemark_kube::{Catalog, CollectionsRecord};
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -20,7 +19,6 @@ use super::{Definitions, NotRecorded, Own, ReadKeys, Standing, Stored};
 use crate::change::Change;
 use crate::proof::Prefix;
 use crate::timing::RETRY_PAUSE;
-use crate::upstream::revision_in;
 use crate::{Mirror, Need, Settings};
 
 /// A read that takes longer is sent again beside it, since the probes may have left a frozen member.
@@ -279,7 +277,7 @@ impl Keeper {
                 stored.create(&store, &defaults).await?
             }
         };
-        KvClient::new(mirror.shared_channel()).txn(write).await?;
+        mirror.txn(write).await.map_err(Status::from)?;
         Ok(())
     }
 }
@@ -332,13 +330,10 @@ struct Probed<'a> {
 
 impl ReadKeys for Probed<'_> {
     async fn range(&self, request: RangeRequest) -> Result<RangeResponse, Status> {
-        let channel = self.mirror.probed_channel();
-        let channel = channel.ok_or_else(|| Status::unavailable("no member answers"))?;
-        let answer = KvClient::new(channel.clone()).range(request).await?;
-        let answer = answer.into_inner();
-        revision_in(answer.header.as_ref(), self.identity)
-            .map_err(|why| Status::unavailable(why.to_string()))?;
-        self.mirror.check_origin(&channel, answer.header).await?;
-        Ok(answer)
+        let answer = self.mirror.range_beside_probes(request).await?;
+        match answer.header.unwrap_or_default().cluster_id == self.identity.0 {
+            true => Ok(answer),
+            false => Err(Status::unavailable("the store's history was replaced")),
+        }
     }
 }

@@ -115,11 +115,6 @@ impl SliceHistory {
             && want.after.is_none_or(|after| own.floor <= after)
     }
 
-    /// Its state as of its last read. It is empty unless one was asked for.
-    pub fn state(&self) -> Snapshot {
-        self.history.lock().draft().head.clone()
-    }
-
     /// Drops its events up to `floor`.
     pub fn trim(&self, floor: Revision) {
         let mut history = self.history.lock();

@@ -19,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 pub use self::contents::{Delivered, Lease, Membership, SliceHistory};
 pub use self::cut::{max_bytes, name_bytes, slice_of};
 pub use self::streams::{Decline, SliceStream, Sources, fetch_slices};
-pub use self::table::{Ask, Held, Route, Table};
+pub use self::table::{Ask, Route, Table};
 use crate::index::Index;
 
 /// What a reader needs of its slice.

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::{Lease, Membership, Outcome, Refusal, SliceHistory, Want, cut};
 use crate::barrier::Probed;
-use crate::index::{Index, Snapshot, View};
+use crate::index::{Index, View};
 use crate::ticks::Ticks;
 use crate::timing::SLICE_REVIEW;
 
@@ -45,14 +45,6 @@ pub struct Ask {
     /// Whether to fetch the events of the latest revision, although no reader has asked for them.
     /// A list can be resumed from only if those are known.
     pub with_latest: bool,
-}
-
-/// A slice that an edge follows.
-pub struct Held {
-    pub slice: Arc<Slice>,
-    /// See [`Membership::since`].
-    pub since: Revision,
-    pub state: Option<Snapshot>,
 }
 
 /// Which streams take an ask.
@@ -371,19 +363,6 @@ impl Table {
             Some((membership.id, slice.clone()))
         };
         slices.filter_map(followed).collect()
-    }
-
-    /// The followed slices, and the most that one of them can hold.
-    pub fn held(&self) -> (Vec<Held>, usize) {
-        let held = self.reviews.iter().filter_map(|(_, _, slice)| {
-            let entry = &self.entries[slice];
-            Some(Held {
-                slice: slice.clone(),
-                since: entry.membership.as_ref()?.since,
-                state: entry.contents[1].as_ref().map(|it| it.state()),
-            })
-        });
-        (held.collect(), self.max_bytes.saturating_mul(2))
     }
 
     /// Has every state and past fetched again when it is next read. The feed goes on with its slices.

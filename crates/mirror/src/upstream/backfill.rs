@@ -196,7 +196,7 @@ async fn check(
     if is_etcd && wanted < oldest {
         return Err(oldest);
     }
-    let (identity, mut patience) = (start.identity, Patience::new(BULK_SILENCE));
+    let mut patience = Patience::new(BULK_SILENCE);
     let key = KeyRange::key(&absent_key(upstream.keys()));
     let asking = async {
         // The answer is tiny, and a new connection would keep every controller waiting.
@@ -219,7 +219,7 @@ async fn check(
         }
         let options = WatchOptions {
             keys: key,
-            identity,
+            followed: upstream.members.followed_from(start),
             with_previous: false,
             is_etcd,
         };
@@ -380,7 +380,7 @@ impl Segment {
         let channel = source.channel().await?;
         let options = WatchOptions {
             keys: upstream.keys().clone(),
-            identity: source.start.identity,
+            followed: source.followed.clone(),
             with_previous: true,
             is_etcd: upstream.is_etcd(source.member()),
         };

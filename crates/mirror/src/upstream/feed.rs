@@ -217,7 +217,7 @@ impl Feed<'_> {
             if !upstream.settings.edge {
                 let options = WatchOptions {
                     keys: upstream.keys().clone(),
-                    identity: start.identity,
+                    followed: upstream.members.followed_from(start),
                     with_previous,
                     is_etcd: upstream.is_etcd(self.member),
                 };

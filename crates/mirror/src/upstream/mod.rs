@@ -14,13 +14,14 @@ mod refill;
 mod replaced;
 mod retry;
 mod source;
+mod targets;
 mod unsuitable;
 mod watch;
 
 pub use backfill::{Backfill, Found, Past};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
-pub use members::{Answer, Members, Server, ServerId};
+pub use members::{Answer, Followed, Members, Server, ServerId};
 pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
@@ -29,13 +30,11 @@ pub use retry::{Failures, Patience};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
+use tidemark_history::{KeyRange, Reader};
 use tidemark_kube::Catalog;
 use tidemark_net::Dialer;
-use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::time::Instant;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -72,9 +71,11 @@ impl Upstream {
         dialer: Dialer,
         home: usize,
     ) -> anyhow::Result<Self> {
+        let proof = Proof::new(settings.max_waiting_reads);
+        let followed = Followed::nothing(proof.probe_wanted.clone());
         Ok(Self {
-            members: Members::new(&settings, history.clone(), slices, dialer, home)?,
-            proof: Proof::new(settings.max_waiting_reads),
+            members: Members::new(&settings, history.clone(), slices, dialer, home, followed)?,
+            proof,
             restores: Restores::default(),
             definitions: Keeper::new(&settings, history.view().indexes.catalog.clone()),
             settings,
@@ -111,20 +112,6 @@ impl Upstream {
     pub fn note_backlog(&self) {
         self.congestion.lock().note_backlog(Instant::now());
     }
-}
-
-/// The revision in a response's header, if it comes from the history that is being followed.
-pub fn revision_in(
-    header: Option<&ResponseHeader>,
-    identity: HistoryId,
-) -> anyhow::Result<Revision> {
-    let header = header.context("a response has no header")?;
-    ensure!(
-        header.cluster_id == identity.0,
-        "it holds another history, {:x}",
-        header.cluster_id
-    );
-    Ok(Revision(header.revision))
 }
 
 /// A key among `keys` for the calls that need just any one. Being absent, it keeps the answer small.

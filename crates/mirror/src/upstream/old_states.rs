@@ -17,10 +17,10 @@ use tidemark_proto::mvccpb::KeyValue;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::is_compacted;
 use super::replaced::ReplacedVersions;
 use super::source::Source;
 use super::unsuitable::check_live;
-use super::{is_compacted, revision_in};
 use crate::Era;
 use crate::barrier::Probed;
 use crate::index::{Index, IndexPart, Snapshot, View, admit};
@@ -255,7 +255,7 @@ async fn read(
     let answer = source.patience.wait(client.range(request)).await;
     *busy += asked.elapsed();
     let answer = answer?.into_inner();
-    revision_in(answer.header.as_ref(), source.start.identity)?;
+    source.followed.revision_in(answer.header.as_ref())?;
     answer.kvs.iter().try_for_each(check_live)?;
     let is_in_page = |it: &KeyValue| page.contains(&it.key) && it.mod_revision <= revision.0;
     ensure!(

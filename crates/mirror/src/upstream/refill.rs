@@ -23,7 +23,6 @@ use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
 use tokio::time::{Instant, sleep};
 
 use super::replaced::ReplacedVersions;
-use super::revision_in;
 use super::source::Source;
 use super::unsuitable::check_live;
 use crate::barrier::Probed;
@@ -249,7 +248,7 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
             *page_keys *= ETCD_PAGE_GROWTH;
         }
         *page_keys = (*page_keys).clamp(*ETCD_PAGE_KEYS.start(), *ETCD_PAGE_KEYS.end());
-        let revision = revision_in(page.header.as_ref(), start.identity)?;
+        let revision = source.followed.revision_in(page.header.as_ref())?;
         page.kvs.iter().try_for_each(check_live)?;
         let mut records = Vec::from_iter(page.kvs.iter().map(|kv| admit(catalog, kv.into())));
         replaced.complete_all(&mut records).await;

@@ -13,7 +13,7 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::ReplacedRequest;
 
 use super::source::Source;
-use super::{Upstream, is_compacted, revision_in};
+use super::{Upstream, is_compacted};
 use crate::barrier::Probed;
 use crate::change::Change;
 use crate::index::{Record, admit, admit_as};
@@ -181,7 +181,7 @@ impl ReplacedVersions {
         let Some(answer) = call.await? else {
             return Ok(None);
         };
-        revision_in(answer.header.as_ref(), self.source.start.identity)?;
+        self.source.followed.revision_in(answer.header.as_ref())?;
         Ok(answer.value.map(|value| value[..].into()))
     }
 
@@ -200,7 +200,7 @@ impl ReplacedVersions {
             .wait(client.range(super::own_request(request)))
             .await?;
         let answer = answer.into_inner();
-        revision_in(answer.header.as_ref(), source.start.identity)?;
+        source.followed.revision_in(answer.header.as_ref())?;
         let before = answer.kvs.first();
         Ok(before.map(|before| admit(&source.upstream.catalog(), before.into())))
     }

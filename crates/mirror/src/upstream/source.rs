@@ -8,9 +8,8 @@ use tidemark_proto::tidemark::v1::refill_client::RefillClient;
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
-use super::members::Member;
+use super::members::{Followed, Member};
 use super::retry::{Failures, Patience};
-use super::revision_in;
 use crate::barrier::Probed;
 use crate::index::{Record, admit_as};
 use crate::timing::{BULK_SILENCE, RETRY_PAUSE};
@@ -19,6 +18,8 @@ use crate::upstream::Upstream;
 pub struct Source {
     pub upstream: Arc<Upstream>,
     pub start: Probed,
+    /// Every response must pass its check.
+    pub followed: Arc<Followed>,
     pub patience: Patience,
     /// Whether the member has answered one of Tidemark's own calls with `Unimplemented`. It is
     /// forgotten with the connection, since the members need not all be the same program.
@@ -33,6 +34,7 @@ impl Source {
         Self {
             upstream: upstream.clone(),
             start,
+            followed: upstream.members.followed_from(start),
             patience: Patience::new(BULK_SILENCE),
             is_plain: false,
             member: member.clone(),
@@ -79,7 +81,7 @@ impl Source {
 
     /// Unpacks and decodes a block's records.
     pub fn read_block(&mut self, block: &Block) -> anyhow::Result<Vec<Arc<Record>>> {
-        revision_in(block.header.as_ref(), self.start.identity)?;
+        self.followed.revision_in(block.header.as_ref())?;
         let catalog = &self.upstream.catalog();
         let admit = |entry: block::Entry<'_>, value| admit_as(catalog, entry, value);
         let records = packed::read_compressed(&block.payload, block.raw_length as usize, admit)?;

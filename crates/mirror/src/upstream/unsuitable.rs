@@ -20,6 +20,11 @@ pub enum Unsuitable {
         needed: [u64; 3],
     },
     #[error(
+        "{url} runs a release of Tidemark before 0.5.0, which takes calls that are meant for another \
+         history; upgrade the members and then the caches to 0.5.0 first"
+    )]
+    OldRelease { url: String },
+    #[error(
         "{url} is etcd's grpc-proxy, which drops requests for progress, so freshness cannot be \
          proven; give --upstream the etcd members themselves"
     )]

@@ -1,10 +1,12 @@
 //! One etcd watch on one member, reduced to what it proves: changes, and how far they are complete.
 
+use std::sync::Arc;
+
 use anyhow::{Context, bail, ensure};
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
-use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_history::{KeyRange, Revision};
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
@@ -12,13 +14,13 @@ use tidemark_proto::etcdserverpb::{
 };
 use tidemark_proto::mvccpb::event::EventType;
 use tidemark_proto::mvccpb::{Event, KeyValue};
+use tonic::Code;
 use tonic::codec::CompressionEncoding;
 use tonic::metadata::MetadataValue;
 use tonic::transport::Channel;
-use tonic::{Code, Streaming};
 
 use super::unsuitable::check_live;
-use super::{own_request, revision_in};
+use super::{Followed, own_request};
 use crate::change::RawEvent;
 use crate::timing::PROGRESS_RETRY;
 
@@ -27,11 +29,13 @@ const MAX_WHOLE_BYTES: usize = 256 << 20;
 /// Previous versions make events larger, and etcd fragments large events cheaply.
 const MAX_WHOLE_BYTES_WITH_PREVIOUS: usize = 64 << 20;
 
+type Responses = BoxStream<'static, tonic::Result<WatchResponse>>;
+
 /// What to watch, and on what kind of server.
 #[derive(Clone)]
 pub struct WatchOptions {
     pub keys: KeyRange,
-    pub identity: HistoryId,
+    pub followed: Arc<Followed>,
     /// Whether events bring the versions that they replaced.
     pub with_previous: bool,
     /// etcd measures a whole fragment again for each event that it adds, which takes minutes for
@@ -43,7 +47,7 @@ pub struct Watch {
     pub options: WatchOptions,
     channel: Channel,
     requests: mpsc::Sender<WatchRequest>,
-    responses: BoxStream<'static, tonic::Result<WatchResponse>>,
+    responses: Responses,
     allows_fragments: bool,
     /// Whether a response that is too large is an error, and not asked for again in fragments.
     is_bounded: bool,
@@ -96,7 +100,7 @@ impl WatchOptions {
         max_bytes: Option<usize>,
     ) -> (
         mpsc::Sender<WatchRequest>,
-        impl Future<Output = tonic::Result<Streaming<WatchResponse>>> + use<>,
+        impl Future<Output = tonic::Result<Responses>> + use<>,
     ) {
         let (key, range_end) = self.keys.to_etcd();
         let create = WatchCreateRequest {
@@ -116,7 +120,11 @@ impl WatchOptions {
         let mut client = WatchClient::new(channel)
             .max_decoding_message_size(max_bytes.unwrap_or(usize::MAX))
             .accept_compressed(CompressionEncoding::Zstd);
-        let opening = async move { Ok(client.watch(request).await?.into_inner()) };
+        let followed = self.followed.clone();
+        let opening = async move {
+            let responses = client.watch(request).await?.into_inner();
+            Ok(followed.admitted(responses, |it| it.header))
+        };
         (requests, opening)
     }
 }
@@ -152,7 +160,7 @@ impl Watch {
     ) -> anyhow::Result<Self> {
         let (requests, opening) = options.call(channel.clone(), after, max_bytes);
         Ok(Self {
-            responses: opening.await?.boxed(),
+            responses: opening.await?,
             options,
             channel,
             requests,
@@ -225,7 +233,7 @@ impl Watch {
                 }
                 response => response?,
             };
-            let header_revision = revision_in(response.header.as_ref(), self.options.identity)?;
+            let header_revision = (self.options.followed).revision_in(response.header.as_ref())?;
             if response.compact_revision > 0 {
                 return Ok(Update::Compacted(Revision(response.compact_revision)));
             }

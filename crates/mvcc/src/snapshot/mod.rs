@@ -17,7 +17,7 @@ pub(crate) use read::read;
 
 const FORMAT_VERSION: u8 = 1;
 
-#[derive(Clone, Copy, prost::Message)]
+#[derive(Clone, prost::Message)]
 struct Header {
     #[prost(int64, tag = "1")]
     floor: i64,
@@ -37,6 +37,11 @@ struct Header {
     events: u64,
     #[prost(bool, tag = "8")]
     is_read_only: bool,
+    #[prost(message, repeated, tag = "9")]
+    timelines: Vec<tidemark_kv::Timeline>,
+    /// The term of the last of those, unless it has ended.
+    #[prost(uint64, optional, tag = "10")]
+    timeline_term: Option<u64>,
 }
 
 fn damaged(how: impl Display) -> io::Error {

@@ -7,8 +7,8 @@ use std::sync::{Arc, mpsc};
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tidemark_history::{History, HistoryId, Record, Revision, Value};
-use tidemark_kv::block;
 use tidemark_kv::replaced::NoteReader;
+use tidemark_kv::{Timelines, block};
 
 use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
 use crate::{Lease, Leases};
@@ -24,6 +24,8 @@ pub(crate) struct Restored {
     pub leases: Leases,
     pub compacted: Revision,
     pub is_read_only: bool,
+    pub timelines: Timelines,
+    pub timeline_term: Option<u64>,
 }
 
 pub(crate) fn read(
@@ -68,6 +70,8 @@ pub(crate) fn read(
             .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
         compacted: Revision(header.compacted),
         is_read_only: header.is_read_only,
+        timelines: header.timelines.into_iter().collect(),
+        timeline_term: header.timeline_term,
         history,
     })
 }

@@ -23,6 +23,7 @@ impl State {
     /// The live keys and the leases, without history. A store that starts from them takes writes.
     pub fn chunks_of_head(mut self) -> impl Iterator<Item = Bytes> + Send {
         self.is_read_only = false;
+        (self.timelines, self.timeline_term) = Default::default();
         let head = self.view.revision();
         self.chunks_from(head)
     }
@@ -38,6 +39,8 @@ impl State {
                 view,
                 leases,
                 is_read_only,
+                timelines,
+                timeline_term,
                 compacted,
             } = self;
             let base = view.snapshot_at(floor).expect("the floor is in the window");
@@ -51,6 +54,8 @@ impl State {
                 records: base.records().len() as u64,
                 events: events.len() as u64,
                 is_read_only,
+                timelines: timelines.iter().collect(),
+                timeline_term,
             };
             let header = [vec![FORMAT_VERSION], header.encode_to_vec()].concat();
             let mut blocks = Blocks {

@@ -341,3 +341,44 @@ fn only_a_put_that_is_vouched_for_gets_a_note_and_a_member_of_0_5_reads_a_plain_
     assert_eq!([note(b"a"), note(b"b")], [Some(0), None]);
     assert_eq!(machine.state().digest(0), old.state().digest(0));
 }
+
+fn listed(machine: &Machine) -> Vec<(u64, i64, i64)> {
+    let timelines = machine.state().timelines;
+    Vec::from_iter(timelines.iter().map(|it| (it.id, it.first, it.last)))
+}
+
+#[test]
+fn a_timeline_goes_on_after_a_snapshot_but_not_in_another_term() {
+    let (mut machine, mut restored) = (Machine::default(), Machine::default());
+    apply(&mut machine, [Command::BeginTimeline(7), put("a", "", 0)]);
+    restored.restore(machine.state().chunks().map(Ok)).unwrap();
+    apply(&mut restored, [put("b", "", 0)]);
+    assert_eq!(listed(&restored), [(7, 1, 3)]);
+
+    restored.apply(put("c", "", 0), TERM + 1).unwrap();
+    assert_eq!(listed(&restored), [(7, 1, 3)]);
+    machine.restore(restored.state().chunks().map(Ok)).unwrap();
+    apply(&mut machine, [put("d", "", 0), Command::BeginTimeline(8)]);
+    assert_eq!(listed(&machine), [(7, 1, 3), (8, 5, 5)]);
+}
+
+#[test]
+fn a_state_without_timelines_ends_those_of_the_state_that_it_replaces() {
+    let mut machine = Machine::default();
+    apply(&mut machine, [Command::BeginTimeline(7), put("a", "", 0)]);
+    let backup = machine.state().chunks_of_head();
+    machine.restore(backup.map(Ok)).unwrap();
+    apply(&mut machine, [put("b", "", 0)]);
+    assert_eq!(listed(&machine), []);
+}
+
+#[test]
+fn release_0_5_reads_the_start_of_a_timeline_as_a_trim_to_revision_zero() {
+    let (begin, trim) = (Command::BeginTimeline(7), Command::Trim(Revision(0)));
+    assert_eq!(Command::decode(begin.encode()).unwrap(), begin);
+    assert_eq!(begin.encode()[..2], trim.encode()[..2]);
+    assert_eq!(
+        <i64 as prost::Message>::decode(begin.encode().slice(2..)),
+        Ok(0)
+    );
+}

@@ -15,6 +15,7 @@ use tonic::{Code, Status};
 
 use crate::harness::*;
 use crate::strays::names_once_served;
+use crate::timelines::{edit_probe, hide_timelines};
 
 const PODS: &str = "/api/v1/pods";
 const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
@@ -95,7 +96,7 @@ async fn one_other_value_behind_the_same_events_is_another_history() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_edge_starts_over_if_its_slice_differs_in_an_event_or_in_its_state() {
+async fn an_edge_takes_nothing_from_an_older_disk() {
     // When the edge begins to follow the slice, and the nodes of the pods that differ.
     for (follows_early, lost_on, new_on) in [
         (true, "n1", "n2"),
@@ -121,13 +122,12 @@ async fn an_edge_starts_over_if_its_slice_differs_in_an_event_or_in_its_state() 
         store.etcd().put_pod("new", new_on).await;
         write_the_same_again(&store.etcd()).await;
         cluster.heal();
-        let list = eventually("a list", async || {
-            Some(edge.http().get(ON_N1).await).filter(|list| list.status == 200)
-        });
-        let list = list.await.json();
-        let names = Vec::from_iter(list["items"].as_array().unwrap().iter().map(name_of));
-        assert_eq!(names, ["new", "old"][usize::from(new_on != "n1")..]);
-        assert!(edge.log().contains("starting over"));
+        until("the refusal", async || {
+            edge.log().contains("is not the one")
+        })
+        .await;
+        assert_eq!(edge.http().get(ON_N1).await.status, 429);
+        store.etcd().put_pod("later", "n1").await;
         while let Some(event) = watch.try_next().await.unwrap() {
             assert_eq!(event["object"]["code"], 410, "{event}");
         }
@@ -392,14 +392,14 @@ async fn a_cache_that_loses_etcd_while_it_copies_assumes_no_restore() {
     assert_eq!(event["object"]["metadata"]["name"], "b", "{event}");
 }
 
-/// Like [`resettable`] for the first store, with a switch that leaves reads unanswered.
+/// Like [`resettable`] for the first store without its timelines, with a switch that leaves reads unanswered.
 async fn stalling_comparisons(cluster: &Cluster) -> (String, Arc<Notify>, Arc<AtomicBool>) {
     let holds_pages = Arc::new(AtomicBool::new(false));
-    let holds = holds_pages.clone();
+    let (holds, store) = (holds_pages.clone(), cluster.stores[0].patient_etcd());
     let server = go_between(cluster, move |request| {
         match request.uri().path().ends_with("KV/Range") && holds.load(SeqCst) {
             true => Break(pending().boxed()),
-            false => Continue(request),
+            false => edit_probe(&store.channel, request, hide_timelines),
         }
     })
     .await;

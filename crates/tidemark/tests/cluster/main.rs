@@ -38,6 +38,7 @@ mod store;
 mod strays;
 mod stream_limits;
 mod supervisor;
+mod timelines;
 mod up;
 mod upstream_bounds;
 mod upstream_watch;

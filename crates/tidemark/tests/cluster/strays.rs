@@ -352,7 +352,7 @@ async fn a_cache_dials_anew_when_a_balancer_leads_its_writes_to_another_server()
         let number = &connection.number();
         if request.uri().path().ends_with("/Put") && wrong.get_or_init(|| *number) == number {
             request.headers_mut().insert("tidemark-run", 1.into());
-            request.headers_mut().remove("tidemark-other-run");
+            request.headers_mut().remove("tidemark-position");
         }
         Continue(request)
     });

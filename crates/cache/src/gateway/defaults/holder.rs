@@ -10,13 +10,8 @@ use tidemark_gateway::Recording;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_mirror::{Mirror, Need, Snapshot};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
-use tidemark_proto::etcdserverpb::{
-    Compare, LeaseGrantRequest, LeaseKeepAliveRequest, LeaseRevokeRequest, PutRequest,
-    RangeRequest, RequestOp, TxnRequest,
-};
+use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -61,9 +56,8 @@ impl Holder {
     /// Spares the informers the wait for the lease's end.
     pub async fn let_go(&self) {
         let id = self.lease.load(Relaxed);
-        let mut leases = LeaseClient::new(self.mirror.shared_channel());
         if id != 0 {
-            _ = in_time(leases.lease_revoke(LeaseRevokeRequest { id })).await;
+            _ = timeout(CALL_TIMEOUT, self.mirror.revoke_lease(id)).await;
         }
     }
 
@@ -81,17 +75,9 @@ impl Holder {
     }
 
     async fn renew(&self) -> tonic::Result<()> {
-        let mut leases = LeaseClient::new(self.mirror.shared_channel());
         let mut id = self.lease.load(Relaxed);
-        let is_alive = id != 0 && {
-            let renewal = futures::stream::iter([LeaseKeepAliveRequest { id }]);
-            let mut answers = leases.lease_keep_alive(renewal).await?.into_inner();
-            answers.message().await?.is_some_and(|it| it.ttl > 0)
-        };
-        if !is_alive {
-            let ttl = LEASE_SECONDS;
-            let granted = leases.lease_grant(LeaseGrantRequest { ttl, id: 0 }).await?;
-            id = granted.get_ref().id;
+        if id == 0 || !self.mirror.renew_lease(id).await? {
+            id = self.mirror.grant_lease(LEASE_SECONDS).await?;
             self.lease.store(id, Relaxed);
         }
         let (key, view) = (self.keys.holder(id), self.mirror.history().view());
@@ -189,15 +175,10 @@ impl Holder {
                 range_end,
                 ..RangeRequest::default()
             };
-            let channel = self.mirror.shared_channel();
-            match KvClient::new(channel.clone()).range(request).await {
+            match self.mirror.range(request).await {
                 // Then 0.5.0 could not read them either.
-                Err(why) if why.code() == Code::PermissionDenied => Ok(Vec::new()),
-                answer => {
-                    let answer = answer?.into_inner();
-                    self.mirror.check_origin(&channel, answer.header).await?;
-                    Ok(answer.kvs)
-                }
+                Err(why) if why.status().code() == Code::PermissionDenied => Ok(Vec::new()),
+                answer => Ok(answer?.kvs),
             }
         };
         let own = KeyRange::key(self.keys.record_of_0_5.as_bytes());
@@ -230,8 +211,7 @@ impl Holder {
             success: vec![RequestOp { request }],
             failure: Vec::new(),
         };
-        let mut store = KvClient::new(self.mirror.shared_channel());
-        Ok(store.txn(write).await?.get_ref().succeeded)
+        Ok(self.mirror.txn(write).await?.succeeded)
     }
 }
 

@@ -6,8 +6,10 @@ use std::sync::atomic::AtomicUsize;
 
 use anyhow::{Context, bail, ensure};
 use futures::FutureExt;
+use futures::TryStreamExt;
 use futures::channel::mpsc;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use tidemark_history::{History, KeyRange, Revision};
 use tidemark_proto::tidemark::v1::slices_client::SlicesClient;
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
@@ -15,7 +17,6 @@ use tidemark_slices::{
     self as slices, Join, MAX_JOINS, Request, SliceId, State, Update, read_update,
 };
 use tokio::time::Instant;
-use tonic::Streaming;
 use tonic::transport::Channel;
 
 use super::assembly::Assembly;
@@ -27,7 +28,7 @@ use crate::index::{Index, Record, View, admit_as};
 use crate::slices::{Ask, Refusal, Route, SliceHistory, Slices, max_bytes, name_bytes};
 use crate::upstream::Patience;
 use crate::upstream::Upstream;
-use crate::upstream::{Batch, Compacted, ReplacedVersions, revision_in};
+use crate::upstream::{Batch, Compacted, Followed, ReplacedVersions};
 
 /// Well below what a source takes in one request.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -56,7 +57,8 @@ pub struct SliceStream {
     blank: View,
     meter: Arc<AtomicUsize>,
     requests: mpsc::UnboundedSender<SliceRequest>,
-    responses: Streaming<SliceUpdate>,
+    responses: BoxStream<'static, tonic::Result<SliceUpdate>>,
+    followed: Arc<Followed>,
     joins: Joins,
     route: Route,
     leaves: Vec<SliceId>,
@@ -97,8 +99,10 @@ impl SliceStream {
             Err(status) if status.code() == tonic::Code::Unimplemented => bail!(Decline::Never),
             answer => answer?.into_inner(),
         };
+        let followed = upstream.members.followed_from(start);
         Ok(Self {
-            responses,
+            responses: followed.admitted(responses, |it| it.header),
+            followed,
             upstream: upstream.clone(),
             slices: slices.clone(),
             start,
@@ -153,7 +157,7 @@ impl SliceStream {
         let (mut runs, mut changes, mut position) = (Vec::new(), Vec::new(), after);
         let (mut refused, mut room) = (BTreeSet::new(), max_bytes);
         while !pasts.is_empty() {
-            let message = patience.wait(self.responses.message()).await?;
+            let message = patience.wait(self.responses.try_next()).await?;
             for update in self.read(message)? {
                 let piece = match update {
                     Update::Changes { events, through } => {
@@ -236,7 +240,7 @@ impl SliceStream {
             let has_room = self.joins.len() < self.max_asks();
             tokio::select! {
                 biased;
-                message = self.responses.message() => {
+                message = self.responses.try_next() => {
                     let mut updates = self.read(message?)?;
                     if !versions_in_pieces(&mut updates).any(|it| ReplacedVersions::is_incomplete(it)) {
                         self.apply_all(updates)?;
@@ -353,7 +357,7 @@ impl SliceStream {
 
     fn read(&mut self, message: Option<SliceUpdate>) -> anyhow::Result<Updates> {
         let message = message.context("the stream of slices ended")?;
-        let position = revision_in(message.header.as_ref(), self.start.identity)?;
+        let position = self.followed.revision_in(message.header.as_ref())?;
         self.messages += 1;
         // A member that is cut off from the others is not silent, but its joins would wait for good.
         let is_heartbeat = message.answers.is_empty() && message.has_previous.is_empty();

@@ -11,10 +11,10 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tonic::{Code, Status};
 
 use crate::barrier::Probed;
+use crate::upstream::Upstream;
 use crate::upstream::members::greet;
 use crate::upstream::source::Source;
 use crate::upstream::watch::{Update, Watch, WatchOptions};
-use crate::upstream::{Upstream, revision_in};
 
 /// Where Kubernetes keeps its objects unless it is told otherwise.
 const USUAL_ROOT: &[u8] = b"/registry/";
@@ -127,7 +127,7 @@ impl Search {
         let upstream = self.source.upstream.clone();
         let options = WatchOptions {
             keys: KeyRange::default(),
-            identity: self.source.start.identity,
+            followed: self.source.followed.clone(),
             with_previous: false,
             is_etcd: upstream.is_etcd(self.source.member()),
         };
@@ -203,7 +203,7 @@ impl Search {
             }
             answer => answer?.into_inner(),
         };
-        revision_in(answer.header.as_ref(), self.source.start.identity)?;
+        self.source.followed.revision_in(answer.header.as_ref())?;
         Ok(answer.kvs.into_iter().map(|pair| pair.key).collect())
     }
 }

@@ -30,7 +30,7 @@ use crate::upstream::unsuitable::{Unsuitable, check_members};
 /// One server process, for as long as it holds one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
-    /// Zero if the server gives none. Its run is then known only on one connection.
+    /// Zero for etcd. Its run is then known only on one connection.
     pub id: u64,
     /// A cache can take on another history without closing its connections, and counts those.
     era: Era,
@@ -55,10 +55,10 @@ pub struct Connection {
     pub greeted: ProbeResponse,
     /// The mirror's era and the server's run, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(Era, Run)>>,
-    /// What the member called the uptime of its cluster in that answer, or zero.
-    pub cluster_uptime_id: AtomicU64,
     /// The same as `trusted_at`, when its contents were found to differ from the mirror's.
     pub differed_at: Mutex<Option<(Era, Run)>>,
+    /// Whether it was last trusted for its timelines, and not for its run.
+    pub has_timelines: AtomicBool,
     /// How long each step of a comparison may take.
     pub patience: Mutex<Patience>,
     /// The members of the cluster that it leads to, unless they are kept secret. A cache is asked
@@ -67,7 +67,7 @@ pub struct Connection {
     /// The histories that the member's has replaced, as of its latest answer.
     pub predecessors: Mutex<super::vote::Predecessors>,
     /// The member does not know Tidemark's own probe, as etcd does not.
-    pub lacks_probe: AtomicBool,
+    lacks_probe: bool,
     keys: KeyRange,
     /// Only a server that lacks the probe has one.
     sentinel: Mutex<Option<Sentinel>>,
@@ -85,6 +85,7 @@ impl Connection {
     ) -> anyhow::Result<Self> {
         let (mut sentinel, mut greeted) = (None, ProbeResponse::default());
         match timeout(PROBE_TIMEOUT, greet(&channel, keys)).await? {
+            Ok(answer) if answer.run_id == 0 => return Err(Unsuitable::OldRelease { url }.into()),
             // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
             Ok(answer) => greeted = answer,
             Err(refusal) if is_broken(&refusal) || refusal.code() != Code::Unimplemented => {
@@ -105,27 +106,20 @@ impl Connection {
             serial: connections.fetch_add(1, SeqCst) + 1,
             greeted,
             trusted_at: Mutex::default(),
-            cluster_uptime_id: 0.into(),
             differed_at: Mutex::default(),
+            has_timelines: false.into(),
             patience: Mutex::new(patience),
             roster: Mutex::default(),
             predecessors: Mutex::default(),
-            lacks_probe: sentinel.is_some().into(),
+            lacks_probe: sentinel.is_some(),
             keys: keys.clone(),
             sentinel: Mutex::new(sentinel),
             has_broken: false.into(),
         })
     }
 
-    /// Whether it leads to a member of a release before 0.4.0, which answers a greeting like any probe.
-    pub fn is_before_0_4(&self) -> bool {
-        (self.greeted.header).is_some_and(|it| it.revision > 0 && it.member_id != 0)
-    }
-
     pub fn is_cache(&self) -> bool {
-        // Before 0.4.0 a greeting is answered like any probe, and a cache shows by having no id.
-        let has_no_id = |it: ResponseHeader| it.member_id == 0 && it.revision > 0;
-        self.greeted.is_cache || self.greeted.header.is_some_and(has_no_id)
+        self.greeted.is_cache
     }
 
     /// Whether it is broken, and not just slow.
@@ -149,6 +143,10 @@ impl Connection {
     pub async fn check_alive(&self) -> anyhow::Result<()> {
         /// A proxy may deal each greeting out to another server. Among three, all miss once in 400,000 times.
         const GREETINGS: usize = 32;
+        // Such a server checks each call itself.
+        if self.has_timelines.load(Relaxed) {
+            return Ok(());
+        }
         for _ in 0..GREETINGS {
             let answer = greet(&self.channel, &self.keys).await;
             let trusted = self.trusted_at.lock().map(|(_, run)| run.id);
@@ -173,7 +171,16 @@ impl Connection {
 
     /// Reads the revision linearizably.
     pub async fn probe(&self, applied: Revision) -> tonic::Result<ProbeResponse> {
-        let answer = self.unless_broken(self.ask_for_revision(applied).await)?;
+        self.probe_since(applied, 0).await
+    }
+
+    /// The same for a mirror that has the timelines before `timeline`.
+    pub async fn probe_since(
+        &self,
+        applied: Revision,
+        timeline: u64,
+    ) -> tonic::Result<ProbeResponse> {
+        let answer = self.unless_broken(self.ask_for_revision(applied, timeline).await)?;
         let header = answer.header.unwrap_or_default();
         // A proxy that fails over leaves the sentinel with the member that it used before.
         if (self.sentinel.lock().as_ref()).is_some_and(|it| it.is_at_other_member(header)) {
@@ -197,23 +204,22 @@ impl Connection {
         }
     }
 
-    async fn ask_for_revision(&self, applied: Revision) -> tonic::Result<ProbeResponse> {
-        if !self.lacks_probe.load(Relaxed) {
+    async fn ask_for_revision(
+        &self,
+        applied: Revision,
+        timeline: u64,
+    ) -> tonic::Result<ProbeResponse> {
+        if !self.lacks_probe {
             let (key, range_end) = self.keys.to_etcd();
             let request = ProbeRequest {
                 key,
                 range_end,
                 known: applied.0,
                 is_greeting: false,
+                timeline,
             };
             let mut client = BarrierClient::new(self.channel.clone());
-            match client.probe(request).await {
-                // A cache of 0.4.0 passes a probe for keys that it lacks on to etcd.
-                Err(refusal) if refusal.code() == Code::Unimplemented && self.greeted.is_cache => {
-                    self.lacks_probe.store(true, Relaxed)
-                }
-                answer => return answer.map(tonic::Response::into_inner),
-            }
+            return client.probe(request).await.map(tonic::Response::into_inner);
         }
         let request = RangeRequest {
             key: absent_key(&self.keys),
@@ -238,6 +244,7 @@ pub async fn greet(channel: &Channel, keys: &KeyRange) -> tonic::Result<ProbeRes
         range_end,
         known: i64::MAX,
         is_greeting: true,
+        timeline: 0,
     };
     let answer = BarrierClient::new(channel.clone()).probe(greeting).await;
     answer.map(tonic::Response::into_inner)

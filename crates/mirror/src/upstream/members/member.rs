@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
+use tidemark_kv::Timeline;
 use tidemark_net::{Arrivals, Caller, Dialer, WaitingConnection, WaitingPool};
-use tidemark_proto::tidemark::v1::ProbeResponse;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
@@ -18,7 +18,7 @@ use super::learning::Place;
 use super::trust::Candidate;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT, VOUCH_LIFETIME};
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
 use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::{Unsuitable, check_identity};
 
@@ -37,22 +37,13 @@ pub struct Answer {
     pub is_cache: bool,
     pub member_id: u64,
     pub run: Run,
-    /// Alike on members that have restarted in turn. Zero says nothing.
-    pub cluster_uptime_id: u64,
     pub round_trip: Duration,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
 }
 
-impl Answer {
-    /// The widest run that it is known to come from, or zero.
-    pub(super) fn widest_run(&self) -> u64 {
-        match self.cluster_uptime_id {
-            0 => self.run.id,
-            id => id,
-        }
-    }
-}
+/// The timelines in an answer to a probe. `None` if the server has none.
+pub type Listed = Option<Vec<Timeline>>;
 
 type Control = Mutex<Option<Arc<Connection>>>;
 
@@ -68,8 +59,6 @@ pub struct Member {
     pub(super) control: Arc<Control>,
     /// It outlasts `control`, and can still vouch for its successor unless it has broken.
     pub(super) last_trusted: Control,
-    /// The first unbroken connection to a member that records no overrules. See [`Member::was_overruled`].
-    first_unrecorded: Control,
     /// Its answer, for as long as that waits for a comparison.
     pub(super) candidate: Mutex<Weak<Candidate>>,
     /// With the serial number of the trusted connection for probes that it was made beside, if any.
@@ -78,8 +67,6 @@ pub struct Member {
     waiting: Mutex<WaitingPool>,
     redials: AtomicU64,
     trusted_run: AtomicU64,
-    /// The runs at this address that have proved to have the history of an era, and when they last did.
-    proven_runs: Mutex<Vec<(u64, Era, Instant)>>,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
     pub(super) has_diverged: AtomicBool,
     /// Its latest answer was a vote for a history that the mirror does not follow.
@@ -93,6 +80,8 @@ pub struct Member {
     pub has_same_prefix: AtomicBool,
     /// What it has sent that no etcd would. It is never asked again.
     disqualified: OnceLock<Unsuitable>,
+    /// Why its latest answer was refused, if an operator has to act on that.
+    pub(super) refusal: Mutex<Option<String>>,
     /// So that a member that stays down is logged once.
     pub(super) is_failing: AtomicBool,
 }
@@ -115,10 +104,8 @@ impl Member {
             waiting: Mutex::default(),
             redials: 0.into(),
             trusted_run: 0.into(),
-            proven_runs: Mutex::default(),
             control,
             last_trusted: Mutex::default(),
-            first_unrecorded: Mutex::default(),
             candidate: Mutex::default(),
             has_diverged: false.into(),
             is_stray: false.into(),
@@ -127,6 +114,7 @@ impl Member {
             began_as_cache: OnceLock::new(),
             has_same_prefix: false.into(),
             disqualified: OnceLock::new(),
+            refusal: Mutex::default(),
             is_failing: false.into(),
         })
     }
@@ -155,26 +143,11 @@ impl Member {
 
     /// Notes that `answer` has come over `connection` from the history of `era`.
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
-        self.trusted_run.store(answer.widest_run(), Relaxed);
-        self.note_proof(answer.widest_run(), era);
+        self.trusted_run.store(answer.run.id, Relaxed);
         *connection.trusted_at.lock() = Some((era, answer.run));
-        (connection.cluster_uptime_id).store(answer.cluster_uptime_id, Relaxed);
         *self.last_trusted.lock() = Some(connection.clone());
         self.has_diverged.store(false, Relaxed);
         self.note_seat(connection, answer.member_id);
-    }
-
-    /// Whether a member that does not say so itself has gone from the history `held` to `other` while it
-    /// ran. Only an overrule does that, while a stray is a new process.
-    pub(super) async fn was_overruled(&self, held: HistoryId, other: HistoryId) -> bool {
-        let Some(first) = self.first_unrecorded.lock().clone() else {
-            return false;
-        };
-        let is_of = |answer: &ProbeResponse, identity: HistoryId| {
-            answer.header.is_some_and(|it| it.cluster_id == identity.0)
-        };
-        let answer = timeout(PROBE_TIMEOUT, first.probe(Revision(0))).await;
-        is_of(&first.greeted, held) && matches!(answer, Ok(Ok(answer)) if is_of(&answer, other))
     }
 
     /// Stops all use of the member, if `failure` shows that it is no true etcd.
@@ -201,19 +174,19 @@ impl Member {
         shared.1.clone()
     }
 
-    /// See [`crate::Mirror::waiting_connection`].
+    /// A connection for a call that may wait for ever.
     pub fn waiting_connection(&self, caller: &Caller) -> Arc<WaitingConnection> {
         // This replaces the pool if the trust that it was made under has ended.
         self.passing_on();
         self.waiting.lock().take(caller, || self.dial())
     }
 
-    /// See [`crate::Mirror::redials`].
+    /// How often [`Member::redial`] has replaced the shared connection.
     pub fn redials(&self) -> u64 {
         self.redials.load(SeqCst)
     }
 
-    /// See [`crate::Mirror::redial`].
+    /// Replaces the shared connection, unless that was done since [`Member::redials`] gave `seen`.
     pub fn redial(&self, seen: u64) {
         let mut shared = self.passing_on.lock();
         if self.redials() == seen {
@@ -223,30 +196,9 @@ impl Member {
         }
     }
 
-    /// The uptime of the cluster, or else the run of the process, that was last trusted here. Zero if it named none.
+    /// The run of the process that was last trusted here. Zero if it named none.
     pub fn trusted_run(&self) -> u64 {
         self.trusted_run.load(Relaxed)
-    }
-
-    pub(super) fn note_proof(&self, run: u64, era: Era) {
-        let mut runs = self.proven_runs.lock();
-        runs.retain(|it| it.0 != run && it.1 == era && it.2.elapsed() < VOUCH_LIFETIME);
-        runs.push((run, era, Instant::now()));
-    }
-
-    /// See [`crate::Mirror::proven_runs`].
-    pub fn proven_runs(&self) -> Vec<u64> {
-        let runs = self.proven_runs.lock();
-        let recent = runs.iter().filter(|it| it.2.elapsed() < VOUCH_LIFETIME);
-        recent.map(|it| it.0).collect()
-    }
-
-    /// See [`crate::Mirror::test_for_replacement`].
-    pub fn test_for_replacement(&self) -> Option<impl Fn() -> bool + use<>> {
-        let control = self
-            .trusted_control()
-            .filter(|it| it.greeted.header.is_none())?;
-        Some(move || control.is_known_to_be_broken())
     }
 
     /// The connection for probes, if a probe on it has been believed.
@@ -297,16 +249,6 @@ impl Member {
         _ = self.began_as_cache.set(is_cache);
         (self.has_same_prefix).store(greeted.has_same_prefix, Relaxed);
         let connection = Arc::new(connection);
-        if connection.is_before_0_4() {
-            let earlier = self.first_unrecorded.lock().clone();
-            let is_lost = match earlier {
-                Some(earlier) => earlier.has_ended().await,
-                None => true,
-            };
-            if is_lost {
-                *self.first_unrecorded.lock() = Some(connection.clone());
-            }
-        }
         Ok(self.control.lock().get_or_insert(connection).clone())
     }
 
@@ -328,13 +270,14 @@ impl Member {
         &self,
         keys: &KeyRange,
         applied: Revision,
+        timeline: u64,
         wants_roster: bool,
-    ) -> anyhow::Result<(Answer, Arc<Connection>)> {
+    ) -> anyhow::Result<(Answer, Listed, Arc<Connection>)> {
         let probing = async {
             self.check_qualified()?;
             let control = self.control(keys).await?;
             let sent = Instant::now();
-            let answer = timeout(PROBE_TIMEOUT, control.probe(applied)).await?;
+            let answer = timeout(PROBE_TIMEOUT, control.probe_since(applied, timeline)).await?;
             let round_trip = sent.elapsed();
             if answer.as_ref().is_err_and(is_broken) {
                 (self.control.lock()).take_if(|held| Arc::ptr_eq(held, &control));
@@ -345,18 +288,21 @@ impl Member {
             let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
             let names_history = answer.names_history;
             *control.predecessors.lock() = super::vote::predecessors_in(&answer);
+            // The next attempt finds the timeline that the member proposes.
+            ensure!(
+                !answer.has_timelines || (header.timeline != 0 && !answer.timelines.is_empty()),
+                "it is in no timeline yet"
+            );
+            let timelines = answer.has_timelines.then_some(answer.timelines);
             let answer = Answer {
                 identity: HistoryId(header.cluster_id),
                 revision: Revision(header.revision),
                 quiet_after: Revision(answer.quiet_after),
                 skipped_revision: Revision(answer.skipped_revision),
-                // A member of our store names its history, whether or not its version says so.
-                names_history: answer.names_history
-                    || !(is_cache || control.lacks_probe.load(Relaxed)),
+                names_history,
                 is_cache,
                 member_id: header.member_id,
                 run,
-                cluster_uptime_id: answer.cluster_uptime_id,
                 round_trip,
                 is_replaced: false,
             };
@@ -367,7 +313,7 @@ impl Member {
             if is_foreign || (!(is_cache && names_history) && (wants_roster || is_new)) {
                 control.read_roster().await?;
             }
-            anyhow::Ok((answer, control))
+            anyhow::Ok((answer, timelines, control))
         };
         let outcome = probing.await;
         // The connections may have died without a reset.

@@ -1,16 +1,15 @@
 //! The upstream servers, and which of them to ask.
 
-mod balanced;
 mod believed;
 mod connection;
 mod continuity;
+mod followed;
 mod learning;
 mod member;
 mod origin;
 mod probing;
 mod roster;
 mod sentinel;
-mod slice_continuity;
 mod trust;
 mod version;
 mod vote;
@@ -22,6 +21,7 @@ use std::sync::{Arc, Weak};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Reader};
@@ -31,10 +31,13 @@ use tokio::time::{sleep, timeout};
 
 pub use self::believed::{Server, ServerId};
 pub use self::connection::greet;
+pub use self::followed::Followed;
 pub use self::member::{Answer, Member};
+pub use self::origin::EtcdGuard;
 use self::probing::Believed;
 use self::trust::{Candidate, Vouched};
 use self::witness::Witness;
+use crate::barrier::Probed;
 use crate::slices::{Slices, Sources};
 use crate::timing::{BULK_SILENCE, MISSED_HEARTBEAT, RECONNECT_INTERVAL, TRICKLE_FACTOR};
 use crate::{Era, Index, Settings};
@@ -52,6 +55,8 @@ pub struct Members {
     home_answered: Notify,
     /// The serial number of the latest connection to any member.
     connections: Arc<AtomicU64>,
+    /// The history of the latest era.
+    followed: ArcSwap<Followed>,
     vouched: watch::Sender<Vouched>,
     believed: Mutex<Option<Believed>>,
     /// The latest survey found that the history of this era is to be replaced.
@@ -81,6 +86,7 @@ impl Members {
         slices: Arc<Slices>,
         dialer: Dialer,
         home: usize,
+        followed: Followed,
     ) -> anyhow::Result<Self> {
         let (urls, connections) = (&settings.upstream, Arc::default());
         let member = |at: usize| Member::new(&urls[at], at, &dialer, &connections).map(Arc::new);
@@ -93,6 +99,7 @@ impl Members {
             home,
             home_answered: Notify::new(),
             connections,
+            followed: ArcSwap::from_pointee(followed),
             vouched: watch::Sender::default(),
             believed: Mutex::default(),
             outvoted: Mutex::default(),
@@ -107,6 +114,21 @@ impl Members {
             sources: Mutex::new(Sources::new(urls.len())),
             keys: settings.keys(),
         })
+    }
+
+    /// The history of the latest era.
+    pub fn followed(&self) -> Arc<Followed> {
+        self.followed.load_full()
+    }
+
+    /// The history of the era of `start`. If one with timelines has replaced it, no answer passes.
+    pub fn followed_from(&self, start: Probed) -> Arc<Followed> {
+        let latest = self.followed();
+        if latest.era == start.era {
+            return latest;
+        }
+        let no_timelines = latest.has_timelines().then(Default::default);
+        Arc::new(latest.replaced_by(start.era, start.identity, no_timelines))
     }
 
     pub fn count(&self) -> usize {
@@ -168,6 +190,11 @@ impl Members {
         (self.all.iter()).filter(|member| member.is_stray() && member.control.lock().is_some())
     }
 
+    /// Why members are not used, where an operator has to act.
+    pub fn refusals(&self) -> Vec<String> {
+        Vec::from_iter(self.all.iter().filter_map(|it| it.refusal.lock().clone()))
+    }
+
     /// The histories that the mirror's has replaced, as far as upstream records them.
     pub fn predecessors(&self) -> vote::Predecessors {
         let believed = self.believed.lock().clone();
@@ -187,7 +214,7 @@ impl Members {
     }
 
     /// Connects to each member soon after it has been restarted, and has a probe `vouch` for it. A rolling
-    /// restart of caches, of etcd or of members before 0.5.0 would otherwise end with no known server,
+    /// restart of servers without timelines would otherwise end with no known server,
     /// and a comparison of the whole state.
     pub async fn stay_connected(&self, vouch: impl Fn()) -> Infallible {
         let vouch = &vouch;

@@ -2,39 +2,52 @@
 //!
 //! etcd takes any call, and a balancer can lead any connection to a stray. A member is known to be
 //! none while a trusted sentinel watches it. Any other has to list the cluster's members.
-//! Our own releases before 0.5.0 take any call too. Only their identity is checked.
+
+use std::sync::Arc;
 
 use anyhow::ensure;
+use async_trait::async_trait;
+use tidemark_etcd::Guard;
 use tidemark_proto::etcdserverpb::ResponseHeader;
-use tokio::time::timeout;
+use tonic::Status;
 use tonic::transport::Channel;
 
 use super::Members;
-use super::connection::list_members;
+use super::connection::{Connection, list_members};
 use super::probing::Believed;
 use super::roster::Roster;
-use crate::timing::PROBE_TIMEOUT;
 use crate::upstream::Upstream;
 
 const MAY_HAVE_LEFT: &str = "the member that answered may have left the cluster";
 
-impl Upstream {
-    /// Fails if `header` names a history that the mirror does not follow.
-    pub async fn check_identity(&self, header: Option<ResponseHeader>) -> anyhow::Result<()> {
-        let named = header.unwrap_or_default().cluster_id;
-        if [0, self.proof.latest().identity.0].contains(&named) {
-            return Ok(());
+/// The guard of one call to etcd itself.
+pub struct EtcdGuard {
+    upstream: Arc<Upstream>,
+    /// The connection for probes when the call was made.
+    trusted: Option<Arc<Connection>>,
+}
+
+impl EtcdGuard {
+    pub fn new(upstream: Arc<Upstream>) -> Self {
+        let trusted = upstream.members.preferred().trusted_control();
+        Self { upstream, trusted }
+    }
+}
+
+#[async_trait]
+impl Guard for EtcdGuard {
+    async fn check_answer(
+        &self,
+        channel: &Channel,
+        header: Option<ResponseHeader>,
+    ) -> tonic::Result<()> {
+        let origin = self.upstream.members.check_origin(channel, header).await;
+        origin.map_err(|why| Status::unavailable(why.root_cause().to_string()))?;
+        // A proxy may have held the request until a stray had taken that server's place.
+        match (self.trusted.as_ref()).is_some_and(|it| it.is_known_to_be_broken()) {
+            true => Err(Status::unavailable("it may have been restarted")),
+            false => Ok(()),
         }
-        // A balancer would keep the connection that clients share with a stray for good.
-        let member = self.members.preferred();
-        member.redial(member.redials());
-        // After an overrule or a restore, the answer may only have come before the next probe's.
-        self.proof.request_probe();
-        let mut probed = self.proof.probed();
-        let following = probed.wait_for(|it| it.identity.0 == named);
-        let is_followed = matches!(timeout(PROBE_TIMEOUT, following).await, Ok(Ok(_)));
-        ensure!(is_followed, MAY_HAVE_LEFT);
-        Ok(())
     }
 }
 
@@ -44,8 +57,8 @@ impl Members {
         (self.believed.lock().as_ref()).is_some_and(|it| it.connection.greeted.header.is_none())
     }
 
-    /// See [`crate::Mirror::check_origin`].
-    pub async fn check_origin(
+    /// Fails if the answer that has just come on `channel` may be a stray's. A refusal has no `header`.
+    async fn check_origin(
         &self,
         channel: &Channel,
         header: Option<ResponseHeader>,

@@ -7,12 +7,14 @@ use futures::future::join_all;
 use futures::stream::select_all;
 use futures::{Stream, StreamExt};
 use tidemark_history::HistoryId;
+use tidemark_kv::Timelines;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Members;
 use super::connection::{Connection, Run};
-use super::member::{Answer, Member};
+use super::member::{Answer, Listed, Member};
 use super::roster::Roster;
+use super::trust::NoTimelines;
 use super::vote::{Election, Lineage, Predecessors, Vote};
 use crate::Era;
 use crate::barrier::Probe;
@@ -25,6 +27,7 @@ pub(super) struct Reply {
     /// That of its member.
     pub position: usize,
     pub answer: Answer,
+    pub timelines: Listed,
     pub connection: Arc<Connection>,
     /// The members of the cluster that has answered.
     pub roster: Option<Arc<Roster>>,
@@ -149,12 +152,28 @@ impl Members {
         }
     }
 
-    async fn ask(&self, member: &Member, probe: Probe, is_survey: bool) -> anyhow::Result<Reply> {
+    async fn ask(
+        &self,
+        member: &Member,
+        mut probe: Probe,
+        is_survey: bool,
+    ) -> anyhow::Result<Reply> {
+        let followed = self.followed();
+        // Answers that were relayed to clients may have gone beyond the feed and the last probe.
+        probe.known = followed
+            .position()
+            .map_or(probe.known, |it| it.revision.max(probe.known));
+        let timeline = followed.read(Timelines::id_to_probe).unwrap_or_default();
         let reply = async {
-            let (answer, connection) = member.probe(&self.keys, probe.applied, is_survey).await?;
-            self.verify(member, connection, probe, answer).await
+            let probing = member.probe(&self.keys, probe.applied, timeline, is_survey);
+            let (answer, timelines, connection) = probing.await?;
+            self.verify(member, connection, probe, answer, timelines)
+                .await
         };
         let reply = reply.await;
+        let refusal = reply.as_ref().err();
+        let refusal = refusal.filter(|it| it.is::<Unsuitable>() || it.is::<NoTimelines>());
+        *member.refusal.lock() = refusal.map(ToString::to_string);
         let was_failing = member.is_failing.swap(reply.is_err(), Relaxed);
         match &reply {
             // The whole chain says the same several times, over several lines.
@@ -245,16 +264,24 @@ impl Members {
     /// Takes on the history of the `winner`. The barrier begins a new era for its answer.
     fn adopt(&self, probe: Probe, dissent: &[Reply], winner: usize) -> Answer {
         let won = &dissent[winner];
-        let mut preferred = won.position;
-        for reply in dissent {
+        let agreeing = Vec::from_iter(dissent.iter().filter(|reply| {
             let votes = reply.vote.as_ref().zip(won.vote.as_ref());
-            if votes.is_some_and(|(own, won)| own.agrees_with(won)) {
-                let member = &self.all[reply.position];
-                member.trust(&reply.connection, probe.era.next(), reply.answer);
-                member.is_stray.store(false, Relaxed);
-                if member.position == self.home {
-                    preferred = self.home;
-                }
+            votes.is_some_and(|(own, won)| own.agrees_with(won))
+        }));
+        // With timelines, the mirror could use no member that is still of 0.5.0.
+        let have_timelines = agreeing.iter().all(|it| it.timelines.is_some());
+        let timelines = won.timelines.clone().filter(|_| have_timelines);
+        let (era, timelines) = (probe.era.next(), timelines.map(Timelines::from_iter));
+        let followed = (self.followed()).replaced_by(era, won.answer.identity, timelines);
+        self.followed.store(Arc::new(followed));
+        let mut preferred = won.position;
+        for reply in agreeing {
+            let member = &self.all[reply.position];
+            (reply.connection.has_timelines).store(have_timelines, Relaxed);
+            member.trust(&reply.connection, era, reply.answer);
+            member.is_stray.store(false, Relaxed);
+            if member.position == self.home {
+                preferred = self.home;
             }
         }
         self.believe(&self.all[preferred], won)

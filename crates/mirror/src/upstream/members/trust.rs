@@ -1,10 +1,12 @@
 //! Decides whether an answer comes from the history that the mirror holds.
 //!
-//! A history is replaced only while its servers are down, so one run of a server has one history. A
-//! run is trusted if a trusted one answers a probe after it was seen, or if it says that its cluster has
-//! not been down since a trusted one answered. Otherwise it must show that it has all that the mirror
-//! holds. A single member can also split off while the others run. Ours then has another identity. etcd
-//! may not, so it must also list the cluster's members. journal/trust.md has the argument.
+//! Tidemark's store lists its timelines, and those decide: see [`super::followed`].
+//!
+//! Without timelines, as in front of etcd, it goes by runs. A history is replaced only while its servers
+//! are down, so one run of a server has one history. A run is trusted if a trusted one answers a probe
+//! after it was seen. Otherwise it must show that it has all that the mirror holds. A single member of
+//! etcd can also split off while the others run, and keep its identity, so it must also list the
+//! cluster's members. journal/trust.md has the argument.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -12,16 +14,16 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tidemark_kv::Mismatch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 
 use super::Members;
 use super::connection::{Connection, Run, is_broken, read_roster};
 use super::continuity::{Verdict, compare_events, compare_state};
-use super::member::{Answer, Member};
+use super::member::{Answer, Listed, Member};
 use super::probing::Reply;
 use super::roster::Roster;
-use super::slice_continuity::contradicts_slices;
 use super::vote::{Lineage, Vote};
 use crate::Era;
 use crate::barrier::Probe;
@@ -46,6 +48,13 @@ pub struct Candidate {
     channel: Channel,
     run: u64,
 }
+
+/// A server that cannot show that it continues the mirror's timelines.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} names no timelines, since it is of 0.5.0, or is a cache that was started in front of 0.5.0; upgrade or restart it"
+)]
+pub struct NoTimelines(String);
 
 /// What the runs that were trusted before say now.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,12 +94,6 @@ impl Members {
         self.doubts.load(SeqCst)
     }
 
-    /// Whether the member that was believed last is of a release before 0.4.0. Such a one says that a
-    /// restored key has been quiet since it was written, so a resume could cross the restore.
-    pub fn may_hide_restore(&self) -> bool {
-        (self.believed.lock().as_ref()).is_some_and(|it| it.connection.is_before_0_4())
-    }
-
     /// Finds out whether an answer comes from the mirror's history, or is a vote for another.
     pub(super) async fn verify(
         &self,
@@ -98,15 +101,15 @@ impl Members {
         connection: Arc<Connection>,
         probe: Probe,
         mut answer: Answer,
+        timelines: Listed,
     ) -> anyhow::Result<Reply> {
         if probe.era != Era::NONE && answer.identity == probe.identity {
-            answer.is_replaced = !self.is_same(member, &connection, probe, answer).await?;
-        }
-        if probe.era != Era::NONE
-            && answer.identity != probe.identity
-            && member.was_overruled(probe.identity, answer.identity).await
-        {
-            connection.predecessors.lock().insert(probe.identity, 0);
+            let has_timelines = self.followed().has_timelines();
+            connection.has_timelines.store(has_timelines, Relaxed);
+            answer.is_replaced = !match has_timelines {
+                true => self.continues_timelines(member, &connection, probe, answer, &timelines)?,
+                false => self.is_same(member, &connection, probe, answer).await?,
+            };
         }
         // A survey runs beside the probes, and may have judged by a history that is gone.
         let era = self.vouched.borrow().era;
@@ -129,13 +132,50 @@ impl Members {
         Ok(Reply {
             position: member.position,
             answer,
+            timelines,
             connection,
             roster,
             vote,
         })
     }
 
-    /// Whether an answer with the mirror's identity comes from its history. It fails if that cannot
+    /// Whether an answer with the mirror's identity continues its timelines. It fails if this member
+    /// cannot tell, or is at fault.
+    fn continues_timelines(
+        &self,
+        member: &Member,
+        connection: &Connection,
+        probe: Probe,
+        answer: Answer,
+        timelines: &Listed,
+    ) -> anyhow::Result<bool> {
+        let followed = self.followed();
+        ensure!(
+            followed.era == probe.era,
+            "the history was replaced meanwhile"
+        );
+        let Some(timelines) = timelines else {
+            bail!(NoTimelines(connection.url.clone()));
+        };
+        // A member that lags cannot answer a probe, so a lower revision is no lag.
+        if answer.revision < probe.known {
+            return self.has_gone_back(member, connection, probe, answer);
+        }
+        match followed.follow(timelines) {
+            Ok(()) => Ok(true),
+            Err(Mismatch::Diverged) => self.has_gone_back(member, connection, probe, answer),
+            Err(Mismatch::TooOld) => Ok(false),
+            Err(Mismatch::Unknown) => {
+                // A balancer may lead the next connection to a member with a longer list.
+                member.disconnect();
+                bail!(
+                    "its timelines begin after this cache's, as on a member that has just been upgraded"
+                )
+            }
+        }
+    }
+
+    /// The same by the server's run, or else by its contents. It fails if that cannot
     /// be told yet, or if the member is at fault.
     async fn is_same(
         &self,
@@ -163,8 +203,7 @@ impl Members {
         // It has had another history under this identity, so running beside the others proves nothing.
         let is_suspect =
             member.has_diverged.load(Relaxed) || (member.is_stray() && !answer.names_history);
-        let ran_beside = self.is_vouched(connection, probe.era, answer.run)
-            || self.is_trusted_cluster_uptime(probe.era, answer.cluster_uptime_id);
+        let ran_beside = self.is_vouched(connection, probe.era, answer.run);
         if ran_beside && !is_suspect {
             return Ok(true);
         }
@@ -173,7 +212,7 @@ impl Members {
                 probe,
                 vote: vote_of(member, connection, answer),
                 channel: connection.channel.clone(),
-                run: answer.widest_run(),
+                run: answer.run.id,
             })
         });
         let while_it_waits = candidate.as_ref().map(Arc::downgrade).unwrap_or_default();
@@ -184,13 +223,18 @@ impl Members {
         if trusted == Trusted::Vouch && !is_suspect {
             return Ok(true);
         }
+        // An edge holds too little to compare. It is here only behind members of 0.5.0.
+        if self.is_edge {
+            ensure!(
+                trusted != Trusted::AreSilent,
+                "its history cannot be checked before another member has answered"
+            );
+            return Ok(trusted == Trusted::Vouch);
+        }
         *self.being_compared.lock() = while_it_waits;
         let (verdict, was_whole) = self.compare(connection, probe, answer, trusted).await?;
         match verdict {
             Verdict::Same => Ok(true),
-            // The store's members decide, as after a restore. An edge cannot wait for the right
-            // disk, since two releases may put a damaged value in different slices.
-            Verdict::Differs if self.is_edge => Ok(false),
             Verdict::Differs => self.has_gone_back(member, connection, probe, answer),
             Verdict::Unknown if trusted == Trusted::Vouch && !was_whole => Ok(true),
             Verdict::Unknown if was_whole && (is_suspect || !answer.names_history) => {
@@ -310,10 +354,6 @@ impl Members {
             && Run::of(&connection.greeted) == run
     }
 
-    fn is_trusted_cluster_uptime(&self, era: Era, id: u64) -> bool {
-        id != 0 && (self.trusted(era)).any(|(it, _)| it.cluster_uptime_id.load(Relaxed) == id)
-    }
-
     /// Whether a cluster with these members lacks most members of the mirror's.
     pub(super) fn has_split_off(&self, theirs: Option<&Roster>) -> bool {
         let believed = self.believed.lock().clone();
@@ -340,7 +380,7 @@ impl Members {
         // The ingest takes a moment to apply what the feed has passed on. It takes for good if it
         // waits for a check of the prefix, and the replay then covers the rest.
         let began = Instant::now();
-        while (is_whole || self.is_edge)
+        while is_whole
             && self.history.view().revision() < witness.through
             && began.elapsed() < VOUCH_TIMEOUT
         {
@@ -353,28 +393,17 @@ impl Members {
         }
         // The feed may have gone beyond the answer, so only a later one can be too low.
         let later = timeout(PROBE_TIMEOUT, connection.probe(probe.applied)).await??;
-        let reached = crate::upstream::revision_in(later.header.as_ref(), probe.identity)?;
+        let reached = self.followed().revision_in(later.header.as_ref())?;
         ensure!(Run::of(&later) == answer.run, "it has been restarted");
         if reached < witness.through {
             return Ok((Verdict::Differs, is_whole));
         }
         let is_published = view.indexes.era == probe.era
             && (witness.copied_at).is_none_or(|at| view.has_state && view.revision() >= at);
-        ensure!(
-            is_published || !(is_whole || self.is_edge),
-            "this cache is starting over"
-        );
-        if self.is_edge {
-            let (held, max_bytes) = self.slices.with(|table| table.held());
-            let comparing = contradicts_slices(connection, &view, &witness, held, max_bytes);
-            return Ok(match comparing.await? {
-                true => (Verdict::Differs, false),
-                false => (Verdict::Unknown, false),
-            });
-        }
+        ensure!(is_published || !is_whole, "this cache is starting over");
         let options = WatchOptions {
             keys: self.keys.clone(),
-            identity: probe.identity,
+            followed: self.followed(),
             with_previous: false,
             is_etcd: !answer.names_history && !answer.is_cache,
         };

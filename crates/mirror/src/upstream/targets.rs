@@ -1,0 +1,148 @@
+//! Where calls to upstream go, and which guard they get.
+//!
+//! They go to the member that answered the latest probe, which keeps them out of cycles: a cache
+//! answers a probe only after its own was answered, so the chain of such members ends at the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tidemark_etcd::{Expected, Guard, Lane, Target, WriteError};
+use tidemark_kv::StoreKind;
+use tidemark_proto::etcdserverpb::{
+    LeaseGrantRequest, LeaseGrantResponse, LeaseKeepAliveRequest, LeaseKeepAliveResponse,
+    LeaseRevokeRequest, LeaseRevokeResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse,
+};
+use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
+
+use super::members::EtcdGuard;
+use crate::{Era, Mirror, Need};
+
+/// Keeps a call from spinning on a member that answers probes and still refuses it.
+const RESEND_PAUSE: Duration = Duration::from_millis(20);
+/// Long enough for a probe to reach the next member. The feed need not catch up meanwhile.
+const PROBE_WAIT: Duration = Duration::from_millis(200);
+
+/// For Tidemark's servers that have no timelines: caches in front of etcd, and members of 0.5.0. Only
+/// the process that the probes have come to trust takes the call.
+struct RunGuard(u64);
+
+impl Guard for RunGuard {
+    fn expected(&self) -> Expected {
+        Expected::Run(self.0)
+    }
+}
+
+/// The cache's own calls.
+impl Mirror {
+    /// Has the store carry out a transaction, at most once.
+    pub async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, WriteError> {
+        self.store().txn(request).await
+    }
+
+    /// Reads a few keys from upstream.
+    pub async fn range(&self, request: RangeRequest) -> Result<RangeResponse, WriteError> {
+        self.store().range(Lane::Shared, request).await
+    }
+
+    /// The same for a tiny read, which does not queue behind clients' calls.
+    pub async fn range_beside_probes(
+        &self,
+        request: RangeRequest,
+    ) -> Result<RangeResponse, WriteError> {
+        self.store().range(Lane::Probes, request).await
+    }
+
+    /// Returns the id of a new lease of `ttl` seconds.
+    pub async fn grant_lease(&self, ttl: i64) -> Result<i64, WriteError> {
+        let (path, request) = (
+            "/etcdserverpb.Lease/LeaseGrant",
+            LeaseGrantRequest { ttl, id: 0 },
+        );
+        let answer: LeaseGrantResponse = self.store().call(Lane::Shared, path, request).await?;
+        Ok(answer.id)
+    }
+
+    /// False if the lease has ended.
+    pub async fn renew_lease(&self, id: i64) -> Result<bool, WriteError> {
+        let (path, request) = (
+            "/etcdserverpb.Lease/LeaseKeepAlive",
+            LeaseKeepAliveRequest { id },
+        );
+        let answer: LeaseKeepAliveResponse = self.store().call(Lane::Shared, path, request).await?;
+        Ok(answer.ttl > 0)
+    }
+
+    /// Ends a lease, and deletes its keys.
+    pub async fn revoke_lease(&self, id: i64) -> Result<LeaseRevokeResponse, WriteError> {
+        let (path, request) = ("/etcdserverpb.Lease/LeaseRevoke", LeaseRevokeRequest { id });
+        self.store().call(Lane::Shared, path, request).await
+    }
+
+    fn store(&self) -> &dyn tidemark_etcd::Upstream {
+        self
+    }
+}
+
+#[async_trait]
+impl tidemark_etcd::Upstream for Mirror {
+    fn store_kind(&self) -> StoreKind {
+        match self.upstream.proof.names_history() {
+            true => StoreKind::Tidemark,
+            false => StoreKind::Etcd,
+        }
+    }
+
+    fn target(&self, lane: Lane<'_>) -> Option<Target> {
+        let members = &self.upstream.members;
+        let (member, followed) = (members.preferred(), members.followed());
+        if followed.era == Era::NONE {
+            return None;
+        }
+        let (redials, mut run, mut waiting) = (member.redials(), member.trusted_run(), None);
+        let channel = match lane {
+            Lane::Shared => member.passing_on(),
+            Lane::Dedicated => member.dial(),
+            Lane::Waiting(caller) => {
+                let connection = waiting.insert(member.waiting_connection(caller));
+                connection.channel.clone()
+            }
+            Lane::Probes => member.probed_channel()?,
+            Lane::Renewals => {
+                let channel;
+                (channel, run) = members.channel_for_renewals()?;
+                channel
+            }
+        };
+        let guard: Arc<dyn Guard> = if followed.has_timelines() {
+            followed
+        } else if members.lead_to_etcd() {
+            Arc::new(EtcdGuard::new(self.upstream.clone()))
+        } else if run != 0 {
+            Arc::new(RunGuard(run))
+        } else {
+            return None;
+        };
+        Some(Target {
+            channel,
+            guard,
+            waiting,
+            redials,
+        })
+    }
+
+    fn dedicated_channel(&self) -> Channel {
+        self.upstream.members.preferred().dial()
+    }
+
+    fn redial(&self, target: &Target) {
+        self.upstream.members.preferred().redial(target.redials);
+    }
+
+    /// The targets are those of whichever member answered the latest probe, so this starts one.
+    async fn find_another(&self) {
+        sleep(RESEND_PAUSE).await;
+        _ = timeout(PROBE_WAIT, self.fresh_view(Need::Changes)).await;
+    }
+}
