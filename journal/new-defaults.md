@@ -49,3 +49,4 @@ removes it, and by rule 2 no watch gets past that. A lease that ends too early o
 - **A kind keeps its hold from one history to the next.** Otherwise each removal would let the other cache's hold lapse, and two caches would remove each other's defaults for ever.
 - **If the store refuses the write,** the kind is passed on. 0.5.0 served it anyway, and could then miss an upgrade. Refusing every resume would make informers poll a read-only store, and failing `/readyz` would keep away the deletions that mend a full one.
 - **The first record takes over** 0.5.0's name and limit. The old key stays, since caches of 0.5.0 may still run. Those hold no lease, so kube-apiserver should not be upgraded while they do.
+  `bugs/scripts/upgrade_keeps_gateways_informers.py` checks the step with a build of 0.5.0.

@@ -8,10 +8,6 @@ rules:
   - apiGroups: ["*"]
     resources: ["*"]
     verbs: [get, list, watch]
-  # Only caches before 0.4.0 use this. It stays so that this file can be applied before an upgrade.
-  - apiGroups: [authentication.k8s.io]
-    resources: [tokenreviews]
-    verbs: [create]
   # To check --authorization-mode against a kube-apiserver that hides its flags.
   - apiGroups: [authorization.k8s.io]
     resources: [subjectaccessreviews]
