@@ -33,7 +33,20 @@ A paused cache is only a cache that lags: it answers a stale read at an old revi
 | A file that differs | The record is served with the rights that both give | Exiting would stop every cache that restarts between a change and the rollout of its file |
 
 **Round trips at a start.** The record is read over the probes' connection while the feed, the lanes and the prefix check dial, each of which takes longer. They assume the cache's own file, and dial again if the record
-differs. An edge sends its join of the record with the call that opens the stream. So only a cache with no file on a store with declared kinds pays one more round trip.
+differs. An edge sends its join of the record with the call that opens the stream. The table has the time from listening to the first event of a resume, in round trips of 200 ms that a relay added on loopback, in three runs each. The machine was busy, and the newer build was a debug one.
+
+| Cache | 0.5.0 | With the record |
+| --- | --- | --- |
+| Full, default collections | 15.6 to 16.3 | 15.3 to 15.5 |
+| Full, with the store's file | 15.2 to 15.4 | 14.3 to 15.5 |
+| Full, with no file while the store declares a kind | 16.2 | 16.2 |
+| Edge, with the store's file or the defaults | 10.1 to 10.3 | 10.1 to 10.3 |
+
+**The upgrade.** A full cache and an edge of 0.5.0 were replaced in turn, under the default prefix, another one, and a tenant's. Every resume was served, also between the two releases, and one from before an earlier change still got 410.
+That run showed that a cache under another prefix went on by the old record alone, and never wrote the new one.
+
+**Under faults.** For 75 s a field's path was flipped 69 times, under writes, while two full caches and two edges were paused or killed at random. Half of them had a file. Sixteen clients listed and then resumed anywhere:
+1,206 lists, 2,244 resumes and 98,021 revisions. None held an object or a revision from another definition than its list's.
 
 ## The first prefix
 

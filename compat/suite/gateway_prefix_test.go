@@ -32,6 +32,8 @@ func TestGatewayRefusesASecondPrefixUntilItsClientsAreMoved(t *testing.T) {
 	}
 	expectRefusal(z, maps+before+"&timeoutSeconds=1", move)
 	expectRefusal(z, "/readyz", move)
+	// Events are never served from memory.
+	expectRefusal(z, inDefault+"events"+before+"&timeoutSeconds=1", move)
 
 	command := slices.Concat([]string{harness.TidemarkProgram()}, strings.Fields(move), []string{"--endpoints", z.Store.Endpoints()[0]})
 	harness.MustRun(t, "", append(command, "--ca", z.Store.CA, "--cert", z.Store.Cert, "--key", z.Store.Key)...)

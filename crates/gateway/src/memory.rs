@@ -132,6 +132,12 @@ pub trait Memory: Send + Sync + 'static {
     /// Why no revision that a client names can be served, as of the latest probe of the store.
     fn doubt_about_revisions(&self) -> Option<Doubt>;
 
+    /// The store's revision before which a client may hold the objects of another prefix. It fails,
+    /// with the reason, while the prefix is refused.
+    fn prefix_since(&self) -> Result<i64, String> {
+        Ok(0)
+    }
+
     /// Answers any watch with the event "too old", in the client's format.
     fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body>;
 

@@ -1,5 +1,5 @@
-//! Keeps a watch or a list that is passed on from continuing across a restore of etcd, of which
-//! kube-apiserver knows nothing.
+//! Keeps a watch or a list that is passed on from continuing across a restore of etcd or a change of
+//! prefix, of which kube-apiserver knows nothing.
 
 use http::Method;
 use http::request::Parts;
@@ -10,14 +10,26 @@ use crate::fallback::store_revision;
 use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
 
-/// Fails if `request` goes on from a revision while that may name two states.
-pub async fn require_trusted_revision(memory: &dyn Memory, request: &Parts) -> Result<(), Refusal> {
+/// Fails if `request` goes on from a revision while that may name two states. `is_in_store` says
+/// that its kind is known to count the store's revisions, and not those of another etcd.
+pub async fn require_trusted_revision(
+    memory: &dyn Memory,
+    request: &Parts,
+    is_in_store: bool,
+) -> Result<(), Refusal> {
     if !names_revision(request) {
         return Ok(());
     }
     // kube-apiserver may have found the restored etcd first. A cache that is cut off knows no better
     // than kube-apiserver does, and keeps its last verdict.
     Box::pin(store_revision(memory)).await;
+    let since = memory.prefix_since().map_err(Refusal::RetryLater)?;
+    let named = option(request, "resourceVersion").and_then(|it| it.parse::<i64>().ok());
+    if is_in_store && named.is_some_and(|it| it < since) {
+        return Err(Refusal::Expired(
+            "it may have been served under another prefix",
+        ));
+    }
     match memory.doubt_about_revisions() {
         None => Ok(()),
         Some(doubt) if doubt.are_reused => Err(Refusal::Expired(doubt.why)),

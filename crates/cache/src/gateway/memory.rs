@@ -242,6 +242,12 @@ impl Memory for GatewayMemory {
         })
     }
 
+    fn prefix_since(&self) -> Result<i64, String> {
+        let definitions = self.cache.mirror.definitions();
+        definitions.check_ready()?;
+        Ok(definitions.current().since().0)
+    }
+
     fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body> {
         (self.cache.http()).end_watch(peer, request, Status::expired(message))
     }

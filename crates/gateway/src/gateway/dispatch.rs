@@ -132,7 +132,7 @@ impl Gateway {
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
         if !matches!(why, "not authenticated" | "not allowed") {
-            require_trusted_revision(&*self.memory, request).await?;
+            require_trusted_revision(&*self.memory, request, turn.is_some()).await?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.

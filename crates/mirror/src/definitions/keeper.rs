@@ -253,7 +253,10 @@ impl Keeper {
         let current = self.current.load();
         let has_had_one = current.revision > Revision(0);
         matches!(current.standing, Standing::Unrecorded | Standing::Deleted)
-            && (has_had_one || self.records_unasked() || self.is_wanted.load(Relaxed))
+            && (has_had_one
+                || self.records_unasked()
+                || self.is_wanted.load(Relaxed)
+                || current.were_moved_by_0_5(&self.own))
     }
 
     /// Does nothing if there is a record by now. The feed brings whichever is written.

@@ -94,6 +94,19 @@ impl Definitions {
         }
     }
 
+    /// Whether the caches of 0.5.0 had agreed on another prefix than the tenant's own, and this is it.
+    fn were_moved_by_0_5(&self, own: &Own) -> bool {
+        own.prefix != own.tenant && stored::names_prefix(&self.record, &self.catalog, &own.tenant)
+    }
+
+    /// No read at all goes on from before this revision, as far as the store has recorded.
+    pub fn since(&self) -> Revision {
+        match self.of_all {
+            Admission::Since(since) => since,
+            Admission::OnceRecorded | Admission::Never => Revision(0),
+        }
+    }
+
     /// Whether `read`, which was parsed by their catalog, is served under them.
     pub fn admit(&self, read: &Read) -> Admission {
         let concerned = (self.limits.iter()).filter(|(it, _)| it.concerns(&read.selector));

@@ -171,9 +171,7 @@ impl Stored {
             Some(to) => return Err(second_beside(to.as_ref().unwrap_or(&self.tenant))),
             None => {}
         }
-        // The record of 0.5.0 names the prefix in the meaning of each collection.
-        let mut own = catalog.meanings(&self.tenant).into_iter();
-        let was_agreed = own.any(|it| it.is_of_collection() && implied.admits(&it));
+        let was_agreed = names_prefix(&implied, catalog, &self.tenant);
         if !was_agreed && (first.is_listed || self.is_tenants_prefix_used(store).await?) {
             return Err(second_beside(&self.tenant));
         }
@@ -207,6 +205,13 @@ impl Stored {
         let firsts = futures::future::try_join_all(firsts).await?;
         Ok(firsts.iter().any(|it| !it.kvs.is_empty()))
     }
+}
+
+/// Whether `implied` says that a collection lies where `catalog` has it, which is not under `tenant`.
+/// The record of 0.5.0 names the prefix in that way.
+pub(super) fn names_prefix(implied: &CollectionsRecord, catalog: &Catalog, tenant: &str) -> bool {
+    let mut own = catalog.meanings(tenant).into_iter();
+    own.any(|it| it.is_of_collection() && implied.admits(&it))
 }
 
 async fn get(store: &impl ReadKeys, key: String) -> Result<Option<KeyValue>, Status> {

@@ -116,6 +116,9 @@ async fn running_caches_and_edges_serve_a_new_kind_at_once_and_their_watchers_re
     let url = cluster.stores[0].url.clone();
     cluster.add_cache(&url, &[]).start();
     cluster.add_edge(0, &[]).start();
+    let first_cache = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_cache(&first_cache, &[]).start();
+    cluster.add_edge_of(&first_cache, &[]).start();
     cluster.ready().await;
     let store = cluster.stores[0].etcd();
     let before = store.put_pod("a", "n1").await;

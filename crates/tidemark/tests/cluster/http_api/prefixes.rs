@@ -2,7 +2,7 @@
 
 use super::record_of_collections::expect_alert;
 use super::*;
-use crate::harness::{Cluster, Node};
+use crate::harness::{Cluster, Node, until};
 
 const MOVE: &str = "tidemark collections move --from /registry/ --to /moved/";
 
@@ -153,11 +153,22 @@ async fn a_prefix_that_the_caches_of_0_5_had_moved_to_is_kept_and_its_watches_re
     cluster.add_cache(&url, &["--prefix=/moved/"]).start();
     cluster.ready().await;
     let cache = &cluster.caches[0];
-    // A read of a kind that this record of 0.5.0 lacks has the new one created.
-    for path in [PODS, "/api/v1/nodes"] {
-        cache.http().json(path).await;
-        assert!(!pods_expire(&cluster, cache, since).await);
-        assert!(pods_expire(&cluster, cache, since - 1).await);
-    }
-    assert!(store.get("/moved/tidemark%collections").await.is_some());
+    let record = "/moved/tidemark%collections";
+    until("a record", async || store.get(record).await.is_some()).await;
+    assert!(!pods_expire(&cluster, cache, since).await);
+    assert!(pods_expire(&cluster, cache, since - 1).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_passes_no_read_on_to_a_cache_that_takes_it_for_other_keys() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    let wide = json!({"padding": "x".repeat(1 << 20)}).to_string();
+    store.put("/blue/pods/default/wide", wide).await;
+    let arguments = ["--prefix=/blue/", "--tenant=/blue/", "--slice-bytes=1MiB"];
+    cluster.add_edge(1, &arguments).start();
+    cluster.ready().await;
+    let answer = cluster.caches[1].http().get(PODS).await;
+    assert!(expect_status(&answer, 429).contains("other keys"));
 }
