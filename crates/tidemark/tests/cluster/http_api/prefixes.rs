@@ -31,7 +31,7 @@ async fn list_revision(cache: &Node) -> i64 {
 async fn pods_expire(cluster: &Cluster, at: &Node, revision: i64) -> bool {
     let mut watch = at.http().watch(&watch_path(revision, "")).await;
     for key in ["/registry/pods/default/c", "/moved/pods/default/c"] {
-        cluster.stores[0].etcd().put(key, "{}").await;
+        cluster.stores[0].etcd().put(key, r#"{"spec":{}}"#).await;
     }
     watch.next_change().await["object"]["code"] == 410
 }
