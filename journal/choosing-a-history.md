@@ -95,6 +95,8 @@ longer log. Logs that hold the times of writes still open, as those are protobuf
 
 In `random_operators.rs` the operator now also chooses at any moment, and reaches only some members. A machine must keep each write that it has confirmed and synced, across restarts and histories,
 unless the operator has emptied it or ordered it to join. A fourth kind of run overrules a minority, keeps either side, makes clocks jump, and puts back disks from any earlier history.
+Seeds 0 to 399 of both kinds pass. With the comparison of logs taken out, 16 and 40 of the first 40 fail. Seeds 91 and 153 first failed through no fault of the store: two of three disks were blank, and the
+test's operator did not run the overrule that the members asked for. It does now.
 
 A review of the rule by another model found two gaps before the code landed. A member that is overruled while it refills would have vouched for all of an earlier log. And a member of a kept history would have
 joined a later overrule of the discarded one, which inherits its record. Rules 3 and 5 now exclude both.
@@ -113,4 +115,4 @@ joined a later overrule of the discarded one, which inherits its record. Rules 3
 | A plain set of discarded histories | The prototype's rule. An operator who changed their mind left both histories discarded for good |
 
 **The cost** is one command for a member that returns with a longer log than the founder had, even if the rest was never confirmed. An operator who gives up an overrule by emptying its
-member, and does not run `resolve`, risks a pause if a copy of that disk ever starts.
+member, and does not run `resolve`, risks a pause if a copy of that disk ever starts. Keeping the history with the lower revision makes every client list again.
