@@ -39,6 +39,8 @@ pub const EVICT_AFTER: Ticks = seconds(2);
 pub const BOOKMARK_INTERVAL: Duration = Duration::from_secs(4);
 /// The longest life of a watch that names no timeout and takes no bookmarks, as in kube-apiserver.
 pub const DEFAULT_WATCH_LIFETIME: Duration = Duration::from_secs(60 * 60);
+/// For this long after kube-apiserver would have ended a watch, it may still read on to a bookmark.
+pub const DEADLINE_GRACE: Duration = Duration::from_secs(2);
 /// A watch that has sent nothing is kept open at least this long.
 pub const MIN_SILENT_LIFETIME: Duration = Duration::from_millis(1200);
 /// Watchers that share a topic write once in a period of this much for each of them, and what arrives

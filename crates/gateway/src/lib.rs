@@ -28,6 +28,7 @@ mod rights;
 mod showing;
 mod turns;
 mod visit;
+mod watch_timeout;
 
 pub use apiservers::{Reach, ServerReport};
 pub use attributes::is_long_running;
@@ -40,3 +41,4 @@ pub use showing::{
     Archive, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition, Supply,
     Unfetched, Version,
 };
+pub use watch_timeout::ServerTimeout;

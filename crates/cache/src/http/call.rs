@@ -8,7 +8,7 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidemark_gateway::Withdrawn;
+use tidemark_gateway::{ServerTimeout, Withdrawn};
 use tidemark_history::Revision;
 use tidemark_kube::{Decoded, Defect, Freshness, Read, Status, Verb};
 use tidemark_mirror::selection::unreadable;
@@ -39,6 +39,8 @@ pub struct Call {
     pub rights: Rights,
     /// Cancelled when a gateway no longer lets memory answer this watch.
     pub withdrawn: Option<Withdrawn>,
+    /// Behind a gateway, the timeout of a watch that names none. The watcher takes it.
+    pub server_timeout: Mutex<Option<ServerTimeout>>,
 }
 
 impl Call {

@@ -194,6 +194,7 @@ impl HttpApi {
             transfer: Transfer::new(client, peer.connection.clone()),
             viewed: Instant::now().into(),
             withdrawn: request.extensions.get().cloned(),
+            server_timeout: request.extensions.get().cloned().into(),
         })
     }
 

@@ -321,6 +321,9 @@ impl Gateway {
         };
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
+            if let Some(timeout) = self.watch_timeouts.of(request) {
+                watch.extensions.insert(timeout);
+            }
             // A child, so that the watchers of a kind do not contend for one lock at each event.
             watch.extensions.insert(Withdrawn(until.child_token()));
             watch

@@ -31,6 +31,7 @@ use crate::redirects::Redirects;
 use crate::refusal::Refusal;
 use crate::rights::Rights;
 use crate::visit::Visit;
+use crate::watch_timeout::WatchTimeouts;
 use crate::{Memory, Options};
 
 /// The status is needed most when kube-apiserver does not answer.
@@ -45,6 +46,7 @@ pub struct Gateway {
     authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
     rights: Arc<Rights>,
+    watch_timeouts: Arc<WatchTimeouts>,
     fallback: Fallback,
     cancellations: Cancellations,
     redirects: Redirects,
@@ -112,6 +114,8 @@ impl Gateway {
             memory.clone(),
             routes.clone(),
         ));
+        let watch_timeouts = Arc::<WatchTimeouts>::default();
+        upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));
         Ok(Arc::new(Self {
             metrics,
             memory,
@@ -119,6 +123,7 @@ impl Gateway {
             authorities,
             routes,
             rights: rights.into(),
+            watch_timeouts,
             fallback: Fallback::default(),
             cancellations: Cancellations::default(),
             redirects: Redirects::default(),

@@ -39,6 +39,8 @@ pub struct Watcher {
     /// Completes when a gateway no longer lets memory answer it.
     withdrawal: Option<BoxFuture<'static, ()>>,
     is_withdrawn: bool,
+    /// Completes with the time that kube-apiserver would let it last, once that is known.
+    server_timeout: Option<BoxFuture<'static, Duration>>,
     /// Its last read left events unread.
     is_behind: bool,
     owes_yield: bool,
@@ -65,6 +67,7 @@ impl Watcher {
         let call = &follower.output.call;
         let (plan, share) = (plan(call, takes_bookmarks), call.api.random_share());
         let withdrawal = (call.withdrawn.clone()).map(|it| it.0.cancelled_owned().boxed());
+        let server_timeout = (call.server_timeout.lock().take()).map(|it| it.length().boxed());
         let (lifecycle, began) = (
             Lifecycle::new(plan, first_due(call, &plan, plan.began), false),
             *call.viewed.lock(),
@@ -81,6 +84,7 @@ impl Watcher {
             has_heard: State::Open,
             withdrawal,
             is_withdrawn: false,
+            server_timeout,
             is_behind: false,
             owes_yield: false,
             follower,
@@ -245,6 +249,17 @@ impl Watcher {
         Poll::Pending
     }
 
+    fn poll_server_timeout(&mut self, cx: &mut Context<'_>) {
+        if let Some(Poll::Ready(length)) = self.server_timeout.as_mut().map(|it| it.poll_unpin(cx)) {
+            self.server_timeout = None;
+            let deadline = self.lifecycle.plan().began + length;
+            self.lifecycle.end_by(deadline);
+            if let Next::Act(Action::Wait { until }) = &mut self.next {
+                *until = deadline.min(*until);
+            }
+        }
+    }
+
     fn step(&mut self, now: Instant, input: Input) {
         self.is_behind = matches!(input, Input::Read(progress) if !progress.is_caught_up);
         // A long backlog is read a chunk at a time, and other answers have their turns in between.
@@ -277,6 +292,7 @@ impl Stream for Watcher {
         }
         let withdrawal = (this.withdrawal).take_if(|it| it.poll_unpin(cx).is_ready());
         this.is_withdrawn |= withdrawal.is_some();
+        this.poll_server_timeout(cx);
         let now = Instant::now();
         loop {
             if !this.follower.output.is_empty()
@@ -316,6 +332,9 @@ fn plan(call: &Call, takes_bookmarks: bool) -> Plan {
     Plan {
         began,
         ends: began + asked.unwrap_or_else(|| api.jitter(longest / 2..longest)),
+        deadline: (call.read.timeout)
+            .filter(|_| call.withdrawn.is_some())
+            .and_then(|asked| began.checked_add(asked)),
         long_lived: began + longest / 2,
         takes_bookmarks,
         interval,

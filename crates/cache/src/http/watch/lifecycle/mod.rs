@@ -12,7 +12,7 @@ use tidemark_history::Revision;
 use tokio::time::Instant;
 
 use crate::handoff::Reason;
-use crate::timing::{ADVANCE_GRACE, MIN_SILENT_LIFETIME};
+use crate::timing::{ADVANCE_GRACE, DEADLINE_GRACE, MIN_SILENT_LIFETIME};
 
 /// The limit of a read that goes as far as there are events.
 pub const NO_LIMIT: Revision = Revision(i64::MAX);
@@ -23,6 +23,8 @@ pub struct Plan {
     pub began: Instant,
     /// When it ends at the latest.
     pub ends: Instant,
+    /// When kube-apiserver would end it, and with it the caller's right to later events.
+    pub deadline: Option<Instant>,
     /// A watch that lasts until this time takes its connection with it, so that the client's next
     /// one may reach another cache.
     pub long_lived: Instant,
@@ -151,9 +153,21 @@ impl Lifecycle {
         &self.plan
     }
 
+    /// Sets a [`Plan::deadline`] that was not known when the watch began.
+    pub fn end_by(&mut self, deadline: Instant) {
+        self.plan.deadline = Some(deadline);
+        self.plan.ends = self.plan.ends.min(deadline);
+        self.leaves = self.leaves.min(deadline);
+        self.due = self.due.min(deadline);
+    }
+
     pub fn step(&mut self, now: Instant, input: Input) -> Step {
         if let Input::Read(progress) = input {
             self.has_sent |= progress.has_written;
+        }
+        // A client that has not read for a while must not be sent what was written since the deadline.
+        if (self.plan.deadline).is_some_and(|it| now.duration_since(it) > DEADLINE_GRACE) {
+            return self.end(now, Position::Unreached, None);
         }
         match (self.state, input) {
             (_, Input::Evacuated(position)) => self.end(now, position, Some(Reason::Evacuation)),

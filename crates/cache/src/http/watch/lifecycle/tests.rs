@@ -14,6 +14,7 @@ impl Story {
         let plan = Plan {
             began,
             ends: began + Duration::from_secs(60),
+            deadline: None,
             long_lived: began + Duration::from_secs(300),
             takes_bookmarks,
             interval,
@@ -167,5 +168,24 @@ fn bookmarks_keep_to_their_beat_however_late_one_was() {
     for (now, next) in [(4019, 8000), (9500, 12_000)] {
         let step = watch.read(now, Input::Due(None), Position::Resumable);
         assert_eq!((step.bookmark, step.action), (true, watch.wait(next)));
+    }
+}
+
+#[test]
+fn a_deadline_that_is_learned_later_ends_the_watch_with_a_bookmark() {
+    let mut watch = Story::new(true);
+    watch.0.end_by(watch.at(3000));
+    let step = watch.read(0, Input::Woken, Position::Resumable);
+    assert_eq!(step.action, watch.wait(3000));
+    let step = watch.read(3000, Input::Due(None), Position::Resumable);
+    assert_eq!((step.bookmark, step.action), (true, watch.end(3000, false)));
+}
+
+#[test]
+fn a_client_that_stalls_past_its_deadline_is_sent_nothing_more() {
+    for input in [Input::Woken, Input::Due(None), progress(Position::InsideRevision)] {
+        let mut watch = Story::new(true);
+        watch.0.end_by(watch.at(3000));
+        assert_eq!(watch.step(9000, input).action, watch.end(9000, false));
     }
 }
