@@ -33,6 +33,24 @@ roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: tidemark
 subjects:
   - {apiGroup: rbac.authorization.k8s.io, kind: User, name: tidemark}
 ---
+# Its only write. If events have an etcd of their own, this event makes a revision there that watches
+# can resume from, after many have expired at once.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: tidemark, namespace: kube-system}
+rules:
+  - apiGroups: [""]
+    resources: [events]
+    resourceNames: [tidemark-resume-point]
+    verbs: [create, update]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: tidemark, namespace: kube-system}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: tidemark}
+subjects:
+  - {apiGroup: rbac.authorization.k8s.io, kind: User, name: tidemark}
+---
 # Every reader waits for the cache's own lists, so no other caller may take their seats. Half of
 # them are lent out while they are idle.
 apiVersion: flowcontrol.apiserver.k8s.io/v1

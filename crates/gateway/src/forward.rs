@@ -22,7 +22,7 @@ use crate::apiservers::{
 };
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
-use crate::passed_watch::{PassedWatch, StateCheck, state_check};
+use crate::passed_watch::{Guard, PassedWatch, Resume, state_check};
 use crate::refusal::Refusal;
 use crate::turns::{Limits, Taker, Turns};
 
@@ -64,6 +64,8 @@ pub struct Errand<'a> {
     /// Whether kube-apiserver has accepted the caller's token a moment ago.
     pub is_known: bool,
     pub watch: Option<PassedWatch>,
+    /// Makes the watch start one revision earlier. Its [`Guard`] hides that from the client.
+    pub resume: Option<Resume>,
 }
 
 /// Slows down a caller who keeps cancelling its requests. Each of those costs a part of a
@@ -129,9 +131,12 @@ impl Errand<'_> {
         Ok((self.relay(servers, response), stream))
     }
 
-    pub fn state_check(&self, servers: &Arc<ApiServers>) -> Option<StateCheck> {
+    pub fn guard(&self, servers: &Arc<ApiServers>) -> Guard {
         let is_needed = self.watch.is_some_and(|watch| watch.may_need_state_check);
-        is_needed.then(|| state_check(servers, self.caller, self.request))
+        Guard {
+            check: is_needed.then(|| state_check(servers, self.caller, self.request)),
+            resume: self.resume.clone(),
+        }
     }
 
     fn is_upgrade(&self) -> bool {
@@ -167,9 +172,14 @@ impl Errand<'_> {
         if let Some(watch) = self.watch {
             // We have to see where its events end.
             headers.remove(ACCEPT_ENCODING);
-            if watch.adds_bookmarks {
+            let added = match &self.resume {
+                Some(resume) => Some(format!("resourceVersion={}", resume.revision - 1)),
+                None => (watch.adds_bookmarks).then(|| "allowWatchBookmarks=true".into()),
+            };
+            // Of two options with one name, kube-apiserver takes the first.
+            if let Some(added) = added {
                 let (route, query) = (path.path(), path.query().unwrap_or_default());
-                path = format!("{route}?allowWatchBookmarks=true&{query}").parse()?;
+                path = format!("{route}?{added}&{query}").parse()?;
             }
         }
         if self.is_upgrade() {
@@ -202,7 +212,7 @@ impl Errand<'_> {
             self.watch.filter(|_| is_websocket),
             self.peer.connection.clone(),
         );
-        let check = self.state_check(servers);
+        let guard = self.guard(servers);
         let tunnel = Upgrade::new(async move |mut caller| {
             let Ok(mut server) = switch.await.map(TokioIo::new) else {
                 return;
@@ -210,7 +220,7 @@ impl Errand<'_> {
             match watch {
                 Some(watch) => {
                     watch
-                        .relay_websocket(caller, server, check, connection.reaches(watch.leaves_at))
+                        .relay_websocket(caller, server, guard, connection.reaches(watch.leaves_at))
                         .await
                 }
                 // Either end may hang up in any way, and the other learns of it by being closed.

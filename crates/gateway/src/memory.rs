@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use bytes::Bytes;
 use http::Response;
 use http::request::Parts;
 use tidemark_net::Peer;
@@ -83,7 +84,7 @@ pub(crate) fn resource_name(group: &str, plural: &str) -> String {
     }
 }
 
-fn group_path(group: &str, version: &str) -> String {
+pub(crate) fn group_path(group: &str, version: &str) -> String {
     match group {
         "" => format!("/api/{version}"),
         _ => format!("/apis/{group}/{version}"),
@@ -147,6 +148,16 @@ pub trait Memory: Send + Sync + 'static {
 
     /// What a continue token says, if a cache issued it.
     fn own_token(&self, token: &str) -> Option<OwnToken>;
+
+    /// Whether `revision` is known to have changed at most one object.
+    fn is_single_change(&self, revision: i64) -> bool;
+
+    /// If the store's newest revision may have changed several objects, brings a later one about.
+    /// It gives up after a moment.
+    async fn leave_split_revision(&self);
+
+    /// The event "too old", as it stands in a watch of this content type.
+    fn expiry_event(&self, content_type: &str, message: String) -> Bytes;
 }
 
 /// etcd has been restored, or may have been, so that one revision may name two states.

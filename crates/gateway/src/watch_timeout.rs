@@ -17,8 +17,7 @@ use crate::attributes::option;
 use crate::kinds::Wire;
 
 /// No namespace can have this name, so the watch stays silent.
-const SILENT_WATCH: &str =
-    "/api/v1/namespaces?watch=true&resourceVersion=0&fieldSelector=metadata.name%3Dtidemark.timeout";
+const SILENT_WATCH: &str = "/api/v1/namespaces?watch=true&resourceVersion=0&fieldSelector=metadata.name%3Dtidemark.timeout";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// In the extensions of a watch that memory answers, if kube-apiserver would choose its timeout.

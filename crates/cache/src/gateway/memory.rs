@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use bytes::Bytes;
 use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
@@ -23,7 +24,7 @@ use tokio::sync::watch;
 use super::defaults::HeldDefaults;
 use super::shown::{Shown, follow};
 use crate::Cache;
-use crate::http::ShownKind;
+use crate::http::{ShownKind, error_event, is_single_change};
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
@@ -254,6 +255,21 @@ impl Memory for GatewayMemory {
 
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
         self.defaults.hold(name)
+    }
+
+    fn is_single_change(&self, revision: i64) -> bool {
+        is_single_change(&self.cache.mirror.history().view(), Revision(revision))
+    }
+
+    async fn leave_split_revision(&self) {
+        if self.cache.mirror.is_current_within(MAX_STALENESS) {
+            self.cache.http().leave_split_revision().await;
+        }
+    }
+
+    fn expiry_event(&self, content_type: &str, message: String) -> Bytes {
+        let (_, event) = error_event::encode(&Status::expired(message), content_type, false);
+        event.into()
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {

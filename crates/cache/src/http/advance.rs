@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kube::own_keys;
 use tidemark_mirror::restores::NOTE_KEY;
-use tidemark_mirror::{Mirror, Need};
+use tidemark_mirror::{Mirror, Need, View};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{Compare, PutRequest, RequestOp, TxnRequest};
@@ -58,6 +58,23 @@ impl HttpApi {
         *key == *KEY || *key == *NOTE_KEY || own_keys::is_own(key) || is_of_defaults
     }
 
+    /// Returns once the store's newest revision is one that any watch can resume from, or is later
+    /// than it was. It gives up after [`ADVANCE_TIMEOUT`].
+    pub(crate) async fn leave_split_revision(&self) {
+        let leaving = async {
+            let head = self.mirror.fresh_view(Need::Changes).await.ok()?.revision();
+            // A mirror that has just started does not know the events of its first revision yet.
+            if !is_single_change(&*self.mirror.reach_back(head - 1).await, head) {
+                self.advancer.request_past(head);
+                (!self.advancer.is_failing()).then_some(())?;
+                let history = self.mirror.history();
+                history.wait_until(|view| view.revision() > head).await;
+            }
+            Some(())
+        };
+        _ = timeout(ADVANCE_TIMEOUT, leaving).await;
+    }
+
     /// Makes the writes that readers ask for, one at a time and with a pause after each.
     pub(crate) async fn advance(self: Arc<Self>) {
         let mut failures = 0_u64;
@@ -78,6 +95,12 @@ impl HttpApi {
             sleep(ADVANCE_GRACE).await;
         }
     }
+}
+
+/// Whether `view` shows that `revision` changed at most one key.
+pub fn is_single_change(view: &View, revision: Revision) -> bool {
+    let is_known = view.floor < revision && revision <= view.revision();
+    is_known && view.events(revision - 1, revision).len() <= 1
 }
 
 async fn get_past(mirror: &Mirror, revision: Revision) -> anyhow::Result<()> {

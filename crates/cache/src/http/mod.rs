@@ -6,7 +6,7 @@ mod call;
 mod definitions;
 mod delimited;
 mod encoding;
-mod error_event;
+pub(crate) mod error_event;
 mod full_caches;
 mod list;
 mod objects;
@@ -38,6 +38,7 @@ use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::advance::Advancer;
+pub(crate) use self::advance::is_single_change;
 use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;

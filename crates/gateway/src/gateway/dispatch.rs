@@ -149,6 +149,10 @@ impl Gateway {
         if rewritten.is_none() && stands_in_for_memory {
             rewritten = as_consistent_read(&*self.memory, request, verb).await?;
         }
+        // A read that memory is too slow for must not wait for the store after all.
+        if turn.is_none() {
+            self.resume_points.prepare_list(request).await;
+        }
         let errand = Errand {
             peer,
             caller,
@@ -156,6 +160,7 @@ impl Gateway {
             request: rewritten.as_ref().unwrap_or(request),
             is_known,
             watch,
+            resume: self.resume_points.resume_of(request),
         };
         let taker = Taker::of(caller);
         let forwarding = errand.forward(&self.servers, body);
@@ -179,8 +184,8 @@ impl Gateway {
                     _ => pending().await,
                 }
             };
-            let check = errand.state_check(&self.servers);
-            response = watch.relay(response, turn.take(), check, async move {
+            let guard = errand.guard(&self.servers);
+            response = watch.relay(response, turn.take(), guard, async move {
                 tokio::select! {
                     () = is_memory_better => {}
                     () = connection.reaches(watch.leaves_at) => {}

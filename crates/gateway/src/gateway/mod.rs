@@ -29,6 +29,7 @@ use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::redirects::Redirects;
 use crate::refusal::Refusal;
+use crate::resume_points::ResumePoints;
 use crate::rights::Rights;
 use crate::visit::Visit;
 use crate::watch_timeout::WatchTimeouts;
@@ -46,6 +47,7 @@ pub struct Gateway {
     authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
     rights: Arc<Rights>,
+    resume_points: Arc<ResumePoints>,
     watch_timeouts: Arc<WatchTimeouts>,
     fallback: Fallback,
     cancellations: Cancellations,
@@ -116,6 +118,7 @@ impl Gateway {
         ));
         let watch_timeouts = Arc::<WatchTimeouts>::default();
         upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));
+        let resume_points = ResumePoints::new(memory.clone(), servers.clone(), routes.clone());
         Ok(Arc::new(Self {
             metrics,
             memory,
@@ -123,6 +126,7 @@ impl Gateway {
             authorities,
             routes,
             rights: rights.into(),
+            resume_points: resume_points.into(),
             watch_timeouts,
             fallback: Fallback::default(),
             cancellations: Cancellations::default(),

@@ -287,6 +287,12 @@ impl Routes {
         (is_ours && is_unchanged).then(|| entry.prefix.clone())
     }
 
+    /// Whether a read's kind is known, and not known to take its revisions from another store.
+    pub fn may_be_in_store(&self, read: &Attributes) -> bool {
+        (self.entry(&read.kind()))
+            .is_some_and(|it| !matches!(it.borrow().reason, Reason::Aggregated | Reason::Elsewhere))
+    }
+
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {
         self.entries.read().get(name).cloned()
     }

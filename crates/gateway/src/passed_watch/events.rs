@@ -4,12 +4,17 @@ use bytes::{Bytes, BytesMut};
 
 use super::PassedWatch;
 use super::cbor;
+use super::recount::{Recount, Verdict};
 use super::state_check::{MAX_CHECKED_OBJECTS, VersionId};
-use crate::kinds::{Event, parse_event};
+use crate::apiservers::JSON;
+use crate::kinds::{Event, PROTOBUF, parse_event};
 use crate::showing::Version;
 
+pub const CBOR: &str = "application/cbor-seq";
 /// The first byte of a WebSocket's closing frame.
 pub const CLOSE: u8 = 0x88;
+/// Set in the first byte of each WebSocket frame that holds no data.
+const CONTROL: u8 = 0x08;
 
 /// How a stream marks where its events end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,6 +30,31 @@ pub enum Framing {
 }
 
 impl Framing {
+    /// How an event in this one's encoding is framed, unless it is on a WebSocket.
+    pub fn of_event(event: &[u8]) -> Self {
+        match event {
+            [b'{', ..] => Self::Lines,
+            [0x0a, ..] => Self::LengthFirst,
+            _ => Self::Cbor,
+        }
+    }
+
+    /// `event` in the framing of another, whose own began with `head`.
+    fn frame(self, head: &[u8], event: &[u8]) -> Vec<u8> {
+        let head = match (self, event.len()) {
+            (Self::Lines | Self::Cbor, _) => Vec::new(),
+            (Self::LengthFirst, length) => (length as u32).to_be_bytes().into(),
+            (Self::WebSocket, length @ ..126) => vec![head[0], length as u8],
+            (Self::WebSocket, length @ ..0x1_0000) => {
+                [&[head[0], 126][..], &(length as u16).to_be_bytes()].concat()
+            }
+            (Self::WebSocket, length) => {
+                [&[head[0], 127][..], &(length as u64).to_be_bytes()].concat()
+            }
+        };
+        [&head, event].concat()
+    }
+
     /// Where the first event begins and ends, if all of it is there. It does not end before `searched`.
     fn first(
         self,
@@ -52,7 +82,7 @@ impl Framing {
 }
 
 /// What an event says from its type on. Go writes that first in JSON and in protobuf.
-fn from_type(event: &[u8]) -> Option<&[u8]> {
+pub fn from_type(event: &[u8]) -> Option<&[u8]> {
     match event {
         [0x0a, _length, rest @ ..] => Some(rest),
         [b'{', ..] => event.strip_prefix(br#"{"type":""#),
@@ -60,9 +90,22 @@ fn from_type(event: &[u8]) -> Option<&[u8]> {
     }
 }
 
+/// The revision that a client resumes from after this event.
+pub fn revision_of(event: &[u8]) -> Option<i64> {
+    if Framing::of_event(event) == Framing::Cbor {
+        let revision = cbor::string_at(event, &["object", "metadata", "resourceVersion"])?;
+        return str::from_utf8(revision).ok()?.parse().ok();
+    }
+    match parse_event(Bytes::copy_from_slice(event)).ok()? {
+        Event::Written(version) | Event::Deleted(version) => Some(version.revision),
+        Event::Bookmark(revision) => Some(revision),
+        Event::Failure(_) => None,
+    }
+}
+
 /// The object that an event brings.
 fn version_in(event: &[u8]) -> Option<VersionId> {
-    if let [0x0a | b'{', ..] = event {
+    if Framing::of_event(event) != Framing::Cbor {
         return match parse_event(Bytes::copy_from_slice(event)) {
             Ok(Event::Written(table)) if table.name.is_empty() => version_in_row(&table),
             Ok(Event::Written(version)) => Some(VersionId::of(&version)),
@@ -70,12 +113,11 @@ fn version_in(event: &[u8]) -> Option<VersionId> {
         };
     }
     let metadata = |name| cbor::string_at(event, &["object", "metadata", name]);
-    let revision = str::from_utf8(metadata("resourceVersion")?).ok()?;
     let namespace = metadata("namespace").unwrap_or_default();
     Some(VersionId::new(
         namespace,
         metadata("name")?,
-        revision.parse().ok()?,
+        revision_of(event)?,
     ))
 }
 
@@ -89,6 +131,34 @@ fn version_in_row(table: &Version) -> Option<VersionId> {
     };
     let namespace = metadata("namespace").unwrap_or_default();
     Some(VersionId::new(namespace, metadata("name")?, table.revision))
+}
+
+/// The event at which a resume has failed its count. Nothing is sent from there on but one error.
+pub struct Expiry {
+    framing: Framing,
+    head: Bytes,
+    event: Bytes,
+    is_error: bool,
+}
+
+impl Expiry {
+    pub fn content_type(&self) -> &'static str {
+        match Framing::of_event(&self.event) {
+            Framing::Lines => JSON,
+            Framing::LengthFirst => PROTOBUF,
+            _ => CBOR,
+        }
+    }
+
+    /// The error to send: kube-apiserver's own, or else `too_old`, which has that content type.
+    pub fn error(&self, too_old: &[u8]) -> Bytes {
+        let event = match Framing::of_event(&self.event) {
+            _ if self.is_error => &self.event,
+            Framing::LengthFirst => &too_old[4..],
+            _ => too_old,
+        };
+        self.framing.frame(&self.head, event).into()
+    }
 }
 
 /// Follows a stream from event to event.
@@ -109,6 +179,8 @@ pub struct Events {
     pub state: Option<Vec<VersionId>>,
     /// Whether a WebSocket's closing frame has come. That is not passed on.
     pub has_closed: bool,
+    pub recount: Option<Recount>,
+    pub expiry: Option<Expiry>,
 }
 
 impl Events {
@@ -123,6 +195,8 @@ impl Events {
             may_be_in_revision: false,
             state: watch.may_need_state_check.then(Vec::new),
             has_closed: false,
+            recount: None,
+            expiry: None,
         }
     }
 
@@ -132,9 +206,30 @@ impl Events {
         self.partial.extend_from_slice(chunk);
         while let Some((start, end)) = self.framing.first(&self.partial, searched, &mut self.item) {
             let event = self.partial.split_to(end);
+            searched = 0;
             if self.framing == Framing::WebSocket && event[0] == CLOSE {
                 self.has_closed = true;
                 break;
+            }
+            let is_control = self.framing == Framing::WebSocket && event[0] & CONTROL != 0;
+            let recount = self.recount.as_mut().filter(|_| !is_control);
+            let mut replacement = None;
+            match recount.map_or(Verdict::Send, |it| it.judge(&event[start..])) {
+                Verdict::Send => {}
+                Verdict::Drop => continue,
+                Verdict::SendAs(other) => {
+                    replacement = Some(self.framing.frame(&event[..start], &other)[..].into());
+                }
+                verdict @ (Verdict::Expire | Verdict::Fail) => {
+                    let mut event = event.freeze();
+                    self.expiry = Some(Expiry {
+                        framing: self.framing,
+                        head: event.split_to(start),
+                        event,
+                        is_error: verdict == Verdict::Fail,
+                    });
+                    break;
+                }
             }
             let named = from_type(&event[start..]).unwrap_or_default();
             let is = |name: &str| named.starts_with(name.as_bytes());
@@ -149,9 +244,8 @@ impl Events {
             });
             if !(self.drops_bookmarks && is("BOOKMARK")) {
                 self.has_sent = true;
-                whole.unsplit(event);
+                whole.unsplit(replacement.unwrap_or(event));
             }
-            searched = 0;
         }
         if self.partial.is_empty() {
             // An idle watch keeps no buffer.

@@ -2,11 +2,12 @@
 //!
 //! After a clean end a client resumes from the revision of its last event. Inside an initial state
 //! that would skip the objects that were still to come, so such a stream is broken off instead.
-//! The rest of a revision would be skipped too, so a watch that should move waits for that.
+//! Inside a revision the resume would fail its count, so a watch that should move waits for the rest.
 //! Everywhere else a clean end is worth having, since a reset makes an informer list again.
 
 mod cbor;
 mod events;
+mod recount;
 mod state_check;
 #[cfg(test)]
 mod tests;
@@ -26,9 +27,13 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::io::ReaderStream;
 
-use self::events::{CLOSE, Events, Framing};
-pub use self::state_check::{StateCheck, state_check};
+use self::events::{CBOR, CLOSE, Events, Framing};
+use self::recount::Recount;
+pub use self::recount::Resume;
+use self::state_check::StateCheck;
+pub use self::state_check::{list_of, state_check};
 use crate::attributes::{is_true, is_watch, option, wants_table};
+use crate::refusal::Refusal;
 use crate::turns::Turn;
 
 /// kube-apiserver sends a state without a pause, so after one it is no longer busy with that.
@@ -55,6 +60,15 @@ pub struct PassedWatch {
     /// The state of its connection at which it ends. A client that takes no bookmarks may not expect
     /// to resume, so it is not moved only to even out the load.
     pub leaves_at: State,
+}
+
+/// What keeps the client of one watch from missing events.
+#[derive(Default)]
+pub struct Guard {
+    /// For one that begins with a state.
+    pub check: Option<StateCheck>,
+    /// For one that resumes.
+    pub resume: Option<Resume>,
 }
 
 impl PassedWatch {
@@ -89,10 +103,14 @@ impl PassedWatch {
         self,
         response: Response<Body>,
         turn: Option<Turn>,
-        check: Option<StateCheck>,
+        guard: Guard,
         should_move: impl Future<Output = ()> + Send + 'static,
     ) -> Response<Body> {
         let Some(framing) = framing_of(&response) else {
+            if guard.resume.is_some() && response.status() == StatusCode::OK {
+                let why = "kube-apiserver answered the watch in an unknown encoding";
+                return Refusal::OutcomeUnknown(why.into()).into();
+            }
             return response;
         };
         let events = Events::new(self, framing);
@@ -101,7 +119,7 @@ impl PassedWatch {
                 events,
                 body.into_data_stream(),
                 turn,
-                check,
+                guard,
                 should_move,
             ))
         })
@@ -112,7 +130,7 @@ impl PassedWatch {
         self,
         client: impl Io,
         server: impl Io,
-        check: Option<StateCheck>,
+        guard: Guard,
         should_move: impl Future<Output = ()>,
     ) {
         let (mut from_client, mut to_client) = tokio::io::split(client);
@@ -128,7 +146,7 @@ impl PassedWatch {
                 events,
                 ReaderStream::new(from_server),
                 None,
-                check,
+                guard,
                 should_move
             ));
             while let Some(frames) = frames.next().await {
@@ -152,10 +170,11 @@ fn follow<E>(
     mut events: Events,
     chunks: impl Stream<Item = Result<Bytes, E>>,
     mut turn: Option<Turn>,
-    mut check: Option<StateCheck>,
+    Guard { mut check, resume }: Guard,
     should_move: impl Future<Output = ()>,
 ) -> impl Stream<Item = io::Result<Bytes>> {
     let began = Instant::now();
+    events.recount = resume.as_ref().map(|it| Recount::new(it.revision));
     async_stream::stream! {
         let mut should_move = pin!(async {
             should_move.await;
@@ -201,6 +220,11 @@ fn follow<E>(
                 Some(_) => break false,
                 None => break events.framing != Framing::WebSocket,
             }
+            if let Some((expiry, resume)) = events.expiry.take().zip(resume.as_ref()) {
+                let too_old = (resume.expire)(expiry.content_type()).await;
+                yield Ok(expiry.error(&too_old));
+                return;
+            }
             if events.has_closed {
                 break true;
             }
@@ -233,7 +257,7 @@ fn framing_of(response: &Response<Body>) -> Option<Framing> {
         .next()?
     {
         "application/json" => Some(Framing::Lines),
-        "application/cbor-seq" => Some(Framing::Cbor),
+        CBOR => Some(Framing::Cbor),
         "application/vnd.kubernetes.protobuf" => Some(Framing::LengthFirst),
         _ => None,
     }

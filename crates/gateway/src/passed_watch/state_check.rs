@@ -61,7 +61,8 @@ pub type StateCheck = Box<dyn Fn(Vec<VersionId>) -> BoxFuture<'static, bool> + S
 
 /// The check for the watch that `request` has just opened. It lists as the watch's caller.
 pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Parts) -> StateCheck {
-    let (servers, caller, list) = (servers.clone(), caller.clone(), list_of(&request.uri));
+    let (servers, caller, (path, selectors)) =
+        (servers.clone(), caller.clone(), list_of(&request.uri));
     let headers = request.headers.iter().filter(|(name, _)| {
         [AUTHORIZATION, USER_AGENT].contains(name) || name.as_str().starts_with("impersonate-")
     });
@@ -69,7 +70,7 @@ pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Par
     let opened = SystemTime::now();
     Box::new(move |sent| {
         let (servers, caller, headers) = (servers.clone(), caller.clone(), headers.clone());
-        let list = format!("{list}&limit={}", sent.len() + MAX_NEWCOMERS);
+        let list = format!("{path}?{selectors}&limit={}", sent.len() + MAX_NEWCOMERS);
         let listing = async move {
             let request = Request::get(list);
             let request = request.header(ACCEPT, METADATA).header(VIA, OUR_MARK);
@@ -107,7 +108,7 @@ fn covers(sent: Vec<VersionId>, opened: SystemTime, listed: &[Version]) -> bool 
 }
 
 /// The path and the selectors of the list whose objects a watch is about.
-fn list_of(watch: &Uri) -> String {
+pub fn list_of(watch: &Uri) -> (String, String) {
     let mut segments = Vec::from_iter(watch.path().trim_matches('/').split('/'));
     let options = form_urlencoded::parse(watch.query().unwrap_or_default().as_bytes());
     let mut selectors = Vec::from_iter(options.filter(|(name, _)| name.ends_with("Selector")));
@@ -123,11 +124,8 @@ fn list_of(watch: &Uri) -> String {
         }
     }
     let mut query = form_urlencoded::Serializer::new(String::new());
-    format!(
-        "/{}?{}",
-        segments.join("/"),
-        query.extend_pairs(selectors).finish()
-    )
+    let path = format!("/{}", segments.join("/"));
+    (path, query.extend_pairs(selectors).finish())
 }
 
 #[test]
@@ -146,7 +144,8 @@ fn the_list_has_the_watchs_selectors_and_none_of_its_other_options() {
             "/api/v1/namespaces?fieldSelector=metadata.name%3Dn",
         ),
     ] {
-        assert_eq!(list_of(&watch.parse().unwrap()), list);
+        let (path, selectors) = list_of(&watch.parse().unwrap());
+        assert_eq!(format!("{path}?{selectors}"), list);
     }
 }
 

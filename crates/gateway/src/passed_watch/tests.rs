@@ -4,9 +4,9 @@ use http::Request;
 
 use super::state_check::VersionId;
 use super::*;
+use crate::protobuf::{envelope, nest};
 
 const JSON: &str = "application/json";
-const CBOR: &str = "application/cbor-seq";
 const PROTOBUF: &str = "application/vnd.kubernetes.protobuf;stream=watch";
 
 fn watch(uri: &str) -> Option<PassedWatch> {
@@ -38,6 +38,13 @@ fn response(content_type: &str, chunks: Vec<io::Result<Vec<u8>>>) -> Response<Bo
     let body = Body::from_stream(futures::stream::iter(chunks));
     let response = Response::builder().header(CONTENT_TYPE, content_type);
     response.body(body).unwrap()
+}
+
+fn checked(check: StateCheck) -> Guard {
+    Guard {
+        check: Some(check),
+        resume: None,
+    }
 }
 
 /// The object `a` at each of these revisions.
@@ -86,8 +93,13 @@ async fn wherever_a_stream_is_cut_it_ends_cleanly_only_after_the_state() {
             let mut chunks = Vec::from_iter(stream[..cut].chunks(5).map(|it| Ok(it.to_vec())));
             chunks.extend(is_broken.then(|| Err(io::ErrorKind::BrokenPipe.into())));
             let watch = watch("/api/v1/pods?watch=1").unwrap();
-            let (got, is_clean) =
-                read(watch.relay(response(content_type, chunks), None, None, pending())).await;
+            let (got, is_clean) = read(watch.relay(
+                response(content_type, chunks),
+                None,
+                Guard::default(),
+                pending(),
+            ))
+            .await;
             let arrived = (1..=4).filter(|count| events[..*count].concat().len() <= cut);
             let added = arrived.filter(|count| *count != 3).count();
             assert_eq!(got, events[0].repeat(added), "cut at {cut}");
@@ -102,7 +114,7 @@ async fn a_watch_that_should_move_first_finishes_its_state() {
     let events = ["ADDED", "ADDED", "BOOKMARK", "ADDED"].map(|name| event(JSON, name));
     let watch = watch("/api/v1/pods?watch=1&allowWatchBookmarks=1").unwrap();
     let chunks = events.iter().cloned().map(Ok).collect();
-    let relayed = watch.relay(response(JSON, chunks), None, None, ready(()));
+    let relayed = watch.relay(response(JSON, chunks), None, Guard::default(), ready(()));
     tokio::time::sleep(2 * MIN_LIFETIME).await;
     assert_eq!(read(relayed).await, (events[..3].concat(), true));
 }
@@ -127,7 +139,7 @@ async fn a_pause_proves_nothing_and_only_a_list_lets_a_bare_state_end_cleanly() 
         let response = response(content_type, Vec::new()).map(|_| Body::from_stream(chunks));
         let check: StateCheck = Box::new(move |sent| Box::pin(ready(sent == versions(&listed))));
         let watch = watch(&format!("/api/v1/pods?watch=1{options}")).unwrap();
-        let (_, is_clean) = read(watch.relay(response, None, Some(check), pending())).await;
+        let (_, is_clean) = read(watch.relay(response, None, checked(check), pending())).await;
         assert_eq!(is_clean, is_safe, "{content_type} {options}");
     }
 }
@@ -148,7 +160,7 @@ async fn a_watch_that_gets_no_bookmark_moves_once_a_list_shows_its_state_to_be_w
     let response = response(JSON, Vec::new()).map(|_| Body::from_stream(chunks));
     let check: StateCheck = Box::new(|sent| Box::pin(ready(sent == versions(&[7, 8]))));
     let watch = watch("/api/v1/events?watch=1").unwrap();
-    let reading = read(watch.relay(response, None, Some(check), ready(())));
+    let reading = read(watch.relay(response, None, checked(check), ready(())));
     let got = tokio::time::timeout(100 * MIN_LIFETIME, reading).await;
     assert_eq!(got, Ok(((added(7) + &added(8)).into_bytes(), true)));
 }
@@ -182,8 +194,123 @@ async fn a_watch_that_should_move_first_finishes_the_deletions_of_a_revision() {
         };
         let response = response(content_type, Vec::new()).map(|_| Body::from_stream(chunks));
         let watch = watch("/api/v1/events?watch=1&resourceVersion=7").unwrap();
-        let reading = read(watch.relay(response, None, None, ready(())));
+        let reading = read(watch.relay(response, None, Guard::default(), ready(())));
         let got = tokio::time::timeout(100 * MIN_LIFETIME, reading).await;
         assert!(got == Ok((expected, true)), "{content_type}");
+    }
+}
+
+/// The event of the object `a` at one revision, without its framing.
+fn change(content_type: &str, name: &str, revision: u8) -> Vec<u8> {
+    let revision = revision.to_string();
+    match content_type {
+        JSON => {
+            let object = format!(r#"{{"metadata":{{"resourceVersion":"{revision}"}}}}"#);
+            format!("{{\"type\":\"{name}\",\"object\":{object}}}\n").into_bytes()
+        }
+        CBOR => {
+            let mut event = event(CBOR, name);
+            let place = memchr::memmem::find(&event, b"\x417").unwrap();
+            event[place + 1] = revision.as_bytes()[0];
+            event
+        }
+        _ => {
+            let object = envelope(&[nest(&[1, 6], revision)]);
+            [nest(&[1], name), nest(&[2, 1], object)].concat()
+        }
+    }
+}
+
+fn framed(framing: Framing, event: &[u8]) -> Vec<u8> {
+    let head = match framing {
+        Framing::LengthFirst => (event.len() as u32).to_be_bytes().into(),
+        Framing::WebSocket if event.len() < 126 => vec![0x82, event.len() as u8],
+        Framing::WebSocket => [[0x82, 126], (event.len() as u16).to_be_bytes()].concat(),
+        Framing::Lines | Framing::Cbor => Vec::new(),
+    };
+    [&head, event].concat()
+}
+
+/// What a client gets that resumes from revision 5, if kube-apiserver sends `stream`.
+async fn resumed(framing: Framing, stream: Vec<u8>) -> Vec<u8> {
+    let expire = std::sync::Arc::new(|content_type| {
+        let error = change(content_type, "ERROR", 0);
+        let error = Bytes::from(framed(Framing::of_event(&error), &error));
+        futures::FutureExt::boxed(ready(error))
+    });
+    let guard = Guard {
+        check: None,
+        resume: Some(Resume {
+            revision: 5,
+            expire,
+        }),
+    };
+    let watch = watch("/api/v1/events?watch=1&resourceVersion=5").unwrap();
+    let chunks = stream
+        .chunks(7)
+        .map(|it| io::Result::Ok(it.to_vec().into()));
+    let (events, chunks) = (Events::new(watch, framing), futures::stream::iter(chunks));
+    let got = follow(events, chunks, None, guard, pending());
+    got.map(|it| it.unwrap().to_vec()).concat().await
+}
+
+#[tokio::test]
+async fn a_resume_drops_one_event_of_its_revision_and_fails_at_a_second() {
+    type Story<'a> = &'a [(&'a str, u8)];
+    let stories: [(Story, Story); 6] = [
+        (&[("ADDED", 6)], &[("ADDED", 6)]),
+        (
+            &[("DELETED", 5), ("DELETED", 6), ("DELETED", 6)],
+            &[("DELETED", 6), ("DELETED", 6)],
+        ),
+        (
+            &[("DELETED", 5), ("DELETED", 5), ("ADDED", 6)],
+            &[("ERROR", 0)],
+        ),
+        (
+            &[("BOOKMARK", 4), ("ADDED", 5), ("BOOKMARK", 5)],
+            &[("BOOKMARK", 5)],
+        ),
+        (
+            &[("ADDED", 5), ("BOOKMARK", 5), ("ADDED", 5)],
+            &[("BOOKMARK", 5), ("ERROR", 0)],
+        ),
+        (&[("ERROR", 9)], &[("ERROR", 9)]),
+    ];
+    for content_type in [JSON, PROTOBUF, CBOR] {
+        let plain = Framing::of_event(&change(content_type, "ADDED", 1));
+        for (framing, (sent, expected)) in [plain, Framing::WebSocket]
+            .into_iter()
+            .flat_map(|framing| stories.map(|story| (framing, story)))
+        {
+            let stream = |story: Story| {
+                let frame = |&(name, at): &_| framed(framing, &change(content_type, name, at));
+                Vec::from_iter(story.iter().flat_map(frame))
+            };
+            let got = resumed(framing, stream(sent)).await;
+            assert_eq!(got, stream(expected), "{content_type} {sent:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tables_columns_outlive_its_dropped_event_and_a_pong_is_not_counted() {
+    let columns = format!(r#"[{{"name":"{}"}}]"#, "]".repeat(200));
+    for (framing, pong) in [(Framing::Lines, &[][..]), (Framing::WebSocket, &[0x8a, 0])] {
+        let row = |revision: u8, columns: &str| {
+            let table = format!(
+                r#"{{"kind":"Table","metadata":{{"resourceVersion":"{revision}"}},"columnDefinitions":{columns},"rows":[]}}"#
+            );
+            let event = format!("{{\"type\":\"ADDED\",\"object\":{table}}}\n");
+            framed(framing, event.as_bytes())
+        };
+        let sent = [
+            row(5, &columns),
+            pong.into(),
+            row(6, "null"),
+            row(7, "null"),
+        ];
+        let expected = [pong.into(), row(6, &columns), row(7, "null")];
+        assert_eq!(resumed(framing, sent.concat()).await, expected.concat());
     }
 }

@@ -10,7 +10,6 @@ mod hidden_flags;
 mod node;
 mod rbac;
 mod reviews;
-mod rounds;
 mod service_accounts;
 
 use std::convert::Infallible;

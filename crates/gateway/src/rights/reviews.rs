@@ -18,12 +18,12 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::rounds::Rounds;
 use crate::apiservers::{Answer, ApiServers, JSON, Query};
 use crate::attributes::Attributes;
 use crate::caller::{Credential, User};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
+use crate::rounds::Rounds;
 use crate::turns::{Limits, Taker, Turn, Turns};
 
 /// Of each sort. A fleet of nodes stays well below kube-apiserver's default of 200 writes at once.

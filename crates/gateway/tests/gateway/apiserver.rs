@@ -19,6 +19,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::memory::{REVISION, page};
 
 pub const PODS: &str = "/api/v1/pods";
+const EVENTS: &str = "/api/v1/events";
 pub const REVIEWS: &str = "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews";
 
 /// What a test can change. The defaults give a healthy server that allows everything.
@@ -44,6 +45,8 @@ pub struct Script {
     pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
+    /// Each watch of events gets two deletions at this revision.
+    pub events_expired_at: Option<i64>,
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
@@ -147,6 +150,11 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
+        EVENTS if request.uri.to_string().contains("watch=1") => return expiry(&script.lock()),
+        // The cache measures how long this lasts.
+        "/api/v1/namespaces" if request.uri.to_string().contains("?watch=true") => {
+            return Response::default();
+        }
         _ if request.uri.to_string().contains("?watch=true") && is_own => return silent_watch(),
         "/exec" | "/exec%" => return switch_to_echo(),
         _ => {}
@@ -195,6 +203,14 @@ fn silent_watch() -> Response<Body> {
     response.body(Body::from_stream(silence)).unwrap()
 }
 
+fn expiry(script: &Script) -> Response<Body> {
+    let deletions = script.events_expired_at.map(|revision| {
+        let object = json!({"metadata": {"resourceVersion": revision.to_string()}});
+        format!("{{\"type\":\"DELETED\",\"object\":{object}}}\n").repeat(2)
+    });
+    silent_watch().map(|_| deletions.unwrap_or_default().into())
+}
+
 fn switch_to_echo() -> Response<Body> {
     let echo = Upgrade::new(async |io| {
         let (mut reader, mut writer) = tokio::io::split(io);
@@ -236,6 +252,7 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         _ if path.starts_with("/openapi/") => (200, script.open_api.clone()),
         "apiservices" => (200, json!({"items": script.api_services})),
         "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
+        "events" => (200, page(&[], REVISION, request)),
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),
         "extension-apiserver-authentication" => {
             let data = json!({

@@ -9,5 +9,6 @@ mod kinds;
 mod memory;
 mod passing;
 mod processes;
+mod resumes;
 mod rights;
 mod world;

@@ -19,6 +19,8 @@ use tokio::sync::watch;
 use crate::world::eventually;
 
 pub const REVISION: i64 = 100;
+/// The only one that changed several objects.
+pub const SPLIT_REVISION: i64 = 60;
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -42,6 +44,8 @@ pub struct Contents {
     pub ending: Option<Ending>,
     /// Whether its default namespace is another cluster's.
     pub has_other_prefix: bool,
+    /// How often it was asked to leave a revision of several changes.
+    pub advances: usize,
 }
 
 #[derive(Default)]
@@ -172,6 +176,18 @@ impl Memory for FakeMemory {
         let recorded = || watch::Sender::new(Recording::Since(0));
         let recording = contents.defaults.entry(name.into());
         recording.or_insert_with(recorded).subscribe()
+    }
+
+    fn is_single_change(&self, revision: i64) -> bool {
+        revision != SPLIT_REVISION
+    }
+
+    async fn leave_split_revision(&self) {
+        self.0.lock().advances += 1;
+    }
+
+    fn expiry_event(&self, _: &str, _: String) -> bytes::Bytes {
+        "too old\n".into()
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {

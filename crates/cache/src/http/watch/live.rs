@@ -250,7 +250,8 @@ impl Watcher {
     }
 
     fn poll_server_timeout(&mut self, cx: &mut Context<'_>) {
-        if let Some(Poll::Ready(length)) = self.server_timeout.as_mut().map(|it| it.poll_unpin(cx)) {
+        if let Some(Poll::Ready(length)) = self.server_timeout.as_mut().map(|it| it.poll_unpin(cx))
+        {
             self.server_timeout = None;
             let deadline = self.lifecycle.plan().began + length;
             self.lifecycle.end_by(deadline);

@@ -183,7 +183,11 @@ fn a_deadline_that_is_learned_later_ends_the_watch_with_a_bookmark() {
 
 #[test]
 fn a_client_that_stalls_past_its_deadline_is_sent_nothing_more() {
-    for input in [Input::Woken, Input::Due(None), progress(Position::InsideRevision)] {
+    for input in [
+        Input::Woken,
+        Input::Due(None),
+        progress(Position::InsideRevision),
+    ] {
         let mut watch = Story::new(true);
         watch.0.end_by(watch.at(3000));
         assert_eq!(watch.step(9000, input).action, watch.end(9000, false));

@@ -1,0 +1,131 @@
+//! Decides which passed-on resumes are counted, and keeps lists off the revisions that fail the count.
+//!
+//! A client that is told "too old" lists again. If that list had the same revision, as it would in a
+//! quiet cluster, the client would go round in circles. See journal/counting-a-resume.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use futures::FutureExt;
+use http::request::Parts;
+use http::{Method, Request};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::apiservers::{ApiServers, JSON, Query};
+use crate::attributes::{Attributes, Verb, continue_token, option};
+use crate::kinds::Routes;
+use crate::memory::{SharedMemory, group_path};
+use crate::passed_watch::{PassedWatch, Resume, list_of};
+use crate::rounds::Rounds;
+
+/// The only object that the cache may write. deploy/kubernetes/rights.yaml names it.
+const MARKER: &str = "tidemark-resume-point";
+const MARKER_NAMESPACE: &str = "kube-system";
+/// How long a "too old" is held back.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct ResumePoints {
+    memory: SharedMemory,
+    servers: Arc<ApiServers>,
+    routes: Arc<Routes>,
+    /// By the path of a kind's list, and the revision to get past.
+    attempts: Rounds<(String, i64), ()>,
+}
+
+impl ResumePoints {
+    pub fn new(memory: SharedMemory, servers: Arc<ApiServers>, routes: Arc<Routes>) -> Self {
+        Self {
+            memory,
+            servers,
+            routes,
+            attempts: Rounds::default(),
+        }
+    }
+
+    /// Call it before `request` is passed on. If that is a list, a watch can then follow it.
+    pub async fn prepare_list(&self, request: &Parts) {
+        let lists = PassedWatch::of(request).is_none_or(|watch| watch.begins_with_state)
+            && request.method == Method::GET
+            && continue_token(request).is_none();
+        if lists && self.counted_kind(request).is_some() {
+            self.memory.leave_split_revision().await;
+        }
+    }
+
+    /// For a watch that resumes from a revision which may hold several of its events.
+    pub fn resume_of(self: &Arc<Self>, request: &Parts) -> Option<Resume> {
+        PassedWatch::of(request).filter(|watch| !watch.begins_with_state)?;
+        let revision = option(request, "resourceVersion").filter(|it| !it.starts_with('+'))?;
+        // Nothing is written at revision 1, and a watch from 0 would begin with the state.
+        let revision = revision.parse().ok().filter(|revision| *revision > 1)?;
+        let kind = self.counted_kind(request)?;
+        // The cache cannot tell whether events lie in its store, since it never follows them.
+        if !is_events(&kind) && self.memory.is_single_change(revision) {
+            return None;
+        }
+        let this = self.clone();
+        let expire = Arc::new(move |content_type| {
+            let (this, kind) = (this.clone(), kind.clone());
+            async move { this.expire(&kind, revision, content_type).await }.boxed()
+        });
+        Some(Resume { revision, expire })
+    }
+
+    /// The kind of a list or a watch, unless the cache could not get its store past a revision.
+    fn counted_kind(&self, request: &Parts) -> Option<Attributes> {
+        let (list, ()) = Request::get(list_of(&request.uri).0)
+            .body(())
+            .ok()?
+            .into_parts();
+        let kind = Attributes::of(&list).filter(|it| it.verb == Verb::List)?;
+        (is_events(&kind) || self.routes.may_be_in_store(&kind)).then_some(kind)
+    }
+
+    async fn expire(&self, kind: &Attributes, revision: i64, content_type: &str) -> Bytes {
+        let root = group_path(&kind.group, &kind.version);
+        let list = format!("{root}/{}?limit=1", kind.plural);
+        let attempt = |()| async {
+            if let Err(why) = self.get_past(&list, is_events(kind), revision).await {
+                let resource = kind.resource();
+                tracing::warn!(%why, resource, revision, "cannot get past a revision that watches cannot resume from, so their clients list again until the next write; apply deploy/kubernetes/rights.yaml");
+            }
+        };
+        let question = (list.clone(), revision);
+        _ = timeout(PATIENCE, self.attempts.share(question, async {}, attempt)).await;
+        let why = format!(
+            "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
+        );
+        self.memory.expiry_event(content_type, why)
+    }
+
+    async fn get_past(&self, list: &str, is_events: bool, revision: i64) -> anyhow::Result<()> {
+        self.memory.leave_split_revision().await;
+        // A consistent list also brings kube-apiserver's watch cache up to etcd's revision.
+        let page: Value = self.servers.ask(Query::get(list, JSON)).await?.json()?;
+        let current = page["metadata"]["resourceVersion"].as_str();
+        if !is_events || current != Some(&revision.to_string()) {
+            return Ok(());
+        }
+        // Events have an etcd of their own, in which only an event makes a revision. If another cache
+        // has just written the same one, kube-apiserver writes nothing.
+        let event = json!({
+            "metadata": {"name": MARKER, "namespace": MARKER_NAMESPACE},
+            "involvedObject": {"apiVersion": "v1", "kind": "Namespace", "name": MARKER_NAMESPACE, "namespace": MARKER_NAMESPACE},
+            "source": {"component": "tidemark"},
+            "type": "Normal",
+            "reason": "ResumePoint",
+            "message": format!("Watches of events cannot resume from revision {revision}, so this makes a later one"),
+        });
+        let path = format!("/api/v1/namespaces/{MARKER_NAMESPACE}/events/{MARKER}");
+        let answer = (self.servers.ask(Query::write(Method::PUT, &path, &event))).await?;
+        ensure!(answer.status.is_success(), answer.complaint());
+        Ok(())
+    }
+}
+
+fn is_events(kind: &Attributes) -> bool {
+    matches!(&*kind.resource(), "events" | "events.events.k8s.io")
+}

@@ -1,0 +1,63 @@
+//! A resume that is passed on is counted, and a client that fails the count does not fail it again.
+
+use http_body_util::BodyExt;
+
+use crate::memory::{REVISION, SPLIT_REVISION};
+use crate::world::{World, get};
+
+const MARKER: &str = "/api/v1/namespaces/kube-system/events/tidemark-resume-point";
+const AS_BOB: [(&str, &str); 1] = [("impersonate-user", "bob")];
+
+#[tokio::test]
+async fn only_a_resume_that_may_stand_on_several_events_starts_a_revision_earlier() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (path, revision, is_counted) in [
+        ("/api/v1/events", 7, true),
+        ("/apis/events.k8s.io/v1/watch/namespaces/a/events", 7, true),
+        ("/api/v1/events", 1, false),
+        ("/api/v1/pods", 7, false),
+        ("/api/v1/pods", SPLIT_REVISION, true),
+        ("/apis/metrics.k8s.io/v1/pods", SPLIT_REVISION, false),
+    ] {
+        let query = format!("watch=1&resourceVersion={revision}");
+        get(&gateway, &ann, &format!("{path}?{query}"), &AS_BOB).await;
+        let expected = match is_counted {
+            true => format!("{path}?resourceVersion={}&{query}", revision - 1),
+            false => format!("{path}?{query}"),
+        };
+        assert_eq!(world.seen(&expected).len(), 1, "{expected}");
+    }
+}
+
+#[tokio::test]
+async fn the_store_of_events_is_past_a_revision_before_a_client_hears_that_it_is_too_old() {
+    // kube-apiserver's lists of events stay at `REVISION`, as if they had an etcd of their own.
+    for (revision, markers) in [(REVISION - 1, 0), (REVISION, 1)] {
+        let world = World::new(1);
+        world.script.lock().events_expired_at = Some(revision);
+        let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+        let uri = format!("/api/v1/events?watch=1&resourceVersion={revision}");
+        let events = get(&gateway, &ann, &uri, &[]).await.into_body().collect();
+        assert_eq!(events.await.unwrap().to_bytes(), "too old\n");
+        assert_eq!(world.memory.0.lock().advances, 1);
+        assert_eq!(world.seen(MARKER).len(), markers);
+    }
+}
+
+#[tokio::test]
+async fn only_the_first_page_of_a_list_waits_for_a_revision_that_can_be_watched() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (uri, advances) in [
+        ("/api/v1/events", 1),
+        ("/api/v1/pods?watch=1", 1),
+        ("/api/v1/events?continue=5", 0),
+        ("/api/v1/namespaces/a/events/b", 0),
+        ("/apis/metrics.k8s.io/v1/pods", 0),
+    ] {
+        get(&gateway, &ann, uri, &AS_BOB).await;
+        let counted = std::mem::take(&mut world.memory.0.lock().advances);
+        assert_eq!(counted, advances, "{uri}");
+    }
+}
