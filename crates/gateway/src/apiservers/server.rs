@@ -395,6 +395,9 @@ impl Server {
             // Room for every stream's window, so that callers who do not read stop nobody else.
             .initial_connection_window_size(STREAM_WINDOW_BYTES * 128)
             .max_header_list_size(1 << 20)
+            // A write beyond the server's limit of streams would be reset, and its outcome unknown.
+            // So none is sent until the server has named that limit.
+            .initial_max_send_streams(0)
             // Events that cross the cancellation of their watch would count as the server's errors.
             .max_local_error_reset_streams(None)
             .keep_alive_interval(PING_INTERVAL)
@@ -406,12 +409,9 @@ impl Server {
         let limit = max_streams.clone();
         tokio::spawn(poll_fn(move |context| {
             let outcome = driver.poll_unpin(context);
-            limit.store(
-                driver
-                    .current_max_send_streams()
-                    .min(STREAMS_PER_CONNECTION),
-                Relaxed,
-            );
+            if let named @ 1.. = driver.current_max_send_streams() {
+                limit.store(named.min(STREAMS_PER_CONNECTION), Relaxed);
+            }
             outcome
         }));
         let identity_headers = match lane {
