@@ -58,6 +58,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [doubted-authorities](doubted-authorities.md) | Asking kube-apiserver which of two authorities of one name it trusts |
 | [who-gets-in](who-gets-in.md) | Verifying certificates as Go does, and keeping no review |
 | [standing-in](standing-in.md) | Ending watches, failing and stopping as kube-apiserver does |
+| [counting-a-resume](counting-a-resume.md) | Counting the events of the revision that a passed-on watch resumes from |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients (superseded by scheduler) |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |

@@ -55,11 +55,12 @@ def run(rig, plural, store, *flags):
         with ThreadPoolExecutor(len(forms)) as pool:
             return dict(zip(forms, pool.map(lambda form: watch(rig, port, path, revision, *form), forms)))
 
-    # An informer lists, watches, and starts over after an error. Only in another etcd may it need a second round.
-    for _ in range(2):
+    # An informer lists, watches, and starts over after an error. It may need a second round if events have an etcd of their
+    # own, or if it lists from kube-apiserver's watch cache.
+    for options in ("", "", "?resourceVersion=0"):
         delete_three()
-        for _ in range(1 if store == STORE_URL else 2):
-            listed = rig.call(CACHE, path, headers=AS_OTHER).json()["metadata"]["resourceVersion"]
+        for _ in range(1 if store == STORE_URL and not options else 2):
+            listed = rig.call(CACHE, path + options, headers=AS_OTHER).json()["metadata"]["resourceVersion"]
             if (got := watch(rig, CACHE, path, listed, "application/json", False)) == (200, b""):
                 break
         else:

@@ -70,7 +70,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The old history is served while the founder's disk is missing](founders_disk_is_missing.md) (**open**)
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
-- [A passed-on watch resumes past the rest of a revision](passed_on_resume_skips_rest_of_revision.md) (**open**)
+- [A passed-on watch resumed past the rest of a revision](passed_on_resume_skips_rest_of_revision.md)
+- [Behind HAProxy in `mode http`, a write that was passed on to kube-apiserver could take effect twice](proxy_refusal_repeats_passed_on_write.md)
 - [In front of etcd, a cancelled Lock call could give a lock two holders](cancelled_lock_at_etcd_frees_holder.md)
 - [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md)
 - [A proxy's error page reached etcd's clients as a gRPC answer](proxy_page_passed_as_grpc.md)
@@ -211,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A writer without the right to secrets could keep a secret from expiring](writer_renews_secrets_lease.md)
 - [A replaced authority stayed trusted if a wrong `--ca` was written again](rewritten_ca_keeps_replaced_authority.md)
 - [A dropped authority stayed trusted if `--ca` kept it in place of its namesake](ca_keeps_other_key_than_apiserver.md)
+- [A watch outlived kube-apiserver's timeout, and a revoked user got a later secret](watch_outlives_apiservers_timeout.md)
 - [After a finished rotation, a cache took the old authority for the successor](finished_rotation_locks_out_all.md)
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)
 - [A slow check of the cache's proxy certificate locked out a front proxy](slow_check_locks_out_front_proxy.md)

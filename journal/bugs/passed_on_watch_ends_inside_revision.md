@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** A watch that should move ended after any event that followed its initial state.
 
 **Fix.** Under kube-apiserver, only a lease's expiry puts several events in one revision. So after a deletion the watch goes on until another kind of event comes, or until kube-apiserver has sent nothing for 0.5 s.
-If kube-apiserver stalls for that long inside a revision, or a connection breaks there, the resume still skips the rest. That is [an open bug](passed_on_resume_skips_rest_of_revision.md).
+If kube-apiserver stalls for that long inside a revision, or a connection breaks there, the resume still skipped the rest. That was [another bug](passed_on_resume_skips_rest_of_revision.md).
 
 **Test.** `a_watch_that_should_move_first_finishes_the_deletions_of_a_revision` in `crates/gateway` failed without the fix. The script is `bugs/scripts/passed_on_watch_ends_inside_revision.py`.
 

@@ -11,4 +11,5 @@ mod passing;
 mod processes;
 mod resumes;
 mod rights;
+mod watch_timeouts;
 mod world;

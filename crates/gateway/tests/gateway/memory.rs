@@ -46,6 +46,8 @@ pub struct Contents {
     pub has_other_prefix: bool,
     /// How often it was asked to leave a revision of several changes.
     pub advances: usize,
+    /// That of the latest read.
+    pub server_timeout: Option<tidemark_gateway::ServerTimeout>,
 }
 
 #[derive(Default)]
@@ -92,6 +94,7 @@ impl Memory for FakeMemory {
             self.0.lock().has_slow_read = true;
             eventually("the read may go on", || !self.0.lock().has_slow_read).await;
         }
+        self.0.lock().server_timeout = request.extensions.get().cloned();
         let pods = self.0.lock().pods.clone();
         let name = request.uri.path().rsplit('/').next().unwrap();
         let response = Response::builder().header("served-by", "memory");
