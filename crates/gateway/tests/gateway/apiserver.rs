@@ -151,6 +151,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
         EVENTS if request.uri.to_string().contains("watch=1") => return expiry(&script.lock()),
+        "/api/v1/watch/events" => return expiry(&script.lock()),
         // The cache measures how long this lasts.
         "/api/v1/namespaces" if request.uri.to_string().contains("?watch=true") => {
             return Response::default();
