@@ -119,7 +119,7 @@ async fn a_removed_member_of_another_overrule_does_not_hide_whom_a_member_waits_
     cluster.boot(1);
     let reason = cluster.assert_waits(1).await;
     assert!(reason.starts_with("waiting for m2"), "{reason}");
-    assert!(!reason.contains("another overrule"), "{reason}");
+    assert!(!reason.contains("tidemark resolve"), "{reason}");
 }
 
 #[tokio::test(start_paused = true)]
