@@ -219,7 +219,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
-- [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md) (**open**)
+- [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
 - [In front of etcd, a cancelled Lock call left its key](cancelled_lock_leaves_key.md)
 - [Behind a balancer, a Lock call failed that a stopping etcd member had granted](balanced_stop_fails_granted_lock.md)

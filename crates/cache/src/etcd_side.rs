@@ -8,7 +8,7 @@ use axum::Router;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder};
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
-use tidemark_kv::Timelines;
+use tidemark_kv::{StoreKind, Timelines};
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Index, Need};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -127,7 +127,7 @@ impl Backend for EtcdSide {
     /// and the new era only with the cache's new window.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
         match &self.cache.mirror {
-            mirror if mirror.names_history() => Ok(()),
+            mirror if !mirror.store_kind().is_etcd() => Ok(()),
             mirror if mirror.has_checked_upstream() => self.ready_to_watch().await,
             _ => self.barrier_for_watches().await,
         }
@@ -145,8 +145,8 @@ impl Backend for EtcdSide {
         true
     }
 
-    fn names_history(&self) -> bool {
-        self.cache.mirror.names_history()
+    fn store_kind(&self) -> StoreKind {
+        self.cache.mirror.store_kind()
     }
 
     fn predecessors(&self) -> BTreeMap<u64, u64> {

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
-use tidemark_kv::{Error, Timelines, TxnOutcome};
+use tidemark_kv::{Error, StoreKind, Timelines, TxnOutcome};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_slices::source::Cataloged;
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -136,9 +136,9 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Whether the store takes a new identity for every new history, as ours does and etcd does not.
-    fn names_history(&self) -> bool {
-        true
+    /// Which store this server is, or follows. A cache says etcd until its first probe is answered.
+    fn store_kind(&self) -> StoreKind {
+        StoreKind::Tidemark
     }
 
     /// The histories that this one has replaced, each with the round in which `tidemark resolve`

@@ -113,7 +113,7 @@ impl<B: Backend> Front<B> {
     /// A cache's upstream, unless the store behind it is known to be one of ours.
     pub fn upstream_if_etcd(&self) -> Option<Arc<dyn Upstream>> {
         match &self.authority {
-            Authority::Upstream(upstream) if !self.backend.names_history() => {
+            Authority::Upstream(upstream) if self.backend.store_kind().is_etcd() => {
                 Some(upstream.clone())
             }
             _ => None,

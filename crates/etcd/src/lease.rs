@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_history::KeyRange;
-use tidemark_kv::Error;
 use tidemark_kv::secrets::SECRETS;
+use tidemark_kv::{Error, StoreKind};
 use tidemark_proto::etcdserverpb::{
     LeaseGrantRequest, LeaseKeepAliveRequest, LeaseKeepAliveResponse, LeaseLeasesRequest,
     LeaseRevokeRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
@@ -60,13 +60,13 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
 /// Revoking deletes the lease's keys. Our store checks them in the same step, and etcd does not.
 /// Looking first would not do, because a secret could be attached in between.
 async fn require_guard(backend: &impl Backend) -> Result<(), Status> {
-    // Only our store names its history, and a cache learns that from its first probe.
-    if !backend.names_history() {
+    // A cache learns from its first probe which store it follows.
+    if backend.store_kind().is_etcd() {
         backend.barrier_for_watches().await?;
     }
-    match backend.names_history() {
-        true => Ok(()),
-        false => Err(Status::permission_denied(
+    match backend.store_kind() {
+        StoreKind::Tidemark => Ok(()),
+        StoreKind::Etcd => Err(Status::permission_denied(
             "tidemark: in front of etcd, revoking a lease needs the right to secrets: let it expire instead",
         )),
     }
@@ -198,7 +198,7 @@ async fn renew<B: Backend>(
         }
         // A call for each renewal follows the cache from one upstream server to the next.
         Authority::Upstream(upstream) => {
-            if call.route.spares_secrets && !call.front.backend.names_history() {
+            if call.route.spares_secrets && call.front.backend.store_kind().is_etcd() {
                 require_no_secret(call, &**upstream, request.id).await?;
             }
             // Only a server whose history is known to be the cache's may say that a lease has ended.

@@ -8,3 +8,10 @@ pub enum StoreKind {
     /// It takes a new identity for every new history.
     Tidemark,
 }
+
+impl StoreKind {
+    /// Whether it is [`StoreKind::Etcd`].
+    pub fn is_etcd(self) -> bool {
+        self == Self::Etcd
+    }
+}

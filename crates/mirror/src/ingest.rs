@@ -260,8 +260,7 @@ impl<'a> Ingest<'a> {
 
     /// Publishes a history that does not continue the last one.
     fn serve(&mut self, mut history: History<Index>, course: &Course) {
-        let names_history = self.upstream.proof.names_history();
-        let oldest = course.oldest(names_history);
+        let oldest = course.oldest(self.upstream.proof.store_kind());
         let floor = history.draft().floor;
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =

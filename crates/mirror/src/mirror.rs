@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision};
 use tidemark_kube::Catalog;
-use tidemark_kv::Timelines;
+use tidemark_kv::{StoreKind, Timelines};
 use tidemark_net::{Dialer, threads};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -146,9 +146,9 @@ impl Mirror {
         self.upstream.settings.edge
     }
 
-    /// Whether the store behind this mirror takes a new identity for every new history.
-    pub fn names_history(&self) -> bool {
-        self.upstream.proof.names_history()
+    /// Which store it follows. That is etcd until the first probe is answered.
+    pub fn store_kind(&self) -> StoreKind {
+        self.upstream.proof.store_kind()
     }
 
     /// The histories that the one which it follows has replaced, as far as upstream records them.

@@ -5,6 +5,7 @@
 //! `ingest.rs` does it.
 
 use tidemark_history::{HistoryId, Revision};
+use tidemark_kv::StoreKind;
 
 use crate::barrier::{Holding, Probed};
 use crate::era::Era;
@@ -125,12 +126,12 @@ impl Course {
     }
 
     /// No watch is resumed from before this, since its client may have the revision from a replaced
-    /// history. `names_history` says whether the store takes a new identity for each history.
-    pub fn oldest(&self, names_history: bool) -> Revision {
+    /// history.
+    pub fn oldest(&self, store: StoreKind) -> Revision {
         let first = self.first_served.expect("it is asked only while serving");
         match self.highest_end() {
             // Such a store has compacted all that lies before its new history, and refuses it itself.
-            Some(last) if last < first && names_history && self.is_renamed() => last + 1,
+            Some(last) if last < first && !store.is_etcd() && self.is_renamed() => last + 1,
             // etcd's clients watch from the revision of a read, and expect that revision's events.
             Some(last) if last < first - 1 => first - 1,
             _ => first,
@@ -246,7 +247,7 @@ mod tests {
             let phase = format!("{:?}", course.phase);
             let mut outcome = format!("{step}, {}", phase.split([' ', '(']).next().unwrap());
             if course.phase.is_serving() {
-                outcome += &format!(", {}", course.oldest(false));
+                outcome += &format!(", {}", course.oldest(StoreKind::Etcd));
             }
             assert_eq!(outcome, expected, "{line}");
         }
@@ -282,7 +283,7 @@ mod tests {
 
     #[test]
     fn a_history_that_lies_above_the_replaced_one_is_served_from_further_back() {
-        let oldest = |identity, revision, names_history| {
+        let oldest = |identity, revision, store| {
             let probed = |era, identity, revision| {
                 Input::Probed(Probed {
                     era: Era(era),
@@ -296,11 +297,20 @@ mod tests {
             course.step(probed(2, identity, revision));
             course.note_followed(HistoryId(7), Revision(20));
             course.step(probed(2, identity, revision));
-            course.oldest(names_history).0
+            course.oldest(store).0
         };
-        assert_eq!([15, 21, 90].map(|at| oldest(8, at, true)), [15, 21, 21]);
-        assert_eq!([15, 21, 90].map(|at| oldest(8, at, false)), [15, 21, 89]);
-        assert_eq!([15, 21, 90].map(|at| oldest(7, at, true)), [15, 21, 89]);
+        assert_eq!(
+            [15, 21, 90].map(|at| oldest(8, at, StoreKind::Tidemark)),
+            [15, 21, 21]
+        );
+        assert_eq!(
+            [15, 21, 90].map(|at| oldest(8, at, StoreKind::Etcd)),
+            [15, 21, 89]
+        );
+        assert_eq!(
+            [15, 21, 90].map(|at| oldest(7, at, StoreKind::Tidemark)),
+            [15, 21, 89]
+        );
     }
 
     #[test]

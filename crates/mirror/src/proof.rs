@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, Revision};
+use tidemark_kv::StoreKind;
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::Era;
@@ -40,7 +41,7 @@ pub struct Proof {
     pub probe_wanted: Arc<Notify>,
     /// The answer to the latest probe.
     probed: watch::Sender<Probed>,
-    names_history: AtomicBool,
+    is_etcd: AtomicBool,
     /// The last that a probe has named. The store forgets it sooner than the window may.
     pub skipped_revision: Mutex<Option<(HistoryId, Revision)>>,
     /// The opposite of [`Proof::is_cut_off`] as of the last tick, for streams that wait on it.
@@ -62,7 +63,7 @@ impl Proof {
             staleness: AtomicU64::new(0),
             probe_wanted: Arc::default(),
             probed: watch::Sender::default(),
-            names_history: false.into(),
+            is_etcd: true.into(),
             skipped_revision: Mutex::default(),
             in_touch: watch::Sender::new(true),
             has_had_feed: false.into(),
@@ -99,7 +100,7 @@ impl Proof {
 
     /// Takes a probe's answer. `vouch` is told its era before anybody else can act on it.
     pub fn answer(&self, probe: Probe, answer: Answer, vouch: impl FnOnce(Era)) {
-        self.names_history.store(answer.names_history, Relaxed);
+        self.is_etcd.store(answer.store.is_etcd(), Relaxed);
         if answer.skipped_revision != Revision(0) {
             *self.skipped_revision.lock() = Some((answer.identity, answer.skipped_revision));
         }
@@ -136,8 +137,11 @@ impl Proof {
         self.probed.subscribe()
     }
 
-    pub fn names_history(&self) -> bool {
-        self.names_history.load(Relaxed)
+    pub fn store_kind(&self) -> StoreKind {
+        match self.is_etcd.load(Relaxed) {
+            true => StoreKind::Etcd,
+            false => StoreKind::Tidemark,
+        }
     }
 
     pub fn in_touch(&self) -> watch::Receiver<bool> {

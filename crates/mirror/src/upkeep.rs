@@ -45,7 +45,7 @@ async fn send_probes(upstream: Arc<Upstream>) -> anyhow::Error {
             Ok(answer) => answer,
             Err(unsuitable) => return unsuitable.into(),
         };
-        if upstream.settings.edge && !answer.names_history && probe.era == Era::NONE {
+        if upstream.settings.edge && answer.store.is_etcd() && probe.era == Era::NONE {
             return anyhow::anyhow!(
                 "--upstream leads to etcd, which serves no slices; --edge needs Tidemark's store"
             );

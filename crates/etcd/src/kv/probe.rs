@@ -2,7 +2,7 @@
 //! way there it need not wait for.
 
 use tidemark_history::{Indexes, KeyRange, Revision, View};
-use tidemark_kv::validate;
+use tidemark_kv::{StoreKind, validate};
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tonic::{Code, Status};
 
@@ -72,7 +72,7 @@ async fn own_answer<B: Backend>(
         header: front.header(view.identity, view.revision()),
         quiet_after: quiet.unwrap_or(view.revision()).0,
         skipped_revision: front.backend.skipped_revision(&view).map_or(0, |it| it.0),
-        names_history: front.backend.names_history(),
+        names_history: front.backend.store_kind() == StoreKind::Tidemark,
         era: front.backend.era(),
         run_id: front.backend.run_id(),
         has_timelines: timelines.is_some(),

@@ -63,7 +63,8 @@ impl<B: Backend> WatchStream<B> {
         let backend = &self.call.front.backend;
         // Our store starts a new history above the old, unless it is told otherwise. A restored etcd
         // starts below, and nobody knows how far the lost history went.
-        after > head + MAX_AHEAD || (after > head && backend.era() > 1 && !backend.names_history())
+        after > head + MAX_AHEAD
+            || (after > head && backend.era() > 1 && backend.store_kind().is_etcd())
     }
 
     /// It fails if that cannot be told yet. A cache that follows this one has a history of its own to go by.
@@ -359,7 +360,7 @@ async fn upstream_at_floor<B: Backend>(
             && view.revision() <= start + MAX_RELAYED_BEHIND
             && view.last_forgotten_in(keys) >= start
     };
-    if front.backend.names_history() || call.route.from_cache || !is_at_floor() {
+    if !front.backend.store_kind().is_etcd() || call.route.from_cache || !is_at_floor() {
         return None;
     }
     let fetching = timeout(FLOOR_PATIENCE, front.backend.reach_back(start - 1));

@@ -22,6 +22,7 @@ use prometheus_client::registry::Registry;
 use prost::Message;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
 use tidemark_history::{History, HistoryId, Reader, Record, Revision, Snapshot};
+use tidemark_kv::StoreKind;
 use tidemark_net::{Caller, Peer, Role};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
@@ -85,8 +86,11 @@ impl Backend for Scripted {
     async fn evacuated_since(&self, _: Instant) {
         self.evacuated.cancelled().await;
     }
-    fn names_history(&self) -> bool {
-        !self.follows_etcd.load(SeqCst)
+    fn store_kind(&self) -> StoreKind {
+        match self.follows_etcd.load(SeqCst) {
+            true => StoreKind::Etcd,
+            false => StoreKind::Tidemark,
+        }
     }
     fn check_restores(&self) -> Result<(), tidemark_etcd::Error> {
         match self.reuses_revisions.load(SeqCst) {
@@ -106,8 +110,8 @@ struct NeverAsked;
 
 #[async_trait]
 impl Upstream for NeverAsked {
-    fn store_kind(&self) -> tidemark_kv::StoreKind {
-        tidemark_kv::StoreKind::Tidemark
+    fn store_kind(&self) -> StoreKind {
+        StoreKind::Tidemark
     }
     fn target(&self, _: tidemark_etcd::Lane<'_>) -> Option<tidemark_etcd::Target> {
         Some(self.dedicated_channel().into())

@@ -60,7 +60,7 @@ impl Restores {
 
     /// Call before anybody acts on `answer`, so that no view of a restored etcd comes before its verdict.
     pub async fn check(&self, members: &Members, probe: Probe, answer: &mut Answer) {
-        if answer.names_history {
+        if !answer.store.is_etcd() {
             return self.change(|state| {
                 (state.round, state.unchecked) = (state.round + 1, None);
                 state.judge.saw_store(answer.identity.0, answer.revision.0);

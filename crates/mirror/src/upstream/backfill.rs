@@ -206,7 +206,7 @@ async fn check(
             .probed_channel()
             .context("no connection")?;
         // etcd loads every later event for a watch, but only a watch says how far it has compacted.
-        if !upstream.proof.names_history() {
+        if upstream.proof.store_kind().is_etcd() {
             let request = RangeRequest {
                 key: key.start.clone(),
                 revision: (wanted + 1).0,

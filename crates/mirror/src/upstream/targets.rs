@@ -88,10 +88,7 @@ impl Mirror {
 #[async_trait]
 impl tidemark_etcd::Upstream for Mirror {
     fn store_kind(&self) -> StoreKind {
-        match self.upstream.proof.names_history() {
-            true => StoreKind::Tidemark,
-            false => StoreKind::Etcd,
-        }
+        self.upstream.proof.store_kind()
     }
 
     fn target(&self, lane: Lane<'_>) -> Option<Target> {

@@ -2,6 +2,7 @@
 
 use tidemark_proto::etcdserverpb::{MemberListResponse, ResponseHeader};
 use tidemark_proto::mvccpb::KeyValue;
+use tidemark_proto::tidemark::v1::ProbeResponse;
 
 /// The first release of each series without a known bug that lets progress overtake events, loses
 /// an event at a compaction, or answers a linearizable read with stale data.
@@ -35,6 +36,11 @@ pub enum Unsuitable {
     )]
     SeveralMembers { url: String },
     #[error(
+        "{url} is a proxy that deals the calls of one connection out to several caches in front of etcd, or \
+         servers of 0.5.0, whose histories cannot be told apart there; give --upstream those servers themselves"
+    )]
+    SeveralRuns { url: String },
+    #[error(
         "{url} tells its status only to etcd's role root, so a restore could not be noticed; give this \
          cache's user that role, or upgrade etcd to its latest patch release"
     )]
@@ -66,6 +72,14 @@ pub fn check_identity(url: &str, header: &ResponseHeader) -> Result<(), Unsuitab
             url: url.into(),
             breach: Breach::NoIdentity,
         }),
+        _ => Ok(()),
+    }
+}
+
+/// Tidemark's servers name their run from 0.5.0 on.
+pub fn check_release(url: &str, answer: &ProbeResponse) -> Result<(), Unsuitable> {
+    match answer.run_id {
+        0 => Err(Unsuitable::OldRelease { url: url.into() }),
         _ => Ok(()),
     }
 }

@@ -109,6 +109,8 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
         }
     };
     ask_about_lease().await;
+    // The cache keeps the connection that it has passed this on.
+    cache.etcd().put("/before", "").await;
 
     let mut arguments = vec![
         "certs".to_owned(),
@@ -156,6 +158,10 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
         );
     }
     ask_about_lease().await;
+    // A member refuses the next write on that connection, in a way that lets the cache repeat it.
+    Etcd::new(&new_client, &cache.etcd_url)
+        .put("/after", "")
+        .await;
     // Members dial with the new certificates too.
     cluster.stores[2].restart().await;
     cluster.stores[2]

@@ -129,6 +129,21 @@ async fn a_cache_gets_ready_behind_a_proxy_that_deals_calls_out_to_three_caches(
     assert_eq!(last.http().names("/api/v1/pods").await, ["a", "b"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proxy_that_deals_calls_out_to_servers_without_timelines_is_refused() {
+    let mut cluster = Cluster::start(1, 2).await;
+    let caches = Vec::from_iter(cluster.caches.iter().map(|it| it.patient_etcd().channel));
+    let probes = Arc::new(AtomicUsize::new(0));
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let cache = &caches[probes.fetch_add(1, SeqCst) % caches.len()];
+        edit_probe(cache, request, hide_timelines)
+    })
+    .await;
+    let last = &cluster.caches[2];
+    until("the refusal", async || !last.is_running()).await;
+    assert!(last.log().contains("deals the calls"), "{}", last.log());
+}
+
 /// Calls, probes and feeds reach members that are at different points of the log, and answers overtake
 /// each other.
 #[tokio::test(flavor = "multi_thread")]

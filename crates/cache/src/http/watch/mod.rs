@@ -192,7 +192,7 @@ async fn resume(
         // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
         let fresh = Box::pin(call.fresh_view(Need::Changes)).await?;
         // Only a store that names its histories tells their revisions apart by itself.
-        let is_named = fresh.identity != view.identity && call.api.mirror.names_history();
+        let is_named = fresh.identity != view.identity && !call.api.mirror.store_kind().is_etcd();
         if fresh.revision() < revision {
             return Err(Status::expired(format!(
                 "too old resource version: the store has not reached {revision}, so it is from another history"

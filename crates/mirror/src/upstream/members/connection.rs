@@ -25,7 +25,11 @@ use crate::Era;
 use crate::timing::PROBE_TIMEOUT;
 use crate::upstream::absent_key;
 use crate::upstream::retry::Patience;
-use crate::upstream::unsuitable::{Unsuitable, check_members};
+use crate::upstream::unsuitable::{Unsuitable, check_members, check_release};
+
+/// How many calls test whether a connection leads to one server. A proxy that picks among three at random
+/// passes less than once in a thousand times. Probes then catch it.
+const SAMPLES: usize = 8;
 
 /// One server process, for as long as it holds one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,9 +89,11 @@ impl Connection {
     ) -> anyhow::Result<Self> {
         let (mut sentinel, mut greeted) = (None, ProbeResponse::default());
         match timeout(PROBE_TIMEOUT, greet(&channel, keys)).await? {
-            Ok(answer) if answer.run_id == 0 => return Err(Unsuitable::OldRelease { url }.into()),
             // A cache has checked its own upstream. It would pass Status on, perhaps back to here.
-            Ok(answer) => greeted = answer,
+            Ok(answer) => {
+                check_release(&url, &answer)?;
+                greeted = answer;
+            }
             Err(refusal) if is_broken(&refusal) || refusal.code() != Code::Unimplemented => {
                 return Err(explain(refusal));
             }
@@ -141,23 +147,31 @@ impl Connection {
 
     /// Succeeds if the run that was trusted is still there. It need not have a leader.
     pub async fn check_alive(&self) -> anyhow::Result<()> {
-        /// A proxy may deal each greeting out to another server. Among three, all miss once in 400,000 times.
-        const GREETINGS: usize = 32;
         // Such a server checks each call itself.
         if self.has_timelines.load(Relaxed) {
             return Ok(());
         }
-        for _ in 0..GREETINGS {
-            let answer = greet(&self.channel, &self.keys).await;
-            let trusted = self.trusted_at.lock().map(|(_, run)| run.id);
-            match self.unless_broken(answer) {
-                Ok(answer) if Some(answer.run_id) == trusted => return Ok(()),
-                Ok(_) if trusted.is_some() => {}
-                Err(refusal) if !is_broken(&refusal) => return Ok(()),
-                _ => break,
+        let answer = self.unless_broken(greet(&self.channel, &self.keys).await);
+        let trusted = self.trusted_at.lock().map(|(_, run)| run.id);
+        let is_alive = answer.map_or_else(|it| !is_broken(&it), |it| Some(it.run_id) == trusted);
+        ensure!(is_alive, "it may have been restarted");
+        Ok(())
+    }
+
+    /// Fails if a proxy deals the calls on it out to several of Tidemark's processes. Without timelines,
+    /// what one of them shows would earn trust for the others.
+    pub async fn check_one_run(&self) -> anyhow::Result<()> {
+        // A restart can mix the runs of one round, but not of both.
+        for _ in 0..2 {
+            let greetings = join_all((0..SAMPLES).map(|_| greet(&self.channel, &self.keys)));
+            let answers = timeout(PROBE_TIMEOUT, greetings).await?;
+            let runs = Vec::from_iter(answers.into_iter().flatten().map(|it| it.run_id));
+            if runs.iter().all(|run| *run == runs[0]) {
+                return Ok(());
             }
         }
-        anyhow::bail!("it may have been restarted")
+        let url = self.url.clone();
+        Err(Unsuitable::SeveralRuns { url }.into())
     }
 
     /// Brings the roster up to date. A server that refuses to give it keeps the last.
@@ -258,8 +272,6 @@ async fn check_one_member(
     keys: &KeyRange,
     sentinel: &mut Sentinel,
 ) -> anyhow::Result<()> {
-    /// A proxy that picks among three members at random passes once in 6,561 times. Probes then catch it.
-    const SAMPLES: usize = 8;
     let request = RangeRequest {
         key: absent_key(keys),
         count_only: true,

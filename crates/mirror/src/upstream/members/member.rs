@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Revision};
-use tidemark_kv::Timeline;
+use tidemark_kv::{StoreKind, Timeline};
 use tidemark_net::{Arrivals, Caller, Dialer, WaitingConnection, WaitingPool};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
@@ -20,7 +20,7 @@ use super::version::check_version;
 use crate::Era;
 use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
 use crate::upstream::retry::Patience;
-use crate::upstream::unsuitable::{Unsuitable, check_identity};
+use crate::upstream::unsuitable::{Unsuitable, check_identity, check_release};
 
 /// What a member said to a probe.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +31,8 @@ pub struct Answer {
     pub quiet_after: Revision,
     /// See [`crate::Mirror::skipped_revision`]. Zero says nothing.
     pub skipped_revision: Revision,
-    /// Whether the store takes a new identity for every new history, as ours does and etcd does not.
-    pub names_history: bool,
+    /// The store behind the member, if that is a cache.
+    pub store: StoreKind,
     /// Whether the member is a cache, and no member of the store.
     pub is_cache: bool,
     pub member_id: u64,
@@ -285,8 +285,15 @@ impl Member {
             let answer = answer.map_err(explain)?;
             let header = answer.header.context("a response has no header")?;
             check_identity(&control.url, &header)?;
+            // Behind a proxy, it may be another server than the one that was greeted.
+            if control.greeted.header.is_some() {
+                check_release(&control.url, &answer)?;
+            }
             let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
-            let names_history = answer.names_history;
+            let store = match answer.names_history {
+                true => StoreKind::Tidemark,
+                false => StoreKind::Etcd,
+            };
             *control.predecessors.lock() = super::vote::predecessors_in(&answer);
             // The next attempt finds the timeline that the member proposes.
             ensure!(
@@ -299,7 +306,7 @@ impl Member {
                 revision: Revision(header.revision),
                 quiet_after: Revision(answer.quiet_after),
                 skipped_revision: Revision(answer.skipped_revision),
-                names_history,
+                store,
                 is_cache,
                 member_id: header.member_id,
                 run,
@@ -310,7 +317,7 @@ impl Member {
             let is_foreign =
                 (control.roster.lock().as_ref()).is_some_and(|it| it.contradicts(&answer));
             // Behind a cache too, only its members tell a stray etcd from the cluster.
-            if is_foreign || (!(is_cache && names_history) && (wants_roster || is_new)) {
+            if is_foreign || ((!is_cache || store.is_etcd()) && (wants_roster || is_new)) {
                 control.read_roster().await?;
             }
             anyhow::Ok((answer, timelines, control))

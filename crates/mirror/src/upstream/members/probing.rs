@@ -167,6 +167,10 @@ impl Members {
         let reply = async {
             let probing = member.probe(&self.keys, probe.applied, timeline, is_survey);
             let (answer, timelines, connection) = probing.await?;
+            let is_new = (connection.trusted_at.lock()).is_none_or(|(_, run)| run != answer.run);
+            if is_new && answer.run.id != 0 && timelines.is_none() && !followed.has_timelines() {
+                connection.check_one_run().await?;
+            }
             self.verify(member, connection, probe, answer, timelines)
                 .await
         };

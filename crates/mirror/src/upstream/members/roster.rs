@@ -48,7 +48,7 @@ impl Roster {
     /// Whether it belongs to another history than `answer`, as when a proxy has dealt one of the two
     /// calls out to a stray.
     pub fn contradicts(&self, answer: &Answer) -> bool {
-        answer.names_history && ![0, answer.identity.0].contains(&self.cluster_id)
+        !answer.store.is_etcd() && ![0, answer.identity.0].contains(&self.cluster_id)
     }
 
     pub fn seats(&self) -> impl Iterator<Item = &Seat> {

@@ -193,7 +193,7 @@ impl Members {
             return Ok(true);
         }
         let roster = connection.roster.lock().clone();
-        if !answer.names_history && self.has_split_off(roster.as_deref()) {
+        if answer.store.is_etcd() && self.has_split_off(roster.as_deref()) {
             return Ok(false);
         }
         let mut trusted = self.trusted(probe.era);
@@ -202,7 +202,7 @@ impl Members {
         }
         // It has had another history under this identity, so running beside the others proves nothing.
         let is_suspect =
-            member.has_diverged.load(Relaxed) || (member.is_stray() && !answer.names_history);
+            member.has_diverged.load(Relaxed) || (member.is_stray() && answer.store.is_etcd());
         let ran_beside = self.is_vouched(connection, probe.era, answer.run);
         if ran_beside && !is_suspect {
             return Ok(true);
@@ -237,7 +237,7 @@ impl Members {
             Verdict::Same => Ok(true),
             Verdict::Differs => self.has_gone_back(member, connection, probe, answer),
             Verdict::Unknown if trusted == Trusted::Vouch && !was_whole => Ok(true),
-            Verdict::Unknown if was_whole && (is_suspect || !answer.names_history) => {
+            Verdict::Unknown if was_whole && (is_suspect || answer.store.is_etcd()) => {
                 ensure!(
                     trusted == Trusted::AreGone,
                     "its history cannot be checked before another member has answered"
@@ -292,7 +292,7 @@ impl Members {
     ) -> anyhow::Result<bool> {
         *connection.trusted_at.lock() = None;
         *connection.differed_at.lock() = Some((probe.era, answer.run));
-        if !answer.names_history {
+        if answer.store.is_etcd() {
             return Ok(false);
         }
         // Our store never goes back under one identity, so this member is at fault.
@@ -405,7 +405,7 @@ impl Members {
             keys: self.keys.clone(),
             followed: self.followed(),
             with_previous: false,
-            is_etcd: !answer.names_history && !answer.is_cache,
+            is_etcd: answer.store.is_etcd() && !answer.is_cache,
         };
         let replay = compare_events(&connection.channel, options, &witness, reached);
         let verdict = match connection.step(replay).await? {
@@ -456,7 +456,7 @@ fn vote_of(member: &Member, connection: &Connection, answer: Answer) -> Vote {
 impl Upstream {
     /// Whether `member` is etcd itself, and no server of Tidemark's.
     pub(in crate::upstream) fn is_etcd(&self, member: &Member) -> bool {
-        !self.proof.names_history() && !member.is_cache.load(Relaxed)
+        self.proof.store_kind().is_etcd() && !member.is_cache.load(Relaxed)
     }
 
     /// A new connection to `member` that leads to the history of `era`. If the history has been
@@ -471,7 +471,7 @@ impl Upstream {
         patience.arrivals = Default::default();
         let connecting = member.connect(patience.arrivals.clone());
         let (channel, serial) = patience.wait(connecting).await?;
-        if !self.proof.names_history() {
+        if self.proof.store_kind().is_etcd() {
             let url = member.address();
             let roster = patience.wait(read_roster(&url, &channel)).await?;
             let has_split_off = self.members.has_split_off(roster.as_ref());
