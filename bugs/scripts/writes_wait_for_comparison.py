@@ -1,8 +1,8 @@
-"""Right: a write that waits for a cache's comparison is refused within about 10 s, ends with its call, and reaches no older disk.
+"""Right: a write that waits at a cache is refused within about 10 s, ends with its call, and reaches no older disk.
 
 The only member has 4 MB, and the cache reaches it over a link of 0.25 MB a second. It is restarted on its own disk, and then on an older one.
 No write that failed or was given up may be applied later, and every acknowledged one must be there once the member has its own disk again.
-CONTROL=1: the cache is of 0.4.0 ($RELEASED), which does not wait, and loses a write.
+CONTROL=1: the cache is of 0.4.0 ($OLD), which does not wait, and loses a write.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ def check(rig):
     thin_link(LINK, STORE, 2.5e5)
     rig.stores = [LINK]
     if os.environ.get("CONTROL") == "1":
-        alone.TIDEMARK = Path(os.environ["RELEASED"]).resolve()
+        alone.TIDEMARK = Path(os.environ["OLD"]).resolve()
     cache = rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
     alone.TIDEMARK, acknowledged, waits = TIDEMARK, {}, []
 

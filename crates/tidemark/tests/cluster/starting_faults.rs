@@ -353,6 +353,7 @@ async fn a_restore_of_etcd_is_noticed_although_a_compaction_hides_its_events() {
     })
     .await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    leave_note(store).await;
     store.kill();
     let empty = store.copy_disk();
     store.restart().await;
