@@ -1,7 +1,8 @@
 """Right: an operator may "go back to the source, before the copy has taken a write", caches may keep running, and a watch resumes from a list's revision.
 
 etcd is imported, the store takes over its address, and the cache follows. Nothing is written. The operator goes back: he stops the store,
-starts etcd and disarms its alarm. A client then lists at the cache and watches from that revision, on another connection.
+starts etcd and disarms its alarm. Clients may hold the store's revisions, so the cache must refuse until he runs `tidemark accept-restore`.
+A client then lists at the cache and watches from that revision, on another connection.
 CONTROL=1 restarts the cache after going back.
 """
 
@@ -35,7 +36,8 @@ def check(rig):
         rig.kill(cache), rig.cache(FULL)
     if not until(lambda: 0 < revision() < 10**15, 30):
         return [f"the cache does not follow etcd: {get(FULL, '/readyz')[1]}"]
-    time.sleep(4)
+    if os.environ.get("CONTROL") != "1":
+        accept_restore(rig, FULL)
     errors = []
     for i in range(5):
         Kv(PORT).put_all([(f"/other/{i}", "")])

@@ -39,7 +39,7 @@ func nodes(args []string, figures *table) {
 	var proxyShows string
 	choice(flags, &proxyShows, "kube-proxy", "what kube-proxy authenticates with", "token", "certificate")
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
-	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", restartScenarios...)
+	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", append(restartScenarios, restoreScenario)...)
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
 	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	figures.defineFile(flags)
@@ -93,7 +93,13 @@ func nodes(args []string, figures *table) {
 			s.whileSteady = func() { s.recordUsage(plane) }
 			s.beforeRestart = func(scenario string) func() { return s.measureRestart(plane, scenario) }
 			for _, scenario := range *scenarios {
-				s.restart(scenario)
+				if scenario != restoreScenario {
+					s.restart(scenario)
+				} else if route == "tidemark" && store == string(harness.OnEtcd) {
+					s.restore(plane, members, stores)
+				} else {
+					s.record(scenario, "only for caches in front of etcd")
+				}
 			}
 		})
 	}
