@@ -1,6 +1,6 @@
 """Right: while a cache cannot reach the store, it passes reads on to kube-apiserver, also long after a restore.
 
-etcd is restored, the cache notices, and the two minutes of doubt pass. Then the cache alone is cut off from etcd. A client lists through it,
+etcd is restored, the cache notices, and the operator accepts that. Then the cache alone is cut off from etcd. A client lists through it,
 and resumes from that revision on another connection, as an informer does whose connection has broken. CONTROL=1 leaves the restore out.
 """
 
@@ -106,6 +106,7 @@ def check(rig):
         if not IS_CONTROL:
             restore(rig)
             wait_until_noticed(rig)
+            rig.accept_restore()
         need(until(lambda: resume(rig)[0], 180, 3), "resumes are refused before the cut")
         link.is_cut = True
         time.sleep(12)

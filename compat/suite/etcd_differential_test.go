@@ -50,12 +50,22 @@ func TestRandomRequestsGetEtcdsAnswers(t *testing.T) {
 	for name, start := range subjects {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			subject, reference, archive := start(t), harness.StartEtcd(t, 1)[0].Endpoint, harness.StartEtcd(t, 1)[0].Endpoint
+			// A cache in front of etcd has written its note, so the others get that key too.
+			note, err := harness.PlainEtcdClient(t, subject).Get(harness.Context(t), "tidemark_etcd_history")
+			require.NoError(t, err)
+			for _, pair := range note.Kvs {
+				for _, other := range []string{reference, archive} {
+					_, err := harness.PlainEtcdClient(t, other).Put(harness.Context(t), string(pair.Key), string(pair.Value))
+					require.NoError(t, err)
+				}
+			}
 			d := differential{
 				t:         t,
-				draw:      &requests{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1},
-				subject:   connect(t, start(t)),
-				reference: connect(t, harness.StartEtcd(t, 1)[0].Endpoint),
-				archive:   connect(t, harness.StartEtcd(t, 1)[0].Endpoint),
+				draw:      &requests{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1 + note.Count},
+				subject:   connect(t, subject),
+				reference: connect(t, reference),
+				archive:   connect(t, archive),
 			}
 			for range *rounds {
 				d.round()

@@ -74,7 +74,7 @@ func TestBarrierPassesOnEtcdWhenOnlyOtherKeysMove(t *testing.T) {
 	endpoints := endpointsOf(harness.StartEtcd(t, 3))
 	cache, client := harness.StartCache(t, endpoints...), harness.PlainEtcdClient(t, endpoints...)
 	_, revision := listed(t, cache)
-	assert.Equal(t, "1", revision)
+	assert.Equal(t, "2", revision, "the only write is the cache's note")
 	for range 50 {
 		put, err := client.Put(harness.Context(t), "/elsewhere", "")
 		require.NoError(t, err)
