@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/testing/protocmp"
 
@@ -51,27 +52,50 @@ func TestRandomRequestsGetEtcdsAnswers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			subject, reference, archive := start(t), harness.StartEtcd(t, 1)[0].Endpoint, harness.StartEtcd(t, 1)[0].Endpoint
-			// A cache in front of etcd has written its note, so the others get that key too.
-			note, err := harness.PlainEtcdClient(t, subject).Get(harness.Context(t), "tidemark_etcd_history")
-			require.NoError(t, err)
-			for _, pair := range note.Kvs {
-				for _, other := range []string{reference, archive} {
-					_, err := harness.PlainEtcdClient(t, other).Put(harness.Context(t), string(pair.Key), string(pair.Value))
-					require.NoError(t, err)
-				}
-			}
 			d := differential{
 				t:         t,
-				draw:      &requests{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1 + note.Count},
+				draw:      &requests{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1},
 				subject:   connect(t, subject),
 				reference: connect(t, reference),
 				archive:   connect(t, archive),
+			}
+			if name == "cache on etcd" {
+				d.copyNote = noteCopier(t, subject, reference, archive)
+				d.copyNote()
+				d.draw.revision = d.reference.revision()
 			}
 			for range *rounds {
 				d.round()
 			}
 			t.Logf("seed %d: %d requests, %d of them refused, %d events, %d revisions", *seed, d.sent, d.refused, d.events, d.draw.revision)
 		})
+	}
+}
+
+// noteCopier returns a function that gives the other etcds the note of the cache at subject, if they lack it.
+// The cache writes it at its start, and again once a request has deleted it.
+func noteCopier(t *testing.T, subject, reference, archive string) func() {
+	const key = "tidemark_etcd_history"
+	cache, others := harness.PlainEtcdClient(t, subject), []*clientv3.Client{harness.PlainEtcdClient(t, reference), harness.PlainEtcdClient(t, archive)}
+	read := func(client *clientv3.Client) *clientv3.GetResponse {
+		found, err := client.Get(harness.Context(t), key)
+		require.NoError(t, err)
+		return found
+	}
+	return func() {
+		if read(others[0]).Count > 0 {
+			return
+		}
+		harness.Eventually(t, func() error {
+			if read(cache).Count == 0 {
+				return errors.New("the cache has written no note")
+			}
+			return nil
+		})
+		for _, other := range others {
+			_, err := other.Put(harness.Context(t), key, string(read(cache).Kvs[0].Value))
+			require.NoError(t, err)
+		}
 	}
 }
 
@@ -85,6 +109,8 @@ type differential struct {
 	archive               *session
 	sent, refused, events int
 	differences           int
+	// copyNote is set if the subject writes a key by itself.
+	copyNote func()
 }
 
 func (d *differential) sessions() []*session { return []*session{d.subject, d.reference, d.archive} }
@@ -158,6 +184,9 @@ func (d *differential) send(request proto.Message) {
 		d.refused++
 	}
 	d.expectEqual(fmt.Sprintf("%T{%v}", request, request), outcome{want, fmt.Sprint(wantErr)}, outcome{got, fmt.Sprint(gotErr)})
+	if d.copyNote != nil {
+		d.copyNote()
+	}
 	// This also brings the subject up to date, so that its next serializable read has one right answer.
 	d.draw.revision = d.reference.revision()
 	require.Equal(d.t, d.draw.revision, d.subject.revision(), "seed %d: the revisions parted at %v", *seed, request)
