@@ -7,7 +7,6 @@ CONTROL=1 restarts the cache after going back.
 """
 
 import os
-import time
 
 from etcdrig import *
 
