@@ -86,6 +86,31 @@ func testKubeAPIServerRunsOnTidemark(t *testing.T, release harness.Release) {
 	}
 }
 
+// The store refuses damaged values. A cache reads no YAML, but kube-apiserver must be able to write it.
+func TestTheStoreTakesEveryEncodingOfKubeAPIServer(t *testing.T) {
+	eachRelease(t, func(t *testing.T, release harness.Release) {
+		for mediaType, start := range map[string]string{"json": "{", "yaml": "apiVersion: "} {
+			t.Run(mediaType, func(t *testing.T) {
+				tidemark := harness.Up(t)
+				server := release.StartAPIServer(t, tidemark.Endpoints(), "--storage-media-type=application/"+mediaType)
+				kubectl := kubectlFor(t, server.Kubeconfig)
+				kubectl("", "create namespace demo")
+				kubectl(toJSON(t, newPod("demo/a", "node-1", "created")), "create -f -")
+				kubectl("", "label pod a -n demo more=yes")
+				kubectl("", "create service clusterip web -n demo --tcp=80")
+				kubectl(`{"apiVersion":"v1","kind":"Node","metadata":{"name":"node-1"}}`, "create -f -")
+				kubectl(`{"apiVersion":"discovery.k8s.io/v1","kind":"EndpointSlice","metadata":{"name":"web"},"addressType":"IPv4"}`, "create -n demo -f -")
+
+				stored := sure(tidemark.Writer(t).Get(t.Context(), podPrefix+"demo/a")).Kvs[0].Value
+				assert.True(t, strings.HasPrefix(string(stored), start), "%.40q", stored)
+				for _, member := range tidemark.Members {
+					assert.NotContains(t, member.Log(), "refused a write")
+				}
+			})
+		}
+	})
+}
+
 // restartUnder crashes each node in turn, and expects a client of kube-apiserver to notice only delay.
 func restartUnder(t *testing.T, server harness.APIServer, nodes []*harness.Server) {
 	nodesURL := server.HTTP + "/api/v1/nodes"

@@ -121,7 +121,7 @@ func TestImportAndExportKeepEveryKeyAndLease(t *testing.T) {
 			require.NoError(t, err)
 			podWriter{t, client}.fill(2_500)
 			for _, op := range []clientv3.Op{
-				clientv3.OpPut("\x00", "lowest"), clientv3.OpPut("\xff\xff", "\x00\xfe"), clientv3.OpPut("empty", ""),
+				clientv3.OpPut("\x00", "lowest"), clientv3.OpPut("\xff\xff", "\x00\xfe"), clientv3.OpPut(podPrefix+"default/empty", ""),
 				clientv3.OpPut("twice", "1"), clientv3.OpPut("twice", "2"), clientv3.OpPut("gone", ""), clientv3.OpDelete("gone"),
 				clientv3.OpPut("large", strings.Repeat("x", 1_400_000)), clientv3.OpPut("leased", "", clientv3.WithLease(held.ID)),
 			} {
