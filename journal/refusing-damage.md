@@ -30,14 +30,14 @@ A partial object is damage only over one that had an owner. The member that judg
 
 | Option | Verdict |
 | --- | --- |
-| Judge by the member's state, and propose | A pod that is bound meanwhile is emptied. |
+| Judge by the member's state, and propose | A pod that is bound meanwhile is emptied. Six writers on three members showed that in both of two runs of 900 steps |
 | Judge while applying | Replicated state would depend on a parser again, and members of two releases would differ |
 | Refuse every partial overwrite | Simplest, but `{}` over `{}` is no damage, and 0.5.0 serves it |
 | **Wrap the transaction in a compare of that key's revision, and judge again if it fails** | Uses only what 0.5.0 can apply. Whole objects never take this path |
 
 "Create it if it is absent" must still answer that the key exists. So a damaging put in a branch that would not run is replaced with a read of a future revision, which fails the whole
 transaction if that branch runs after all. The wrapper nests one deeper, and prost stops at 100 levels. A client's deepest transaction would have become a committed command that no member can decode,
-so one that needs the wrapper may nest only 40 deep.
+so one that needs the wrapper may nest only 40 deep. And since a few KB of such puts can name gigabytes of stored values, a transaction may have only 32 MiB parsed.
 
 ## What a reader may conclude from no note
 
@@ -61,4 +61,22 @@ Without notes, edges search more. In the simulation, an edge took over 4 s for a
 
 ## What a put costs
 
-`judge` is one `decode_stored`, which is also all that `outline` does before it writes its bytes. So once the member that takes a write packs and outlines it, one parse can serve both. `mvcc` now uses `kube` only in `outlines.rs`.
+Instructions for one put that overwrites a key, by callgrind, in release builds of 3f3ded34 and 20d2b5ea. One member took 1,000 puts from one client, one at a time, so the whole includes a sync, packing and the index.
+The machine was too busy for timings. The second build also has that day's other changes, so only the columns of the checks are this decision's alone.
+
+| Value | Before: the note, on every member, in `apply` | Now: the check, on one member, before the proposal | The whole put, before | Now |
+| --- | --- | --- | --- | --- |
+| A pod in JSON, 4,654 bytes | 42,100 | 43,900 | 395,000 | 395,000 |
+| The same in protobuf, 2,997 bytes | 30,500 | 35,400 | 353,000 | 359,000 |
+| A lease, 139 bytes | 5,000 | 4,800 | 95,000 | 96,000 |
+| That JSON outside any collection | 85,800 | 800 | 349,000 | 265,000 |
+
+So the check is a ninth of a pod's put, and about 9 instructions a byte of JSON. Three members together spend a third of what they did, and none of it on the one thread that applies writes. A put that creates a key
+paid nothing before, and now pays the same. Finding the collection takes about 1,300 instructions, since every write looks at the revisions of the records. A task that followed them would save that, but a write could overtake it.
+
+`judge` is one `decode_stored`, which is also all that `outline` does before it writes its bytes. The outline took another 40,900 instructions for that pod, on every member. Once the member that takes a write packs and outlines it, one parse can serve both. `mvcc` now uses `kube` only in `outlines.rs`.
+
+## Checks
+
+The simulation's writers offer values that must be refused, and write others that must be taken. Of 40 seeds, all catch a store that takes damage, 34 a cache that forgets what a value replaced, and 8 an outline that ignores the version.
+In a seed that compacts, a bad overwrite may now fail any reader of its range, so half of the seeds that used to compact keep their history. kube-apiserver 1.34 and 1.37 write JSON, YAML and protobuf to the store with no refusal.

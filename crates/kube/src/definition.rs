@@ -15,7 +15,7 @@ use crate::member_path;
 use crate::protobuf::{MessageId, Routes};
 use crate::table::{self, Column};
 
-/// The only keys that the etcd API guards. The store knows no collections, so no declaration can
+/// The only keys that the etcd API guards. It goes by keys alone, so no declaration can
 /// add to them.
 const SECRETS: &str = "/registry/secrets/";
 

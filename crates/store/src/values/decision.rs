@@ -21,6 +21,9 @@ use super::collections::Prefixes;
 /// A conditional transaction nests one deeper than its client's, and no member could decode a
 /// command that nests 50 deep.
 const MAX_CONDITIONAL_DEPTH: usize = 40;
+/// The most of stored values that one transaction may have parsed, in about 0.2 s. A request of a
+/// few KB can name gigabytes.
+const MAX_STORED_BYTES: usize = 32 << 20;
 
 /// A damaged value, and where it was to be written.
 #[derive(Debug, thiserror::Error)]
@@ -55,8 +58,8 @@ pub(super) enum Decision {
     Propose,
     ProposeInstead(Command, Conditional),
     Refuse(Box<Damage>),
-    /// It would have to be made conditional, and nests too deep for that.
-    TooDeep,
+    /// It passes one of the limits above.
+    Exceeds(Error),
 }
 
 /// Reads the outcome of a transaction that runs the client's only if the versions that were judged
@@ -102,11 +105,17 @@ pub(super) fn decide(prefixes: &Prefixes, view: &View, request: &TxnRequest) -> 
         averted: Vec::new(),
         vouched: Vec::new(),
         depth: 0,
+        stored_bytes: 0,
     };
     match check.txn(request, &|| true) {
         Err(damage) => Decision::Refuse(damage),
+        Ok(()) if check.stored_bytes > MAX_STORED_BYTES => {
+            Decision::Exceeds(Error::RequestTooLarge)
+        }
         Ok(()) if check.judged_against.is_empty() => Decision::Propose,
-        Ok(()) if check.depth > MAX_CONDITIONAL_DEPTH => Decision::TooDeep,
+        Ok(()) if check.depth > MAX_CONDITIONAL_DEPTH => {
+            Decision::Exceeds(Error::TooManyOperations)
+        }
         Ok(()) => check.conditional(request.clone()),
     }
 }
@@ -124,6 +133,7 @@ struct Check<'a> {
     /// The partial objects that are good. Readers could not tell that once the history is compacted.
     vouched: Vec<PutRequest>,
     depth: usize,
+    stored_bytes: usize,
 }
 
 impl Check<'_> {
@@ -158,6 +168,13 @@ impl Check<'_> {
             return Ok(None);
         };
         let old = LazyCell::new(|| head.get(key));
+        let mut may_parse_old = || {
+            self.stored_bytes += old.map_or(0, |old| old.value.len());
+            self.stored_bytes <= MAX_STORED_BYTES
+        };
+        if put.ignore_value && !may_parse_old() {
+            return Ok(None);
+        }
         let kept = (put.ignore_value.then(|| *old).flatten()).map(|old| old.value.read());
         let value = match &kept {
             Some(kept) => kept,
@@ -169,6 +186,7 @@ impl Check<'_> {
             Verdict::Acceptable => return Ok(None),
             Verdict::Damaged(defect) if put.ignore_value => Some(defect),
             Verdict::Damaged(defect) => return Err(Damage::new(collection, key, defect)),
+            Verdict::Partial if !may_parse_old() => return Ok(None),
             Verdict::Partial => old
                 .and_then(|old| judge_overwrite(collection, key, value, (&old.value, old.version))),
         };

@@ -67,7 +67,7 @@ impl ValueGate {
                 Decision::Propose => {
                     return Ok(run(member, patience, Command::Txn(request)).await??);
                 }
-                Decision::TooDeep => return Err(Error::TooManyOperations.into()),
+                Decision::Exceeds(limit) => return Err(limit.into()),
                 Decision::Refuse(damage) if has_caught_up => return Err(self.refusal(&damage)),
                 // This member may lag behind a confirmed write that makes the value good.
                 Decision::Refuse(_) => member.barrier().await?,

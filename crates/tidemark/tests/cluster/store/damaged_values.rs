@@ -135,6 +135,23 @@ async fn a_partial_object_is_taken_unless_it_takes_an_object_from_its_owner() {
     etcd.kv().txn(nested(30, put(key, "{}"))).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_small_transaction_cannot_have_the_store_parse_any_amount() {
+    let cluster = stores(1, &[]).await;
+    let etcd = cluster.stores[0].etcd();
+    let large = format!(r#"{{"spec":{{"x":"{}"}}}}"#, "x".repeat(2 << 20));
+    let keys = Vec::from_iter((0..17).map(|nth| pod_key(&nth.to_string())));
+    for key in &keys {
+        etcd.put(key, &large).await;
+    }
+    let never = |keys: &[String]| {
+        let puts = keys.iter().flat_map(|key| put(key, "{}"));
+        if_absent(&keys[0], puts.collect(), Vec::new())
+    };
+    assert_refused(etcd.kv().txn(never(&keys)).await, "", "too large");
+    etcd.kv().txn(never(&keys[2..])).await.unwrap();
+}
+
 /// Each member judges by its own state, which may be behind, and other writes may come in between.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_race_lets_a_partial_object_replace_one_that_has_an_owner() {
