@@ -135,10 +135,14 @@ impl Call {
     pub fn require_same_definition(&self, revision: Revision) -> Result<(), Status> {
         match self.definitions.admit(&self.read) <= Admission::Since(revision) {
             true => Ok(()),
-            false => Err(Status::expired(format!(
-                "too old resource version: {revision} may have been served under another definition of {}",
-                self.read.collection().resource()
-            ))),
+            false => Err(self.redefined_since(revision)),
         }
+    }
+
+    pub fn redefined_since(&self, revision: Revision) -> Status {
+        Status::expired(format!(
+            "too old resource version: {revision} may have been served under another definition of {}",
+            self.read.collection().resource()
+        ))
     }
 }

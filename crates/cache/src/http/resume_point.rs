@@ -71,13 +71,15 @@ impl Call {
     /// getting the view that is to be served.
     pub fn require_trusted_revisions(&self) -> Result<(), Status> {
         let verdict = self.api.mirror.restore_verdict();
-        match verdict.explanation() {
-            None => Ok(()),
-            Some(why) if verdict == Verdict::Reused => {
-                Err(Status::expired(format!("too old resource version: {why}")))
-            }
-            Some(why) => Err(self.retry_later(why)),
-        }
+        self.distrust(verdict).map_or(Ok(()), Err)
+    }
+
+    /// The refusal that `verdict` calls for, if any.
+    pub fn distrust(&self, verdict: Verdict) -> Option<Status> {
+        verdict.explanation().map(|why| match verdict {
+            Verdict::Reused => Status::expired(format!("too old resource version: {why}")),
+            _ => self.retry_later(why),
+        })
     }
 
     /// Whether `revision`, which `view` has reached, is known to hold at most one event for this read.

@@ -14,7 +14,7 @@ use super::output::{Mark, Output};
 use crate::http::resume_point::{self, HoldBack};
 
 /// How a watch comes to the revision that it starts after.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
     /// It is known to be a resume point.
     Resumable,

@@ -5,6 +5,7 @@ mod follower;
 mod lifecycle;
 mod live;
 mod output;
+mod resume;
 
 use std::sync::Arc;
 
@@ -16,21 +17,18 @@ use tidemark_history::Revision;
 use tidemark_kube::WatchStart;
 use tidemark_kube::{EventType, Renderer, Status};
 use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
-use tidemark_mirror::{Need, Record, Unproven, View};
-use tokio::time::sleep;
+use tidemark_mirror::{Need, Record, View};
 
 use self::change::Change;
 pub use self::change::concerns;
 use self::follower::{Follower, Start};
 use self::live::Watcher;
 use self::output::Output;
+use self::resume::resume;
 use super::encoding::Piece;
 use super::objects::{Framing, Objects, stored, unix_time};
-use super::resume_point::FIRST_REVISION;
 use super::transfers::OpenTransfer;
 use super::{Call, describe, encoding, prepare, response};
-use crate::handoff::Resume;
-use crate::timing::MIN_SILENT_LIFETIME;
 
 pub async fn watch(
     call: &Arc<Call>,
@@ -151,79 +149,6 @@ async fn from_now(call: &Arc<Call>, bookmarks: bool) -> Result<Response<Body>, S
     changes_after(call, &view, view.revision(), start, bookmarks)
 }
 
-async fn resume(
-    call: &Arc<Call>,
-    revision: Revision,
-    bookmarks: bool,
-) -> Result<Response<Body>, Status> {
-    let is_known_whole = revision <= FIRST_REVISION;
-    let (start, oldest_needed) = match is_known_whole {
-        true => (Start::Resumable, revision),
-        false => (Start::Unverified, revision - 1),
-    };
-    let (need, hand_off) = (Need::EventsOf(&call.read), &call.api.hand_off);
-    let mut has_waited = false;
-    let (view, after, start) = loop {
-        match hand_off.resume(revision) {
-            Resume::Serve => {}
-            Resume::SendOn(_) => return Ok(Box::pin(send_on(call, revision)).await),
-            Resume::Refuse => {
-                call.transfer.connection.close_gracefully();
-                return Err(call.retry_later(Unproven::Stale));
-            }
-        }
-        // It is asked again below. A refusal should not first fetch older events.
-        call.require_trusted_revisions()?;
-        call.require_same_definition(revision)?;
-        // This comes first, because the history may be replaced while it waits.
-        let view = call.view_back_to(need, oldest_needed).await?;
-        if view.floor > oldest_needed {
-            match Box::pin(after_quiet_spell(call, view, revision)).await {
-                Ok((view, point)) => break (view, point, Start::Resumable),
-                // The cache may have lost its window meanwhile, and others may still have theirs.
-                Err(_) if hand_off.resume(revision) != Resume::Serve => continue,
-                Err(status) => return Err(status),
-            }
-        }
-        if view.revision() >= revision || std::mem::replace(&mut has_waited, true) {
-            break (view, revision, start);
-        }
-        // Either this cache lags, or the revision is from another history, and waiting for it would
-        // skip every change until then. The barrier tells which. Only a 410 makes all clients list again.
-        let fresh = Box::pin(call.fresh_view(Need::Changes)).await?;
-        // Only a store that names its histories tells their revisions apart by itself.
-        let is_named = fresh.identity != view.identity && !call.api.mirror.store_kind().is_etcd();
-        if fresh.revision() < revision {
-            return Err(Status::expired(format!(
-                "too old resource version: the store has not reached {revision}, so it is from another history"
-            )));
-        } else if fresh.indexes.era != view.indexes.era && !is_named {
-            break (view, revision, start);
-        }
-        // The window may have been replaced during that wait, so the resume is judged again.
-    };
-    call.require_trusted_revisions()?;
-    hand_off.note_resume(call.transfer.connection.id());
-    changes_after(call, &view, after, start, bookmarks)
-}
-
-/// For a resume whose own revision `view` does not hold: a view, and a point in its window to start
-/// from instead. It fails as too old unless the client is known to have missed nothing until there.
-async fn after_quiet_spell(
-    call: &Call,
-    mut view: Arc<View>,
-    revision: Revision,
-) -> Result<(Arc<View>, Revision), Status> {
-    if call.shown.is_none() && !call.was_quiet_from(&view, revision) {
-        // A slice's source may have forgotten that revision's events, but not how many there were.
-        view = (call.view_back_to(Need::EventsOf(&call.read), revision)).await?;
-    }
-    match call.same_point_in_window(&view, revision) {
-        Some(point) => Ok((view, point)),
-        None => Err(Status::too_old(revision, view.floor + 1)),
-    }
-}
-
 fn changes_after(
     call: &Arc<Call>,
     view: &View,
@@ -275,18 +200,6 @@ fn renderer_after(call: &Call, view: &View, after: Revision) -> Result<Renderer,
         prepare::few(&records.collect::<Result<Vec<_>, _>>()?, &mut renderer)?;
     }
     Ok(renderer)
-}
-
-/// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
-/// for seconds, but after this it asks again at once.
-///
-/// It gets no bookmark, since this cache cannot tell whether the client has all of its revision.
-async fn send_on(call: &Call, after: Revision) -> Response<Body> {
-    sleep(MIN_SILENT_LIFETIME).await;
-    call.transfer.connection.close_gracefully();
-    let mut response = response(content_type(&call.read.renderer()), Body::empty());
-    describe(&mut response, after, None);
-    response
 }
 
 fn content_type(renderer: &Renderer) -> &'static str {

@@ -1,0 +1,114 @@
+//! A watch from a revision that its client names. [`plan`] decides each step, and this takes it.
+
+mod plan;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use http::Response;
+use tidemark_history::Revision;
+use tidemark_kube::Status;
+use tidemark_mirror::{Need, Unproven, View};
+use tokio::time::sleep;
+
+use self::plan::{Cause, Facts, Found, Plan, plan};
+use super::{changes_after, content_type};
+use crate::handoff::Resume;
+use crate::http::{Call, describe, response};
+use crate::timing::MIN_SILENT_LIFETIME;
+
+pub async fn resume(
+    call: &Arc<Call>,
+    from: Revision,
+    bookmarks: bool,
+) -> Result<Response<Body>, Status> {
+    let (hand_off, admission) = (&call.api.hand_off, call.definitions.admit(&call.read));
+    let (mut found, mut has_passed_barrier) = (Found::Nothing, false);
+    let mut view: Option<Arc<View>> = None;
+    loop {
+        let verdict = call.api.mirror.restore_verdict();
+        let next = plan(&Facts {
+            from,
+            admission,
+            hand_off: hand_off.resume(from),
+            verdict,
+            found,
+            has_passed_barrier,
+        });
+        found = match next {
+            Plan::Serve(after, start) => {
+                hand_off.note_resume(call.transfer.connection.id());
+                let view = view.expect("a window was found");
+                return changes_after(call, &view, after, start, bookmarks);
+            }
+            Plan::Fetch(after) => {
+                let is_first_try = !matches!(found, Found::Gap { .. });
+                drop(view.take());
+                match call.view_back_to(Need::EventsOf(&call.read), after).await {
+                    Ok(fetched) => survey(call, view.insert(fetched), from, after, is_first_try),
+                    Err(_) if !is_first_try && hand_off.resume(from) != Resume::Serve => {
+                        Found::Nothing
+                    }
+                    Err(refusal) => return Err(refusal),
+                }
+            }
+            Plan::AwaitBarrier => {
+                has_passed_barrier = true;
+                // Boxed, because few resumes get here and all would pay for its size.
+                Box::pin(pass_barrier(call, view.as_ref().expect("it lags"))).await?
+            }
+            Plan::SendOn => return Ok(Box::pin(send_on(call, from)).await),
+            Plan::CutOff => return Err(call.unproven(Unproven::Stale)),
+            Plan::Distrust => return Err(call.distrust(verdict).expect("it is not trusted")),
+            Plan::TooOld(cause) => return Err(too_old(call, from, cause)),
+        };
+    }
+}
+
+/// What `view`, which was asked for the changes after `after`, holds for a resume from `from`.
+fn survey(call: &Call, view: &View, from: Revision, after: Revision, is_first_try: bool) -> Found {
+    match is_first_try && view.floor <= after {
+        true => Found::Window {
+            head: view.revision(),
+        },
+        false => Found::Gap {
+            floor: view.floor,
+            quiet_until: call.same_point_in_window(view, from),
+            may_learn_more: is_first_try && call.shown.is_none(),
+        },
+    }
+}
+
+async fn pass_barrier(call: &Call, lagging: &View) -> Result<Found, Status> {
+    let fresh = call.fresh_view(Need::Changes).await?;
+    // Only a store that names its histories tells their revisions apart by itself.
+    let is_named = fresh.identity != lagging.identity && !call.api.mirror.store_kind().is_etcd();
+    Ok(Found::Store {
+        revision: fresh.revision(),
+        is_replaced: fresh.indexes.era != lagging.indexes.era && !is_named,
+    })
+}
+
+fn too_old(call: &Call, from: Revision, cause: Cause) -> Status {
+    match cause {
+        Cause::Forgotten(floor) => Status::too_old(from, floor + 1),
+        Cause::Unreached => Status::expired(format!(
+            "too old resource version: the store has not reached {from}, so it is from another history"
+        )),
+        Cause::Redefined => call.redefined_since(from),
+    }
+}
+
+/// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
+/// for seconds, but after this it asks again at once.
+///
+/// It gets no bookmark, since this cache cannot tell whether the client has all of its revision.
+async fn send_on(call: &Call, after: Revision) -> Response<Body> {
+    sleep(MIN_SILENT_LIFETIME).await;
+    call.transfer.connection.close_gracefully();
+    let mut response = response(content_type(&call.read.renderer()), Body::empty());
+    describe(&mut response, after, None);
+    response
+}

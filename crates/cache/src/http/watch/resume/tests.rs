@@ -1,0 +1,130 @@
+//! Each row is what is known of a resume from revision 10, and what it must do next.
+
+use std::time::Duration;
+
+use tidemark_history::Revision;
+use tidemark_mirror::Admission;
+use tidemark_mirror::restores::Verdict;
+
+use super::super::follower::Start::{Resumable, Unverified};
+use super::plan::Cause::{Forgotten, Redefined, Unreached};
+use super::plan::Plan::{self, AwaitBarrier, CutOff, Distrust, Fetch, SendOn, Serve, TooOld};
+use super::plan::{Facts, Found, plan};
+use crate::handoff::Resume;
+
+const FROM: Revision = Revision(10);
+const SERVE: Plan = Serve(FROM, Unverified);
+const FORGOTTEN: Plan = TooOld(Forgotten(Revision(20)));
+
+fn window(head: i64) -> Found {
+    let head = Revision(head);
+    Found::Window { head }
+}
+
+fn gap(quiet_until: Option<i64>, may_learn_more: bool) -> Found {
+    Found::Gap {
+        floor: Revision(20),
+        quiet_until: quiet_until.map(Revision),
+        may_learn_more,
+    }
+}
+
+fn store(revision: i64, is_replaced: bool) -> Found {
+    Found::Store {
+        revision: Revision(revision),
+        is_replaced,
+    }
+}
+
+/// Checks `rows` on an untroubled cache, with the facts that `change` makes.
+#[track_caller]
+fn check(change: impl Fn(&mut Facts), rows: &[(Found, Plan)]) {
+    for &(found, expected) in rows {
+        let mut facts = Facts {
+            from: FROM,
+            admission: Admission::Since(FROM),
+            hand_off: Resume::Serve,
+            verdict: Verdict::Trusted,
+            found,
+            has_passed_barrier: matches!(found, Found::Store { .. }),
+        };
+        change(&mut facts);
+        assert_eq!(plan(&facts), expected, "{facts:?}");
+    }
+}
+
+#[test]
+fn a_resume_is_served_only_from_a_window_that_leads_on_from_its_revision() {
+    let rows = [
+        (Found::Nothing, Fetch(Revision(9))),
+        (window(10), SERVE),
+        (window(11), SERVE),
+        (gap(Some(25), true), Serve(Revision(25), Resumable)),
+        (gap(None, true), Fetch(FROM)),
+        (gap(None, false), FORGOTTEN),
+    ];
+    check(|_| {}, &rows);
+}
+
+#[test]
+fn the_barrier_tells_a_cache_that_lags_from_a_revision_of_another_history() {
+    let rows = [
+        (window(9), AwaitBarrier),
+        (store(9, false), TooOld(Unreached)),
+        (store(9, true), TooOld(Unreached)),
+        (store(10, false), Fetch(Revision(9))),
+        (store(10, true), SERVE),
+    ];
+    check(|_| {}, &rows);
+    check(|it| it.has_passed_barrier = true, &[(window(9), SERVE)]);
+}
+
+#[test]
+fn the_first_revision_has_no_events_to_count() {
+    let first = Revision(1);
+    let rows = [
+        (Found::Nothing, Fetch(first)),
+        (window(1), Serve(first, Resumable)),
+    ];
+    let change = |it: &mut Facts| (it.from, it.admission) = (first, Admission::Since(first));
+    check(change, &rows);
+}
+
+#[test]
+fn a_client_is_handed_off_before_a_fetch_and_rather_than_told_to_list_again() {
+    let send_on = Resume::SendOn(Duration::from_secs(1));
+    for (hand_off, handed_off) in [(send_on, SendOn), (Resume::Refuse, CutOff)] {
+        let rows = [
+            (Found::Nothing, handed_off),
+            (store(10, false), handed_off),
+            (gap(None, false), handed_off),
+            (window(10), SERVE),
+        ];
+        check(|it| it.hand_off = hand_off, &rows);
+        let change = |it: &mut Facts| (it.hand_off, it.verdict) = (hand_off, Verdict::Reused);
+        check(change, &[(Found::Nothing, handed_off)]);
+    }
+}
+
+#[test]
+fn nothing_is_served_or_first_fetched_while_a_restore_leaves_revisions_in_doubt() {
+    for verdict in [Verdict::Reused, Verdict::Unexplained, Verdict::Unchecked] {
+        let rows = [
+            (Found::Nothing, Distrust),
+            (window(10), Distrust),
+            (gap(Some(25), false), Distrust),
+            (store(10, false), Distrust),
+            (store(10, true), Distrust),
+        ];
+        check(|it| it.verdict = verdict, &rows);
+    }
+}
+
+#[test]
+fn a_revision_from_before_the_definition_is_too_old() {
+    let later = Admission::Since(FROM + 1);
+    for admission in [later, Admission::OnceRecorded, Admission::Never] {
+        let rows = [(Found::Nothing, TooOld(Redefined))];
+        check(|it| it.admission = admission, &rows);
+    }
+}
