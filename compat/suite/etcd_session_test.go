@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
@@ -91,6 +92,7 @@ func normalised(response proto.Message) proto.Message {
 		switch message := message.Interface().(type) {
 		case *pb.ResponseHeader:
 			message.ClusterId, message.MemberId, message.RaftTerm = 0, 0, 0
+			dropTimeline(message)
 		case *pb.LeaseTimeToLiveResponse:
 			message.TTL = min(message.TTL, 1)
 			slices.SortFunc(message.Keys, bytes.Compare)
@@ -100,6 +102,15 @@ func normalised(response proto.Message) proto.Message {
 		return nil
 	})
 	return response
+}
+
+// dropTimeline takes Tidemark's own field out of a header. Like the term, it only says who has answered.
+func dropTimeline(header *pb.ResponseHeader) {
+	const timeline = 1000
+	unknown := header.ProtoReflect().GetUnknown()
+	if number, _, length := protowire.ConsumeField(unknown); number == timeline {
+		header.ProtoReflect().SetUnknown(unknown[length:])
+	}
 }
 
 func (s *session) revision() int64 {
