@@ -1,6 +1,7 @@
 # Knowing that upstream still has the cache's history
 
 [trust](trust.md) has replaced the verdicts below. The replay of the latest events stands, as the first step of a comparison.
+The Raft index, which is dismissed below, now [tells any cache of a restore](restores-of-etcd.md).
 
 ## The problem
 

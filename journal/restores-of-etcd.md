@@ -2,8 +2,8 @@
 
 A cache notices a restore of etcd from etcd's Raft index, even if it starts afterwards. If the restore may have reused revisions, all caches
 answer "too old" to every request that names a revision, until etcd is restored properly or the operator runs `tidemark accept-restore`.
-Nothing rests on what a connection did before, or on a clock. This supersedes what [continuity](continuity.md) and
-[trust](trust.md) say about resumes after a restore.
+Nothing rests on what a connection did before, or on a clock. Built in c0da77af.
+It supersedes [continuity](continuity.md)'s verdict on the Raft index, and the guards that the bugs about reused revisions describe.
 
 ## The problem
 
@@ -101,7 +101,49 @@ anything that it has seen, and records that for the others.
 - **All of etcd's disks are rolled back,** or `--force-new-cluster` runs on a member that lagged. That is the state of a lawful etcd that was stopped at that moment.
 - One backup is restored twice with the same bump. That is a rollback to the moment after the first restore. Two backups with one bump collide in the same way, so the manual now takes the bump from the date. A bump below the number of lost revisions is alike: the same
   backup and flags would be right had less been lost.
+- No cache renews the note for 900,000,000 revisions, and a backup from then is restored with no bump. A proper restore of an older backup looks the same.
 - No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
 
 Writes are not refused, so a precondition from the lost history can match a reused revision. The manual has the writers stopped first.
 A cache that cannot reach etcd keeps its last verdict, and what it passes on is kube-apiserver's own answer.
+
+## What the refusal costs
+
+Informers that list and then watch get "too old" each time, so they poll until the operator acts. client-go's backoff spaces their lists 30 to 60 s apart.
+**That load stays at the caches.** kube-apiserver got about one list a second of any kind, and etcd only the probes, so nothing had to be mended.
+
+`KUBE_FEATURE_WatchListClient=false compat/bench nodes -routes tidemark -scenarios restore-prompt` ran three caches, three kube-apiservers 1.37 and three etcds 3.7.4, with 14 informers
+a node and 300 writes a second. etcd and kube-apiserver were killed, and etcd was restored without a bump. Each cell is: before, the first minute, the second minute.
+
+| | 2,000 nodes, 10,000 pods | 8,000 nodes, 40,000 pods |
+| --- | --- | --- |
+| Caches, cores | 0.64, 1.16, 1.14 | 1.19, 1.10, 1.06 |
+| Caches, GB | 1.2, 1.9, 1.8 | 2.1, 3.2, 3.2 |
+| kube-apiservers, cores | 1.34, 1.00, 1.23 | 2.29, 1.14, 1.36 |
+| kube-apiservers, GB | 2.6, 3.3, 4.4 | 7.1, 6.8, 9.4 |
+| Lists a second at kube-apiserver, of the commonest kind | Under 1, 1, 1 | Under 1, 2, not recorded |
+| etcds, cores | 1.20, 0.86, 1.14 | 1.48, 0.86, 0.99 |
+| Write p99 at etcd, ms | 72, 209, 222 | 216, 234, 460 |
+| Informers that listed, % | 0, 100, 100 | 0, 69, not recorded |
+| The machine's load | 211, 308, 265 | 235, 321, about 315 |
+| From the acceptance until all nodes were fresh | 61 s, with every informer's contents right | Not reached |
+
+These are single runs, on 32 virtual cores that builds and other tests were using too. **The clients were starved,** above all at 8,000 nodes: they took 46 GB and got 3 cores, and that run was stopped
+after its second minute. So it offered less load than 8,000 real nodes would, and its figures are lower bounds. By the backoff, those would send about 2,500 lists a second. Scaling the half core of the smaller
+run gives 2 cores more for three caches. Why kube-apiserver's memory grew was not looked into. Informers that use streamed lists were not measured: by reading, they load again only when a watch ends.
+
+## Options that lost, and wrong guesses
+
+| Option | Why not |
+| --- | --- |
+| Trust a revision on the connection that listed it, as 0.5.0 did | Two informers share a connection, and one vouched for the other. It also could not help a cache that started later |
+| Refuse only up to the highest revision that the cache saw | Other caches and kube-apiserver may have seen more |
+| Stop the caches | Lists and writes are right, and the operator needs them most just then |
+| A file on each cache | It helps only on the same machine |
+| Trust an etcd that has no note | A backup from before the first note would slip through. Refusing with "too old" instead would make a fleet poll at its upgrade, hence the third verdict |
+| Read the index from `/metrics` where `Status` is kept for root | By reading, that gauge may lag behind the revision, which is a false alarm. etcd has opened `Status` again in later patch releases |
+| `Status` first and last, with the read between | A model that attacked the rule saw that a member which has just started shows a low index. Now a linearizable read comes first |
+
+- The note takes a revision at the first cache's start. Tests that counted etcd's revisions, or passed Tidemark's store off as etcd, had to allow for it.
+- The way back from an import was expected to need nothing, since no revision is reused. But clients may hold the store's revisions, for which kube-apiserver would wait in silence, so it needs an acceptance too.
+- After a bad restore, kinds that lie in another etcd are refused too. Telling where a kind lies had caused two bugs.
