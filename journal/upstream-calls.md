@@ -37,4 +37,5 @@ One use of texts is left. Servers of 0.5.0 set no mark, and a member that is sto
 | Refuse every caller with a status instead of `REFUSED_STREAM` | grpc-go repeats a write after that reset, and not after `Unavailable`. So other clients still get the reset |
 | One trait for probes, the feed and scans as well | Those differ between the stores only in which call they try first. Two implementations would repeat the rest |
 | Let a cache hold another cache's call for the usual 10 s | Built. A cache that was cut off then used up its caller's time, and `calls_leave_the_other_cache_when_that_is_cut_off` failed. It now gives the call back after 1 s, and the caller dials anew |
+| Work a call's metadata out once | Built. A starting member then kept naming no history, and the others kept refusing its writes. A checked upgrade from 0.5.0 showed it, as 9 of 6,078 writes that timed out |
 | A position on serializable reads too | Built. A member that lags and has no leader could then answer none |

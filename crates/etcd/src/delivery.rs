@@ -37,7 +37,6 @@ pub type Answer = http::Response<Body>;
 pub struct Delivery<'a> {
     upstream: &'a dyn Upstream,
     lane: Lane<'a>,
-    route: Route,
     path: &'static str,
     framed: Bytes,
     began: Instant,
@@ -50,7 +49,6 @@ impl<'a> Delivery<'a> {
     pub fn new(
         upstream: &'a dyn Upstream,
         lane: Lane<'a>,
-        route: Route,
         path: &'static str,
         request: &impl Message,
     ) -> Result<Self, WriteError> {
@@ -59,7 +57,6 @@ impl<'a> Delivery<'a> {
         Ok(Self {
             upstream,
             lane,
-            route,
             path,
             framed: framed.into(),
             began: Instant::now(),
@@ -77,6 +74,7 @@ impl<'a> Delivery<'a> {
     /// the future that `give_up` makes of the connection completes.
     pub async fn attempt<F: Future<Output = Status>>(
         &mut self,
+        route: Route,
         deadline: Instant,
         give_up: impl FnOnce(Channel) -> F,
     ) -> Result<(Answer, Target), WriteError> {
@@ -85,7 +83,12 @@ impl<'a> Delivery<'a> {
         let body = RevocableBody::new(self.framed.clone());
         let left = deadline.saturating_duration_since(Instant::now());
         let patience = self.dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));
-        let sending = self.send(&target, body.clone(), give_up(target.channel.clone()));
+        let sending = self.send(
+            &target,
+            route,
+            body.clone(),
+            give_up(target.channel.clone()),
+        );
         let failure = match body.unless_unsent_after(patience, sending).await {
             Some(Ok(answer)) => return Ok((answer, target)),
             // A balancer may lead the next connection to a server that takes it.
@@ -126,11 +129,12 @@ impl<'a> Delivery<'a> {
     async fn send(
         &self,
         Target { channel, guard, .. }: &Target,
+        route: Route,
         body: RevocableBody,
         given_up: impl Future<Output = Status>,
     ) -> Result<Answer, WriteError> {
         // A stray etcd would leave a stream with no answer that could be checked.
-        if self.route.needs_leader && matches!(self.lane, Lane::Dedicated) {
+        if route.needs_leader && matches!(self.lane, Lane::Dedicated) {
             let checked = guard.check_answer(channel, None).await;
             checked.map_err(|why| WriteError::unsent(why.message()))?;
         }
@@ -140,7 +144,9 @@ impl<'a> Delivery<'a> {
             .header("te", "trailers")
             .body(Body::new(body.clone()))
             .expect("the path is a constant");
-        (self.route.expecting(guard.expected())).write_to(request.headers_mut());
+        route
+            .expecting(guard.expected())
+            .write_to(request.headers_mut());
         let answer = tokio::select! {
             biased;
             answer = channel.clone().oneshot(request) => answer,

@@ -63,8 +63,8 @@ impl<B: Backend> Call<B> {
         request: impl Message,
     ) -> Option<A> {
         let route = self.onward_route();
-        let mut delivery = Delivery::new(upstream, Lane::Renewals, route, path, &request).ok()?;
-        let attempt = delivery.attempt(Instant::now(), |_| std::future::pending());
+        let mut delivery = Delivery::new(upstream, Lane::Renewals, path, &request).ok()?;
+        let attempt = delivery.attempt(route, Instant::now(), |_| std::future::pending());
         let (answer, _target) = attempt.await.ok()?;
         decode(only_message(answer, upstream.store_kind()).await.ok()?).ok()
     }
@@ -210,11 +210,16 @@ impl<B: Backend> Call<B> {
     ) -> Result<(Answer, Target), Status> {
         self.method.passed_on.inc();
         // `request` stays until it is answered, because it holds its part of the memory for requests.
-        let mut delivery = Delivery::new(upstream, lane, self.onward_route(), path, &request)?;
+        let mut delivery = Delivery::new(upstream, lane, path, &request)?;
         let (mut started, mut memory) = (Instant::now(), None);
         loop {
             let deadline = started + self.delivery_timeout();
-            let failure = match delivery.attempt(deadline, |it| self.cut_off(it)).await {
+            // A member that is starting learns its history between two attempts.
+            let route = self.onward_route();
+            let failure = match delivery
+                .attempt(route, deadline, |it| self.cut_off(it))
+                .await
+            {
                 Ok((answer, target)) => match self.must_include {
                     Some(write) => {
                         return Ok((

@@ -145,10 +145,13 @@ impl dyn Upstream {
             hops: 1,
             ..Route::default()
         };
-        let mut delivery = Delivery::new(self, lane, route, path, &request)?;
+        let mut delivery = Delivery::new(self, lane, path, &request)?;
         let deadline = Instant::now() + DELIVERY_TIMEOUT;
         loop {
-            match delivery.attempt(deadline, |_| std::future::pending()).await {
+            match delivery
+                .attempt(route, deadline, |_| std::future::pending())
+                .await
+            {
                 Ok((answer, _target)) => {
                     let framed = only_message(answer, self.store_kind()).await?;
                     return decode(framed).map_err(WriteError::Unknown);

@@ -53,6 +53,28 @@ async fn a_rolling_restart_fails_no_write_through_a_cache() {
     restart_each_store_under_writes(&cluster, &cluster.caches).await;
 }
 
+/// The others take the write only once it names their history.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_waits_for_a_member_that_has_yet_to_learn_its_history() {
+    let cluster = Cluster::start(3, 0).await;
+    let member = &cluster.stores[0];
+    member.kill();
+    member.wipe();
+    cluster.isolate(member, Link::Cut);
+    member.start();
+    until("it to listen", async || {
+        member.http().try_get("/livez").await.is_ok()
+    })
+    .await;
+    let client = member.patient_etcd();
+    let heal = async {
+        let passed_on = r#"tidemark_etcd_passed_on_total{method="Put"}"#;
+        until("the write", async || member.metric(passed_on).await > 0.0).await;
+        cluster.heal();
+    };
+    tokio::join!(client.put("/early", ""), heal);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_write_waits_for_a_store_that_is_starting() {
     let cluster = Cluster::start(3, 1).await;
