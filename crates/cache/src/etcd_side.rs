@@ -52,7 +52,7 @@ struct EtcdSide {
 impl EtcdSide {
     /// Waits until the mirror meets `need`. One that has lost its window sends the client to
     /// another cache instead.
-    async fn holds(&self, need: Need<'_>, is_met: bool) -> Result<(), Status> {
+    async fn holds(&self, need: Need, is_met: bool) -> Result<(), Status> {
         if !is_met && self.sends_elsewhere(Revision(0)).await {
             return Err(Error::Unhealthy.into());
         }

@@ -21,8 +21,6 @@ const SERVER_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a read waits for a revision that the store has not reached, as in kube-apiserver.
 pub const FUTURE_REVISION_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a resuming client is held while the window is extended back to it.
-pub const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request may still be held once its connection has been told to close.
 pub const CLOSING_GRACE: Duration = Duration::from_secs(1);
 /// A refused client is told to come back after a random time in this range.

@@ -1,4 +1,4 @@
-//! The mirror's parts, and its public face. Its views and watches are in `views.rs`.
+//! The mirror's parts, and its public face. Its views are in `views.rs`, and reads go through `source/`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::barrier::Holding;
-use crate::holds::{Hold, Holds};
+use crate::holds::Holds;
 use crate::index::{Index, View};
 use crate::proof::Prefix;
 use crate::reach::Reach;
@@ -74,7 +74,7 @@ impl Mirror {
     /// A view that holds `keys` as they were at `revision`, and maybe nothing else. It is `None` if
     /// they cannot be had any more. The mirror must have its copy, and must have passed that revision.
     /// This waits for as long as the store does not answer.
-    pub async fn old_state(&self, keys: &KeyRange, revision: Revision) -> Option<Arc<View>> {
+    pub(crate) async fn old_state(&self, keys: &KeyRange, revision: Revision) -> Option<Arc<View>> {
         // A new era's reach is set before its window is published, so it is read after the era.
         let (era, reach) = (self.history().view().indexes.era, self.reach.extent());
         // The revision may be from a replaced history that had the same identity.
@@ -82,11 +82,6 @@ impl Mirror {
             return None;
         }
         self.old_states.get(era, keys, revision).await
-    }
-
-    /// Keeps the events from `revision` on from ageing out of the window.
-    pub fn hold_window(&self, revision: Revision) -> Hold {
-        self.holds.hold(revision)
     }
 
     /// The published history. Its views hold a state only once a call with
@@ -142,7 +137,7 @@ impl Mirror {
     }
 
     /// Whether it holds only slices, and never refills.
-    pub fn is_edge(&self) -> bool {
+    pub(crate) fn is_edge(&self) -> bool {
         self.upstream.settings.edge
     }
 

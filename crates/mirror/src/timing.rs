@@ -11,6 +11,8 @@ use crate::ticks::{TICK, Ticks, seconds};
 pub const PROOF_TIMEOUT: Ticks = seconds(3);
 /// A refused client backs off for longer than most refills take, so a filling mirror holds it instead.
 pub const REFILL_TIMEOUT: Ticks = seconds(15);
+/// How long a resuming client is held while the window is extended back to it.
+pub const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long without proof, the mirror's watchers are better off elsewhere.
 pub const CUT_OFF: Ticks = seconds(10);
 

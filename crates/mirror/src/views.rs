@@ -1,4 +1,4 @@
-//! Finds the view that meets a reader's need: the mirror's own, or that of the reader's slice.
+//! Waits for a view: the mirror's own, or that of a reader's slice. A [`crate::source`] chooses which.
 
 use std::sync::Arc;
 
@@ -13,68 +13,27 @@ use crate::proof::Prefix;
 use crate::restores::Verdict;
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
+use crate::source::Age;
 use crate::timing::{NOT_YET_PAUSE, REFILL_TIMEOUT, STALENESS_CHECK, duration_of};
 use crate::{Mirror, Need, Watch};
 
+/// What to do while no source can cut a slice.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Age {
-    Fresh,
-    Any,
+pub enum IfNotYet {
+    AskAgain,
+    GiveUp,
 }
 
 impl Mirror {
     /// Waits for a view that meets `need` and holds every write acknowledged before this call.
-    pub async fn fresh_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
+    pub async fn fresh_view(&self, need: Need) -> Result<Arc<View>, Unproven> {
         self.view(need, Age::Fresh).await
     }
 
     /// A view of the store's present history that meets `need`, however stale. It waits only for
     /// data that the mirror lacks.
-    pub async fn any_view(&self, need: Need<'_>) -> Result<Arc<View>, Unproven> {
+    pub async fn any_view(&self, need: Need) -> Result<Arc<View>, Unproven> {
         self.view(need, Age::Any).await
-    }
-
-    /// Like [`Mirror::any_view`], with a floor at or below `revision`. If upstream has no events
-    /// from that far back, the view's floor says so, and it need not meet `need`.
-    pub async fn view_back_to(
-        &self,
-        need: Need<'_>,
-        revision: Revision,
-    ) -> Result<Arc<View>, Unproven> {
-        let state = need.has_state();
-        let own = self.own_view(Wants::Window, Age::Any).await?;
-        let (has_state, is_late) = (own.has_state, own.floor > revision);
-        drop(own);
-        let tries_slice = match has_state {
-            // The past of all keys may have filled the window, while this reader's is short.
-            true => is_late && !state && revision < self.reach.extent().began,
-            false => is_late || state || self.is_edge(),
-        };
-        let refusal = match need.read().filter(|_| tries_slice) {
-            Some(read) => match self
-                .slice_view(read, need, Some(revision), Age::Any)
-                .await?
-            {
-                Ok(view) => return Ok(view),
-                Err(refusal) => refusal,
-            },
-            None => Refusal::NeedsCopy,
-        };
-        match refusal {
-            Refusal::TooOld(floor) if self.is_edge() => {
-                let mut view = View::clone(&self.history().view());
-                view.floor = floor;
-                return Ok(Arc::new(view));
-            }
-            refusal if self.is_edge() => return Err(on_edge(refusal)),
-            // The widest slice is everything, whose past goes into the mirror's own window.
-            _ if state => drop(self.own_view(Wants::State, Age::Any).await?),
-            _ => {}
-        }
-        match is_late {
-            true => Box::pin(self.while_in_touch(self.reach_back(revision).map(Ok))).await,
-            false => Ok(self.history().view()),
-        }
     }
 
     /// Extends the window back to `revision` if upstream still has those events, and returns a
@@ -119,9 +78,8 @@ impl Mirror {
             .covers_upstream(&self.upstream.members)
     }
 
-    /// Follows the changes after `after` that `read` may select. `view` is one that meets the read's
-    /// need back to there, and that the caller has checked for unreadable values.
-    pub fn watch(&self, view: &View, read: &Read, after: Revision) -> Watch {
+    /// See [`crate::source::Source::follow`].
+    pub(crate) fn watch(&self, view: &View, read: &Read, after: Revision) -> Watch {
         let (collection, lease) = (read.collection(), view.indexes.lease.clone());
         let has_own_past = lease.as_ref().is_some_and(|it| it.contents.is_some());
         let (past, topic, after) = match has_own_past {
@@ -142,7 +100,7 @@ impl Mirror {
             let was_checked = view.has_state && lease.is_none();
             latest.indexes.era == view.indexes.era
                 && (was_checked || foreign.next().is_none())
-                && lease.as_ref().map_or(!self.is_edge(), Lease::is_followed)
+                && lease.as_ref().is_none_or(Lease::is_followed)
         };
         // An edge ends the watchers of a slice together, and a full cache those of a collection.
         let membership = lease.as_ref().and_then(|it| it.membership.as_ref());
@@ -153,38 +111,17 @@ impl Mirror {
         Watch::new(past, window, lease)
     }
 
-    /// Whether the events before `view`'s floor are known to include none for `read` after
-    /// `revision`, and at most one in it.
-    pub fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
-        match &view.indexes.lease {
-            Some(lease) => {
-                let point = lease.contents.as_ref().and_then(|it| it.resume_point);
-                view.floor == revision && point == Some(revision)
-            }
-            // An edge has seen only some of the collection.
-            None => !self.is_edge() && self.trimmed.lock().is_quiet_from(read, revision),
-        }
-    }
-
-    async fn view(&self, need: Need<'_>, age: Age) -> Result<Arc<View>, Unproven> {
-        let state = need.has_state();
-        let is_lacking = self.is_edge() || (state && !self.history().view().has_state);
-        let refusal = match need.read().filter(|_| is_lacking) {
-            Some(read) => match self.slice_view(read, need, None, age).await? {
-                Ok(view) => return Ok(view),
-                Err(refusal) => refusal,
-            },
-            None => Refusal::NeedsCopy,
+    /// One of [`Mirror::fresh_view`] and [`Mirror::any_view`].
+    pub async fn view(&self, need: Need, age: Age) -> Result<Arc<View>, Unproven> {
+        let wants = match need {
+            Need::Changes => Wants::Window,
+            Need::Everything if self.is_edge() => return Err(Unproven::TooWide),
+            Need::Everything => Wants::State,
         };
-        match need {
-            Need::Changes => self.own_view(Wants::Window, age).await,
-            _ if self.is_edge() => Err(on_edge(refusal)),
-            Need::EventsOf(_) => self.own_view(Wants::Window, age).await,
-            Need::ObjectsOf(_) | Need::Everything => self.own_view(Wants::State, age).await,
-        }
+        self.own_view(wants, age).await
     }
 
-    async fn own_view(&self, wants: Wants, age: Age) -> Result<Arc<View>, Unproven> {
+    pub(crate) async fn own_view(&self, wants: Wants, age: Age) -> Result<Arc<View>, Unproven> {
         let holding = (age == Age::Any).then(|| self.upstream.proof.holding());
         let proof = async {
             if holding.is_some_and(|holding| holding.meets(wants)) {
@@ -232,15 +169,16 @@ impl Mirror {
     }
 
     /// Boxed, since every read's future would otherwise carry its size for good.
-    fn slice_view<'a>(
+    pub(crate) fn slice_view<'a>(
         &'a self,
         read: &'a Read,
-        need: Need<'a>,
+        wants: Wants,
         after: Option<Revision>,
         age: Age,
+        if_not_yet: IfNotYet,
     ) -> impl Future<Output = Result<Result<Arc<View>, Refusal>, Unproven>> + 'a {
         let want = Want {
-            state: need.has_state(),
+            state: wants == Wants::State,
             after,
             spares_previous: read.selector.owner().is_some() && read.selector.reads_only_owner(),
         };
@@ -260,8 +198,7 @@ impl Mirror {
                 let lease = self.slices.lease(&slice, want).map(Ok);
                 let lease = match futures::try_join!(proof, lease)?.1 {
                     Ok(lease) => lease,
-                    // Only a past can be had at once in another way.
-                    Err(Refusal::NotYet) if want.state || self.is_edge() => {
+                    Err(Refusal::NotYet) if if_not_yet == IfNotYet::AskAgain => {
                         sleep(NOT_YET_PAUSE).await;
                         continue;
                     }
@@ -282,7 +219,7 @@ impl Mirror {
     }
 
     /// Gives up on `wait` if the mirror loses touch with the store, or if it takes too long.
-    async fn while_in_touch<T>(
+    pub(crate) async fn while_in_touch<T>(
         &self,
         wait: impl Future<Output = Result<T, Unproven>>,
     ) -> Result<T, Unproven> {
@@ -301,13 +238,5 @@ impl Mirror {
             outcome = wait => outcome,
             why = limit => Err(why),
         }
-    }
-}
-
-/// What a refusal means where there is no copy to turn to.
-fn on_edge(refusal: Refusal) -> Unproven {
-    match refusal {
-        Refusal::Full => Unproven::Full,
-        _ => Unproven::TooWide,
     }
 }

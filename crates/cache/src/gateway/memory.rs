@@ -24,7 +24,7 @@ use tokio::sync::watch;
 use super::defaults::HeldDefaults;
 use super::shown::{Shown, follow};
 use crate::Cache;
-use crate::http::{ShownKind, error_event, is_single_change};
+use crate::http::{error_event, is_single_change};
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
@@ -144,7 +144,7 @@ impl Memory for GatewayMemory {
             // namespace. Wider reads would fail there too, so they go on waiting.
             Some(shown) => tokio::select! {
                 biased;
-                outcome = http.serve_authorized(peer, user, shown.clone(), request) => outcome,
+                outcome = http.serve_authorized(peer, user, shown.catalog(), shown.clone(), request) => outcome,
                 () = shown.failing(), if is_list_of_one_namespace(request) => {
                     let mut refusal = http.deliver(peer, request, Err(Status::not_shown()));
                     refusal.extensions_mut().insert(KindFailing);

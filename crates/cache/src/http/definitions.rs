@@ -8,11 +8,12 @@ use std::sync::Arc;
 use http::request::Parts;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
-use tidemark_mirror::{Admission, Definitions, Need};
+use tidemark_mirror::source::Age;
+use tidemark_mirror::{Admission, BACKFILL_TIMEOUT, Definitions};
 use tokio::time::timeout;
 
 use super::{Call, HttpApi};
-use crate::timing::{BACKFILL_TIMEOUT, DEFINITIONS_PATIENCE, RETRY_AFTER};
+use crate::timing::{DEFINITIONS_PATIENCE, RETRY_AFTER};
 
 /// One try at answering a request.
 pub struct Attempt {
@@ -55,7 +56,7 @@ impl HttpApi {
         tokio::select! {
             biased;
             () = keeper.replaced(definitions) => {}
-            _ = timeout(DEFINITIONS_PATIENCE, self.mirror.fresh_view(Need::Changes)) => {}
+            _ = timeout(DEFINITIONS_PATIENCE, self.source.position(Age::Fresh)) => {}
         }
         // A client would take a 404 to mean that there is no such object.
         let why = match definitions.refusal() {
@@ -79,7 +80,7 @@ impl Call {
                 self.read.collection().resource()
             )));
         }
-        let has_reached = || self.history().view().revision() >= self.definitions.revision;
+        let has_reached = || self.source.history().view().revision() >= self.definitions.revision;
         match self.definitions.admit(&self.read) {
             Admission::Since(_) if has_reached() => Ok(()),
             // Boxed, because few reads get here and all would pay for its size.
@@ -90,23 +91,21 @@ impl Call {
     async fn wait_for_admission(&self, admission: Admission) -> Result<(), Status> {
         // A cache that cannot serve at all has a better reason to give. A stale view may not give a
         // consistent read one that no longer holds.
-        let viewing = async {
-            match self.read.verb.is_consistent() || matches!(admission, Admission::Since(_)) {
-                true => self.fresh_view(Need::Changes).await,
-                false => self.any_view(Need::Changes).await,
-            }
+        let age = match self.read.verb.is_consistent() || matches!(admission, Admission::Since(_)) {
+            true => Age::Fresh,
+            false => Age::Any,
         };
         let keeper = self.api.mirror.definitions();
         tokio::select! {
             biased;
             () = keeper.replaced(&self.definitions) => return self.require_current_definitions(),
-            view = viewing => drop(view?),
+            view = self.position(age) => drop(view?),
         }
-        let has_keys = || !self.api.mirror.history().view().head.records().is_empty();
+        let has_keys = || !self.api.source.history().view().head.records().is_empty();
         let why = match admission {
             Admission::Since(_) => return Ok(()),
             // Its prefix may be mistyped, and a record would keep out the right one.
-            Admission::OnceRecorded if self.shown.is_some() && !has_keys() => {
+            Admission::OnceRecorded if self.source.abilities().has_fallback && !has_keys() => {
                 return Err(Status::not_shown());
             }
             Admission::OnceRecorded => {

@@ -9,6 +9,7 @@ use tidemark_history::HistoryId;
 use tidemark_kube::{Continue, Decoded, Freshness, ListMeta, Status};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
+use tidemark_mirror::source::State;
 
 use super::objects::{self, CHUNK_BYTES, Framing, Objects, stored, unix_time};
 use super::rights::{Rights, not_its_own};
@@ -16,7 +17,7 @@ use super::{Call, describe, encoding, prepare, response};
 use crate::http::transfers::OpenTransfer;
 
 pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, Status> {
-    let (view, snapshot) = call.snapshot(freshness).await?;
+    let State { view, snapshot, .. } = call.state(freshness).await?;
     let (collection, key) = (call.read.collection(), &call.read.keys.start);
     let found = snapshot.get(key);
     if let Rights::ObjectOf(caller) = &call.rights
@@ -69,11 +70,11 @@ pub async fn list(
         call.require_trusted_revisions()?;
         call.require_same_definition(revision)?;
     }
-    let (view, snapshot) = match (continued, freshness) {
+    let State { view, snapshot, .. } = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {
             call.continued_state(identity, revision).await?
         }
-        _ => call.snapshot(freshness).await?,
+        _ => call.state(freshness).await?,
     };
     if let Freshness::Exact(_) = freshness {
         call.require_trusted_revisions()?;
@@ -138,7 +139,7 @@ async fn in_turn(
 ) -> Result<Response<Body>, Status> {
     // Already while it waits, since its snapshot counts against the allowance.
     let transfer = OpenTransfer::new(&call.api, &call.transfer);
-    let hold = call.hold_window(meta.revision);
+    let hold = call.source.hold_window(meta.revision);
     let mut objects = Objects::admit(call, selection, limit).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {

@@ -31,6 +31,7 @@ use http::header::{CONTENT_TYPE, WARNING};
 use http::{HeaderName, HeaderValue, Response};
 use tidemark_history::Revision;
 use tidemark_mirror::selection::unreadable;
+use tidemark_mirror::source::Source;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
 use tidemark_net::{CoarseClock, Scheduler};
@@ -43,7 +44,6 @@ use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
-pub use self::source::{ShownKind, Unshown, Wanted};
 use self::transfers::Transfers;
 use crate::Settings;
 use crate::handoff::HandOff;
@@ -57,7 +57,10 @@ const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 /// Answers gets, lists and watches from a mirror.
 pub struct HttpApi {
     settings: Settings,
+    /// Asked only about the store as a whole. Objects and changes come from a call's source.
     mirror: Arc<Mirror>,
+    /// That of every call, except in front of kube-apiserver, where each kind has its own.
+    source: Arc<dyn Source>,
     hand_off: Arc<HandOff>,
     transfers: Transfers,
     pub(crate) scheduler: Arc<Scheduler>,
@@ -83,6 +86,7 @@ impl HttpApi {
         Self {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
             settings,
+            source: mirror.source(),
             mirror,
             hand_off,
             scheduler: Scheduler::new(Handle::current().metrics().num_workers()),
@@ -118,7 +122,7 @@ impl HttpApi {
     /// A snapshot keeps alive whatever writes have replaced since it was taken. This is the most
     /// memory that all old snapshots may hold between them.
     fn snapshot_allowance(&self) -> usize {
-        let live = self.mirror.history().view().head.bytes();
+        let live = self.source.history().view().head.bytes();
         self.settings.mirror.window_limit(live) + (live / 2).max(MIN_SNAPSHOT_ALLOWANCE)
     }
 

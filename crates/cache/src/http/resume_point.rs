@@ -6,13 +6,12 @@
 //! the cache does not know. Lists and bookmarks in turn avoid naming such a revision, and watches
 //! avoid resting at one.
 
-use std::sync::Arc;
-
 use tidemark_history::Revision;
 use tidemark_kube::Status;
+use tidemark_mirror::View;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::watch_topic;
-use tidemark_mirror::{Need, Snapshot, View};
+use tidemark_mirror::source::{Age, State};
 use tokio::time::{sleep, timeout};
 
 use super::Call;
@@ -43,7 +42,7 @@ impl HoldBack {
     /// How far a watcher at `position` may read. It fails with the newest revision if there are
     /// only split ones to read.
     pub fn limit(&mut self, call: &Call, position: Revision) -> Result<Revision, Revision> {
-        let view = call.history().view();
+        let view = call.source.history().view();
         let head = view.revision();
         // A slice's past may reach beyond the window's head, and its reader does not wait there.
         // And without the cache's own write, a resume point may never come.
@@ -86,7 +85,7 @@ impl Call {
     pub fn is_resume_point(&self, view: &View, revision: Revision) -> bool {
         let read = &self.read;
         if revision <= view.floor {
-            return revision <= FIRST_REVISION || self.was_quiet_from(view, revision);
+            return revision <= FIRST_REVISION || self.source.was_quiet_from(view, read, revision);
         }
         if view.events(revision - 1, revision).len() <= 1 {
             return true;
@@ -106,7 +105,7 @@ impl Call {
     /// start from instead, if it would be sent nothing between the two.
     pub fn same_point_in_window(&self, view: &View, revision: Revision) -> Option<Revision> {
         let (read, head) = (&self.read, view.revision());
-        let is_quiet = self.was_quiet_from(view, revision);
+        let is_quiet = self.source.was_quiet_from(view, read, revision);
         // As late as possible, because the floor may move on before the watch first reads.
         is_quiet.then(|| {
             let mut events = view.events_on(watch_topic(view, read, view.floor), view.floor, head);
@@ -119,9 +118,10 @@ impl Call {
     /// Waits for a resume point at or after `lowest`, and brings one about if none comes. Gives up
     /// after [`ADVANCE_TIMEOUT`].
     pub async fn resume_point_from(&self, lowest: Revision) -> Option<Revision> {
-        // An edge's window may lack the read's events of `lowest`, if its slice was cut there.
-        let (mut found, mut next) = (None, lowest + i64::from(self.api.mirror.is_edge()));
-        let search = self.history().wait_until(|view| {
+        // The window may lack the read's events of `lowest`, if its slice was cut there.
+        let may_lack_events = !self.source.abilities().has_every_change;
+        let (mut found, mut next) = (None, lowest + i64::from(may_lack_events));
+        let search = self.source.history().wait_until(|view| {
             let mut candidates = (next.max(view.floor).0..=view.revision().0).map(Revision);
             found = candidates.find(|&revision| self.is_resume_point(view, revision));
             next = next.max(view.revision() + 1);
@@ -140,37 +140,33 @@ impl Call {
         found
     }
 
-    /// The state to list, so that a watch can follow the list: `view`'s own, or else a later one.
-    /// If no resume point comes in time it is `view`'s after all, and that watch will be "too old".
-    pub async fn resumable_state(&self, view: Arc<View>) -> (Arc<View>, Snapshot) {
-        if !self.is_resume_point(&view, view.revision())
-            // Boxed, because few requests get here and all would pay for its size.
-            && let Some(later) = Box::pin(self.later_resumable_state(&view)).await
-        {
-            return later;
+    /// The state to list, so that a watch can follow the list: `latest`, or else a later one.
+    /// If no resume point comes in time it is `latest` after all, and that watch will be "too old".
+    pub async fn resumable_state(&self, latest: State) -> State {
+        if self.is_resume_point(&latest.view, latest.snapshot.revision) {
+            return latest;
         }
-        let state = view.head.clone();
-        (view, state)
+        // Boxed, because few requests get here and all would pay for its size.
+        let later = Box::pin(self.later_resumable_state(&latest.view)).await;
+        later.unwrap_or(latest)
     }
 
-    async fn later_resumable_state(&self, first: &View) -> Option<(Arc<View>, Snapshot)> {
-        // A mirror that has just started does not know the events of its first revision yet.
-        if !first.indexes.is_of_slice() {
-            _ = timeout(ADVANCE_TIMEOUT, self.reach_back(first.revision() - 1)).await;
-        }
+    async fn later_resumable_state(&self, first: &View) -> Option<State> {
+        // A source that has just started does not know the events of its first revision yet.
+        _ = timeout(ADVANCE_TIMEOUT, self.source.fetch_events_of(first)).await;
         let mut lowest = first.revision();
         // The state may take so long to come that its resume point has left the window.
         for _ in 0..2 {
             let point = self.resume_point_from(lowest).await?;
-            let view = self.any_view(Need::ObjectsOf(&self.read)).await.ok()?;
+            let view = self.latest_state(Age::Any).await.ok()?.view;
             // Only within one history is a later state at least as fresh as the first.
             if view.indexes.era != first.indexes.era || view.revision() < point {
                 return None;
             }
             let mut candidates = [view.revision(), point].into_iter();
             let found = candidates.find(|&revision| self.is_resume_point(&view, revision));
-            match found.and_then(|revision| view.snapshot_at(revision).ok()) {
-                Some(state) => return Some((view, state)),
+            match found.and_then(|revision| State::at(view.clone(), revision).ok()) {
+                Some(state) => return Some(state),
                 None => lowest = view.revision(),
             }
         }

@@ -1,143 +1,119 @@
-//! Where a call's views come from: the mirror, or the history of what kube-apiserver has shown.
-//!
-//! In front of kube-apiserver the mirror's values are never served. Each kind has a history of its
-//! own there, with the mirror's keys and revisions and kube-apiserver's bytes.
+//! A call's waits for its [`Source`](tidemark_mirror::source::Source), and what a refusal by that
+//! means to the client.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use tidemark_history::{Reader, Revision};
-use tidemark_kube::{Catalog, Status, Verb};
-use tidemark_mirror::selection::watch_topic;
-use tidemark_mirror::{Hold, Index, Need, Unproven, View, Watch};
+use futures::FutureExt;
+use tidemark_history::Revision;
+use tidemark_kube::{Freshness, Status, Verb};
+use tidemark_mirror::source::{Age, Past, Refusal, State};
+use tidemark_mirror::{Unproven, View, Watch};
+use tokio::time::{Instant, timeout};
 
 use super::Call;
-
-/// One kind as kube-apiserver has shown it. Each method means what the mirror's of that name does.
-#[async_trait::async_trait]
-pub trait ShownKind: Send + Sync {
-    /// It holds this one kind.
-    fn catalog(&self) -> &Catalog;
-
-    /// The published history.
-    fn history(&self) -> &Reader<Index>;
-
-    /// Waits for a view that holds every write acknowledged before this call.
-    async fn fresh_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown>;
-
-    /// A view of the store's present history, however stale.
-    async fn any_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown>;
-
-    /// Extends the window towards `revision`, and returns a view from after the attempt.
-    async fn reach_back(&self, revision: Revision) -> Arc<View>;
-
-    /// Whether the kind has no event between `revision` and the window, and at most one in it.
-    fn was_quiet_from(&self, revision: Revision) -> bool;
-
-    /// Keeps the changes from `revision` on from ageing.
-    fn hold_window(&self, revision: Revision) -> Hold;
-}
-
-/// What a read needs of a kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wanted {
-    /// Only the window.
-    Changes,
-    /// One object.
-    Object,
-    /// The whole state.
-    State,
-}
-
-/// Why there is no view of a kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Unshown {
-    /// The mirror has none.
-    Unproven(Unproven),
-    /// kube-apiserver is expected to show what is missing soon.
-    NotYet,
-    /// kube-apiserver had better answer this read itself.
-    PassOn,
-}
-
-impl From<Unproven> for Unshown {
-    fn from(why: Unproven) -> Self {
-        Self::Unproven(why)
-    }
-}
+use super::rights::Rights;
+use crate::timing::FUTURE_REVISION_TIMEOUT;
 
 impl Call {
-    /// The history that the read is answered from.
-    pub fn history(&self) -> &Reader<Index> {
-        match &self.shown {
-            Some(kind) => kind.history(),
-            None => self.api.mirror.history(),
+    /// Every answer of the source goes through here. It is either what was asked for, or "too old".
+    pub async fn try_ask<T>(
+        &self,
+        asking: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<Result<T, Refusal>, Status> {
+        let answer = self.hold(asking.map(Ok::<_, Infallible>)).await?;
+        match answer {
+            Ok(_) | Err(Refusal::TooOld { .. }) => self.require_current_definitions()?,
+            Err(refusal) => return Err(self.refused(refusal)),
+        }
+        if self.api.mirror.has_window() {
+            *self.viewed.lock() = Instant::now();
+        }
+        Ok(answer)
+    }
+
+    pub async fn ask<T>(
+        &self,
+        asking: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Status> {
+        (self.try_ask(asking).await?).map_err(|refusal| self.refused(refusal))
+    }
+
+    pub fn refused(&self, refusal: Refusal) -> Status {
+        match refusal {
+            Refusal::TooOld { asked, floor } => Status::too_old(asked, floor),
+            Refusal::Unproven(Unproven::TooWide) => Status::too_wide(),
+            Refusal::Unproven(why @ (Unproven::Filling | Unproven::Crowded)) => {
+                self.retry_later(why)
+            }
+            Refusal::Unproven(why @ (Unproven::Stale | Unproven::Full | Unproven::WrongPrefix)) => {
+                // The client's next attempt should get the chance of another cache.
+                self.transfer.connection.close_gracefully();
+                self.retry_later(why)
+            }
+            Refusal::NotYet(why) => self.retry_later(why),
+            Refusal::PassOn => Status::not_shown(),
         }
     }
 
-    pub async fn reach_back(&self, revision: Revision) -> Arc<View> {
-        match &self.shown {
-            Some(kind) => kind.reach_back(revision).await,
-            None => self.api.mirror.reach_back(revision).await,
-        }
+    pub async fn position(&self, age: Age) -> Result<Arc<View>, Status> {
+        self.ask(self.source.position(age)).await
     }
 
-    /// Keeps the changes after a state for as long as that is being sent.
-    pub fn hold_window(&self, revision: Revision) -> Hold {
-        match &self.shown {
-            Some(kind) => kind.hold_window(revision),
-            None => self.api.mirror.hold_window(revision),
-        }
+    pub async fn latest_state(&self, age: Age) -> Result<State, Status> {
+        self.ask(self.source.state(&self.read, age)).await
     }
 
-    pub fn was_quiet_from(&self, view: &View, revision: Revision) -> bool {
-        match &self.shown {
-            Some(kind) => kind.was_quiet_from(revision),
-            None => (self.api.mirror).was_quiet_from(view, &self.read, revision),
+    /// The latest state, once that has reached `revision`.
+    pub async fn state_from(&self, age: Age, revision: Revision) -> Result<State, Status> {
+        let state = self.latest_state(age).await?;
+        if state.snapshot.revision >= revision {
+            return Ok(state);
+        }
+        drop(state);
+        // The barrier tells a cache that lags from a revision that does not exist yet.
+        let current = self.position(Age::Fresh).await?.revision();
+        let reached = (self.source.history()).wait_until(|view| view.revision() >= revision);
+        timeout(FUTURE_REVISION_TIMEOUT, reached)
+            .await
+            .map_err(|_| Status::too_large_revision(revision, current))?;
+        self.latest_state(Age::Fresh).await
+    }
+
+    /// The state that a get or a list is answered from.
+    pub async fn state(&self, freshness: Freshness) -> Result<State, Status> {
+        let state = match freshness {
+            Freshness::Consistent => self.latest_state(Age::Fresh).await?,
+            Freshness::Any => self.latest_state(Age::Any).await?,
+            Freshness::NotOlderThan(revision) => self.state_from(Age::Any, revision).await?,
+            Freshness::Exact(revision) => {
+                self.state_from(Age::Any, revision).await?;
+                let past = self.source.past_state(&self.read, self.past(revision));
+                return self.ask(past).await;
+            }
+        };
+        Ok(match self.read.verb {
+            Verb::List { .. } => self.resumable_state(state).await,
+            _ => state,
+        })
+    }
+
+    /// How this caller may reach back to `revision`.
+    pub fn past(&self, revision: Revision) -> Past {
+        let selector = &self.read.selector;
+        // A node may ask for its own name in all namespaces, whose slice is the whole collection. Some
+        // of those objects are not its to read, so only the past of all keys may decide.
+        let is_own = || selector.owner().is_some() || selector.keys().single_key().is_some();
+        let is_shared = matches!(self.rights, Rights::Selection) && !is_own();
+        Past {
+            revision,
+            may_use_slice: !is_shared || self.source.history().view().floor <= revision,
         }
     }
 
     /// Follows the changes after `after` that the read may select.
     pub fn cursor(&self, view: &View, after: Revision) -> Result<Watch, Status> {
-        let cursor = match &self.shown {
-            None => self.api.mirror.watch(view, &self.read, after),
-            Some(kind) => {
-                let topic = watch_topic(view, &self.read, after);
-                let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
-                (kind.history())
-                    .watch_in_group(None, topic, after, can_follow)
-                    .into()
-            }
-        };
+        let cursor = self.source.follow(view, &self.read, after);
         self.require_current_definitions().map(|()| cursor)
-    }
-
-    /// Waits for a view of a shown kind. `is_fresh` says whether it must pass the barrier.
-    pub(super) async fn shown_view(
-        &self,
-        kind: &dyn ShownKind,
-        is_fresh: bool,
-        need: Need<'_>,
-    ) -> Result<Arc<View>, Status> {
-        let wanted = match (need, self.read.verb) {
-            (Need::ObjectsOf(_), Verb::Get(_)) => Wanted::Object,
-            (Need::ObjectsOf(_) | Need::Everything, _) => Wanted::State,
-            _ => Wanted::Changes,
-        };
-        let viewing = match is_fresh {
-            true => kind.fresh_view(wanted),
-            false => kind.any_view(wanted),
-        };
-        match self
-            .hold(async { Ok::<_, Infallible>(viewing.await) })
-            .await?
-        {
-            Ok(view) => self.noted(view),
-            Err(Unshown::Unproven(why)) => Err(self.unproven(why)),
-            Err(Unshown::NotYet) => {
-                Err(self.retry_later("the cache is waiting for kube-apiserver"))
-            }
-            Err(Unshown::PassOn) => Err(Status::not_shown()),
-        }
     }
 }

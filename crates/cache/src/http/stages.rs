@@ -7,6 +7,7 @@ use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
+use tidemark_mirror::source::Source;
 use tidemark_net::{Peer, State};
 use tokio::time::Instant;
 
@@ -15,7 +16,7 @@ use super::full_caches::{PassedOn, WideRead};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, Transfer};
 use super::websocket::Handshake;
-use super::{Call, HttpApi, ShownKind, encoding, error_event, list, response, watch};
+use super::{Call, HttpApi, encoding, error_event, list, response, watch};
 use crate::Gzip;
 
 /// Marks the response of a watch.
@@ -87,7 +88,8 @@ impl HttpApi {
         {
             read.selector = read.selector.of_owner(node);
         }
-        let call = self.call(peer, (client, rights), read, None, request, attempt);
+        let source = self.source.clone();
+        let call = self.call(peer, (client, rights), read, source, request, attempt);
         Ok(Authorized::Call(call))
     }
 
@@ -97,19 +99,20 @@ impl HttpApi {
         self: &Arc<Self>,
         peer: &Peer,
         user: &str,
-        shown: Arc<dyn ShownKind>,
+        catalog: &Catalog,
+        source: Arc<dyn Source>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
         let mut attempt = Attempt::first(self);
         loop {
-            let Request::Read(mut read) = self.classify(shown.catalog(), request)? else {
+            let Request::Read(mut read) = self.classify(catalog, request)? else {
                 return Err(Status::unknown_path());
             };
             // kube-apiserver can give the client its first choice.
             read.takes_both_encodings = false;
             // The right may be to one namespace or one name, and no more.
             let caller = (Client::named(user), Rights::Selection);
-            let call = self.call(peer, caller, read, Some(shown.clone()), request, &attempt);
+            let call = self.call(peer, caller, read, source.clone(), request, &attempt);
             let outcome = self.serve(peer, call, request).await;
             if outcome.is_ok() || !attempt.repeats(self) {
                 return outcome;
@@ -175,7 +178,7 @@ impl HttpApi {
         peer: &Peer,
         (client, rights): (Client, Rights),
         read: Read,
-        shown: Option<Arc<dyn ShownKind>>,
+        source: Arc<dyn Source>,
         request: &Parts,
         attempt: &Attempt,
     ) -> Arc<Call> {
@@ -189,7 +192,7 @@ impl HttpApi {
             may_gzip: !is_websocket && self.may_gzip(peer, &read, request),
             read,
             definitions: attempt.definitions.clone(),
-            shown,
+            source,
             rights,
             transfer: Transfer::new(client, peer.connection.clone()),
             viewed: Instant::now().into(),

@@ -191,6 +191,12 @@ impl Lease {
         (self.membership.as_ref()).is_none_or(|membership| !membership.is_lost.load(SeqCst))
     }
 
+    /// Whether `view`, which keeps this lease, begins at `revision`, and that holds at most one event.
+    pub fn was_quiet_from(&self, view: &View, revision: Revision) -> bool {
+        let point = self.contents.as_ref().and_then(|it| it.resume_point);
+        view.floor == revision && point == Some(revision)
+    }
+
     /// A view that is exact for `slice`, which is that of `read`, and at least as late as `window`.
     /// It keeps this lease. `None` if the window has moved on too far, or the slice has grown too much.
     pub fn view(self, window: &View, slice: &Slice, read: &Read) -> Option<Arc<View>> {

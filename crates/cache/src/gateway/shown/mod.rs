@@ -22,15 +22,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_history::{History, HistoryId, Reader, Revision};
-use tidemark_kube::Catalog;
-use tidemark_mirror::{Era, Hold, Holds, Index, Mirror, Need, View};
+use tidemark_kube::{Catalog, Read, Verb};
+use tidemark_mirror::selection::watch_topic;
+use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
+use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Mirror, Need, View, Watch};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub use self::follower::follow;
 pub use self::kinds::ShownKinds;
-use crate::http::{ShownKind, Unshown, Wanted};
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -38,6 +39,25 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_OF_A_GET: Duration = Duration::from_secs(1);
 /// How long kube-apiserver has to show the last changes of a kind that is gone.
 const PATIENCE_AT_THE_END: Duration = Duration::from_secs(3);
+
+const NOT_YET: Refusal = Refusal::NotYet("the cache is waiting for kube-apiserver");
+
+/// What a read needs of a kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wanted {
+    Changes,
+    Object,
+    State,
+}
+
+impl Wanted {
+    fn objects_of(read: &Read) -> Self {
+        match read.verb {
+            Verb::Get(_) => Self::Object,
+            _ => Self::State,
+        }
+    }
+}
 
 /// Whether the history's state may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +135,11 @@ impl Shown {
         (Arc::new(shown), history)
     }
 
+    /// It holds this one kind.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
     /// Returns once kube-apiserver is failing to show the kind, as one unreadable object makes it.
     pub async fn failing(&self) {
         _ = self.is_failing.subscribe().wait_for(|it| *it).await;
@@ -123,7 +148,7 @@ impl Shown {
     /// See [`tidemark_gateway::Memory::finish`].
     pub async fn finish(&self) {
         let has_begun = self.history.view().revision() > Revision(0);
-        let catching_up = timeout(PATIENCE_AT_THE_END, self.fresh_view(Wanted::Changes));
+        let catching_up = timeout(PATIENCE_AT_THE_END, self.position(Age::Fresh));
         if has_begun && !matches!(catching_up.await, Ok(Ok(_))) {
             self.give_up.cancel();
             self.has_stopped.cancelled().await;
@@ -138,19 +163,21 @@ impl Shown {
             .send_modify(|reach| (reach.lowest, reach.forgotten_below) = (never, never));
     }
 
-    /// Waits for a view of the mirror's era `era` at or past `revision`.
-    async fn view(
-        &self,
-        era: Era,
-        revision: Revision,
-        wanted: Wanted,
-    ) -> Result<Arc<View>, Unshown> {
+    /// Waits for a view of the mirror's present era. A fresh one is as far as the mirror's barrier.
+    async fn view(&self, wanted: Wanted, age: Age) -> Result<Arc<View>, Refusal> {
+        let proven = self.mirror.view(Need::Changes, age).await?;
+        let era = proven.indexes.era;
+        let revision = match age {
+            Age::Fresh => proven.revision(),
+            Age::Any => Revision(0),
+        };
+        drop(proven);
         let needs_state = wanted != Wanted::Changes;
         let is_reached = |view: &View| view.indexes.era == era && view.revision() >= revision;
         let verdict = |standing: Standing| match standing {
-            Standing::Ended if wanted == Wanted::Object => Some(Err(Unshown::PassOn)),
-            Standing::Ended => Some(Err(Unshown::NotYet)),
-            Standing::Refused if needs_state => Some(Err(Unshown::PassOn)),
+            Standing::Ended if wanted == Wanted::Object => Some(Err(Refusal::PassOn)),
+            Standing::Ended => Some(Err(NOT_YET)),
+            Standing::Refused if needs_state => Some(Err(Refusal::PassOn)),
             Standing::Loading if needs_state => None,
             _ => Some(Ok(())),
         };
@@ -181,34 +208,27 @@ impl Shown {
         match wanted {
             Wanted::Object => timeout(PATIENCE_OF_A_GET, waiting)
                 .await
-                .or(Err(Unshown::PassOn))?,
-            _ => timeout(PATIENCE, waiting).await.or(Err(Unshown::NotYet))?,
+                .or(Err(Refusal::PassOn))?,
+            _ => timeout(PATIENCE, waiting).await.or(Err(NOT_YET))?,
         }
     }
-}
 
-#[async_trait::async_trait]
-impl ShownKind for Shown {
-    fn catalog(&self) -> &Catalog {
-        &self.catalog
+    /// `view`, or a later one with a floor at or below `revision`, if that can be had.
+    async fn back_to(&self, view: Arc<View>, revision: Revision) -> Result<Arc<View>, Refusal> {
+        if view.floor <= revision {
+            return Ok(view);
+        }
+        let era = view.indexes.era;
+        drop(view);
+        match timeout(BACKFILL_TIMEOUT, self.reach_back(revision)).await {
+            Ok(view) if view.indexes.era == era => Ok(view),
+            // It was abandoned meanwhile, and its empty window would pass for a quiet one.
+            Ok(_) => Err(Refusal::NotYet("the cache is listing this kind again")),
+            Err(_) => Err(Refusal::NotYet("the cache is still fetching older events")),
+        }
     }
 
-    fn history(&self) -> &Reader<Index> {
-        &self.history
-    }
-
-    async fn fresh_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown> {
-        let proven = self.mirror.fresh_view(Need::Changes).await?;
-        let (era, revision) = (proven.indexes.era, proven.revision());
-        drop(proven);
-        self.view(era, revision, wanted).await
-    }
-
-    async fn any_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown> {
-        let era = self.mirror.any_view(Need::Changes).await?.indexes.era;
-        self.view(era, Revision(0), wanted).await
-    }
-
+    /// Extends the window towards `revision`, and returns a view from after the attempt.
     async fn reach_back(&self, revision: Revision) -> Arc<View> {
         let mut changes = self.reach.subscribe();
         loop {
@@ -225,12 +245,67 @@ impl ShownKind for Shown {
             changes.changed().await.expect("we hold the sender");
         }
     }
+}
 
-    fn was_quiet_from(&self, revision: Revision) -> bool {
+/// The mirror's values are never served in front of kube-apiserver. A kind has the mirror's keys and
+/// revisions, and kube-apiserver's bytes.
+#[async_trait::async_trait]
+impl Source for Shown {
+    async fn position(&self, age: Age) -> Result<Arc<View>, Refusal> {
+        self.view(Wanted::Changes, age).await
+    }
+
+    async fn state(&self, read: &Read, age: Age) -> Result<State, Refusal> {
+        State::latest(self.view(Wanted::objects_of(read), age).await?)
+    }
+
+    async fn past_state(&self, read: &Read, at: Past) -> Result<State, Refusal> {
+        let view = self.view(Wanted::objects_of(read), Age::Any).await?;
+        let view = self.back_to(view, at.revision).await?;
+        self.mirror.state_at(view, at.revision)
+    }
+
+    /// The store has only its own bytes.
+    async fn forgotten_state(&self, _: &Read, _: Revision) -> Result<Option<State>, Refusal> {
+        Ok(None)
+    }
+
+    async fn changes(&self, _: &Read, after: Option<Past>) -> Result<Arc<View>, Refusal> {
+        let age = after.map_or(Age::Fresh, |_| Age::Any);
+        let view = self.view(Wanted::Changes, age).await?;
+        match after {
+            Some(past) => self.back_to(view, past.revision).await,
+            None => Ok(view),
+        }
+    }
+
+    fn follow(&self, view: &View, read: &Read, after: Revision) -> Watch {
+        let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
+        let topic = watch_topic(view, read, after);
+        (self.history.watch_in_group(None, topic, after, can_follow)).into()
+    }
+
+    fn was_quiet_from(&self, _: &View, _: &Read, revision: Revision) -> bool {
         self.reach.borrow().quiet_from <= revision
+    }
+
+    async fn fetch_events_of(&self, view: &View) {
+        self.reach_back(view.revision() - 1).await;
+    }
+
+    fn history(&self) -> &Reader<Index> {
+        &self.history
     }
 
     fn hold_window(&self, revision: Revision) -> Hold {
         self.holds.hold(revision)
+    }
+
+    fn abilities(&self) -> Abilities {
+        Abilities {
+            has_every_change: true,
+            counts_forgotten_events: false,
+            has_fallback: true,
+        }
     }
 }

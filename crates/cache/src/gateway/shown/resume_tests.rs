@@ -7,58 +7,25 @@ use clap::Parser;
 use futures::stream::BoxStream;
 use futures::{StreamExt, poll};
 use tidemark_gateway::{Archive, Replayed, Unfetched, Version};
-use tidemark_history::{History, HistoryId, Reader, Revision};
+use tidemark_history::{History, HistoryId, Revision};
 use tidemark_kube::{Catalog, Definition};
-use tidemark_mirror::{Era, Index, View};
-use tidemark_net::{Caller, Peer, Security};
+use tidemark_mirror::source::Refusal;
+use tidemark_mirror::{Era, Index};
+use tidemark_net::Security;
 
 use super::Shown;
 use super::admit::Admitter;
 use super::matcher::Matcher;
 use super::past::{self, Past};
 use super::quiet::Quiet;
-use crate::http::{ShownKind, Unshown, Wanted};
 use crate::{Cache, Settings};
-
-/// A kind whose views need no store to vouch for them.
-struct WithoutStore(Arc<Shown>);
-
-#[async_trait::async_trait]
-impl ShownKind for WithoutStore {
-    fn catalog(&self) -> &Catalog {
-        self.0.catalog()
-    }
-
-    fn history(&self) -> &Reader<Index> {
-        self.0.history()
-    }
-
-    async fn fresh_view(&self, wanted: Wanted) -> Result<Arc<View>, Unshown> {
-        self.any_view(wanted).await
-    }
-
-    async fn any_view(&self, _: Wanted) -> Result<Arc<View>, Unshown> {
-        Ok(self.history().view())
-    }
-
-    async fn reach_back(&self, revision: Revision) -> Arc<View> {
-        self.0.reach_back(revision).await
-    }
-
-    fn was_quiet_from(&self, revision: Revision) -> bool {
-        self.0.was_quiet_from(revision)
-    }
-
-    fn hold_window(&self, revision: Revision) -> tidemark_mirror::Hold {
-        self.0.hold_window(revision)
-    }
-}
 
 /// The empty window of an abandoned history would pass for a quiet one, and the watch would stay
 /// open on a history that nothing writes.
 #[tokio::test]
 async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_back() {
-    for (is_abandoned, expected) in [(false, 200), (true, 429)] {
+    let retry = Refusal::NotYet("the cache is listing this kind again");
+    for (is_abandoned, expected) in [(false, None), (true, Some(retry))] {
         let pods = || Catalog::of("/registry", Definition::built_in("", "pods").cloned()).unwrap();
         let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
         let (cache, _) = Cache::new(settings, pods(), Security::default().dialer(), 0).unwrap();
@@ -70,11 +37,7 @@ async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_
         let mut matcher = Matcher::new(history, Admitter { catalog }, mirror.draft(), Revision(10));
         (shown.reach).send_modify(|it| (it.floor, it.quiet_from) = (Revision(10), Revision(3)));
 
-        let request = http::Request::get("/api/v1/pods?watch=1&resourceVersion=5");
-        let (request, ()) = request.body(()).unwrap().into_parts();
-        let peer = Peer::detached(Caller::new("ann", []));
-        let kind = Arc::new(WithoutStore(shown.clone()));
-        let mut resume = pin!(cache.http().serve_authorized(&peer, "ann", kind, &request));
+        let mut resume = pin!(shown.back_to(shown.history.view(), Revision(4)));
         assert!(poll!(&mut resume).is_pending());
         assert_eq!(*shown.wanted_past.lock(), Some(Revision(4)));
         if is_abandoned {
@@ -83,8 +46,7 @@ async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_
         } else {
             shown.reach.send_modify(|it| it.lowest = Revision(10));
         }
-        let outcome = resume.await.map(|response| response.status().as_u16());
-        assert_eq!(outcome.unwrap_or_else(|refusal| refusal.code), expected);
+        assert_eq!(resume.await.err(), expected);
     }
 }
 

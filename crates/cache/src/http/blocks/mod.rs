@@ -174,7 +174,7 @@ pub fn find_or_make(
         };
         plain.boxed().shared()
     };
-    let live = api.mirror.history().view().head.bytes();
+    let live = api.source.history().view().head.bytes();
     let room = MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize);
     kept.insert(name, parts, block.clone(), room);
     block

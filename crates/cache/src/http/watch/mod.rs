@@ -17,7 +17,8 @@ use tidemark_history::Revision;
 use tidemark_kube::WatchStart;
 use tidemark_kube::{EventType, Renderer, Status};
 use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
-use tidemark_mirror::{Need, Record, View};
+use tidemark_mirror::source::{Age, State};
+use tidemark_mirror::{Record, View};
 
 use self::change::Change;
 pub use self::change::concerns;
@@ -64,18 +65,17 @@ async fn with_state(
     end_bookmark: bool,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let need = Need::ObjectsOf(&call.read);
-    let view = call.fresh_view(need).await?;
-    let view = call.view_from(view, not_older_than, need).await?;
-    let (view, state) = call.resumable_state(view).await;
-    let (transfer, revision) = (open_transfer(call)?, state.revision);
-    let bad = Unreadable::find(&view, &state, &call.read).map_err(|bad| call.unreadable(&bad))?;
+    let latest = call.state_from(Age::Fresh, not_older_than).await?;
+    let State { view, snapshot, .. } = call.resumable_state(latest).await;
+    let (transfer, revision) = (open_transfer(call)?, snapshot.revision);
+    let bad =
+        Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;
     if let Some(record) = bad.selected {
         return Err(call.unreadable(&record));
     }
     let start = start_at(call, &view, revision);
     let cursor = call.cursor(&view, revision)?;
-    let selection = Selection::new(&view, state, &call.read);
+    let selection = Selection::new(&view, snapshot, &call.read);
     drop(view);
 
     let (mut renderer, end) = (call.read.renderer(), end_bookmark.then_some(revision));
@@ -86,7 +86,7 @@ async fn with_state(
         Some(records) => (tiny_state(&records, &mut renderer, end)?, false),
         // Boxed, because most of a fleet's states are tiny, and all would pay for its size.
         None => {
-            let hold = call.hold_window(revision);
+            let hold = call.source.hold_window(revision);
             let state = Box::pin(large_state(call, selection, &mut renderer, end));
             let (pieces, is_gzipped) = state.await?;
             (pieces.inspect(move |_| _ = &hold).boxed(), is_gzipped)
@@ -144,7 +144,7 @@ async fn large_state(
 }
 
 async fn from_now(call: &Arc<Call>, bookmarks: bool) -> Result<Response<Body>, Status> {
-    let view = call.fresh_view(Need::EventsOf(&call.read)).await?;
+    let view = call.ask(call.source.changes(&call.read, None)).await?;
     let start = start_at(call, &view, view.revision());
     changes_after(call, &view, view.revision(), start, bookmarks)
 }
@@ -162,7 +162,7 @@ fn changes_after(
     }?;
     let transfer = open_transfer(call)?;
     // A slice's past may come without a state, although the mirror has one.
-    let latest = (!view.has_state).then(|| call.history().view());
+    let latest = (!view.has_state).then(|| call.source.history().view());
     let state = latest.as_deref().filter(|it| it.has_state).unwrap_or(view);
     let bad =
         Unreadable::find(state, &state.head, &call.read).map_err(|bad| call.unreadable(&bad))?;
@@ -187,7 +187,8 @@ fn changes_after(
 /// can write the next one. If there is none it fails, while a gateway can still pass it on.
 fn renderer_after(call: &Call, view: &View, after: Revision) -> Result<Renderer, Status> {
     let (read, mut renderer) = (&call.read, call.read.renderer());
-    if call.shown.is_some() || (read.takes_both_encodings && renderer.may_fail()) {
+    let can_pass_on = call.source.abilities().has_fallback;
+    if can_pass_on || (read.takes_both_encodings && renderer.may_fail()) {
         let events = view.events_on(watch_topic(view, read, after), after, view.revision());
         let mut first = None;
         let changes = events

@@ -10,7 +10,8 @@ use axum::body::Body;
 use http::Response;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
-use tidemark_mirror::{Need, Unproven, View};
+use tidemark_mirror::source::{Age, Refusal};
+use tidemark_mirror::{Unproven, View};
 use tokio::time::sleep;
 
 use self::plan::{Cause, Facts, Found, Plan, plan};
@@ -26,6 +27,7 @@ pub async fn resume(
 ) -> Result<Response<Body>, Status> {
     let (hand_off, admission) = (&call.api.hand_off, call.definitions.admit(&call.read));
     let (mut found, mut has_passed_barrier) = (Found::Nothing, false);
+    let counts_forgotten_events = call.source.abilities().counts_forgotten_events;
     let mut view: Option<Arc<View>> = None;
     loop {
         let verdict = call.api.mirror.restore_verdict();
@@ -46,8 +48,22 @@ pub async fn resume(
             Plan::Fetch(after) => {
                 let is_first_try = !matches!(found, Found::Gap { .. });
                 drop(view.take());
-                match call.view_back_to(Need::EventsOf(&call.read), after).await {
-                    Ok(fetched) => survey(call, view.insert(fetched), from, after, is_first_try),
+                let fetching = call.source.changes(&call.read, Some(call.past(after)));
+                match call.try_ask(fetching).await {
+                    Ok(Ok(fetched)) if is_first_try && fetched.floor <= after => Found::Window {
+                        head: view.insert(fetched).revision(),
+                    },
+                    Ok(Ok(fetched)) => Found::Gap {
+                        floor: fetched.floor,
+                        quiet_until: call.same_point_in_window(view.insert(fetched), from),
+                        may_learn_more: is_first_try && counts_forgotten_events,
+                    },
+                    Ok(Err(Refusal::TooOld { floor, .. })) => Found::Gap {
+                        floor,
+                        quiet_until: None,
+                        may_learn_more: is_first_try && counts_forgotten_events,
+                    },
+                    Ok(Err(refusal)) => return Err(call.refused(refusal)),
                     Err(_) if !is_first_try && hand_off.resume(from) != Resume::Serve => {
                         Found::Nothing
                     }
@@ -60,29 +76,15 @@ pub async fn resume(
                 Box::pin(pass_barrier(call, view.as_ref().expect("it lags"))).await?
             }
             Plan::SendOn => return Ok(Box::pin(send_on(call, from)).await),
-            Plan::CutOff => return Err(call.unproven(Unproven::Stale)),
+            Plan::CutOff => return Err(call.refused(Unproven::Stale.into())),
             Plan::Distrust => return Err(call.distrust(verdict).expect("it is not trusted")),
             Plan::TooOld(cause) => return Err(too_old(call, from, cause)),
         };
     }
 }
 
-/// What `view`, which was asked for the changes after `after`, holds for a resume from `from`.
-fn survey(call: &Call, view: &View, from: Revision, after: Revision, is_first_try: bool) -> Found {
-    match is_first_try && view.floor <= after {
-        true => Found::Window {
-            head: view.revision(),
-        },
-        false => Found::Gap {
-            floor: view.floor,
-            quiet_until: call.same_point_in_window(view, from),
-            may_learn_more: is_first_try && call.shown.is_none(),
-        },
-    }
-}
-
 async fn pass_barrier(call: &Call, lagging: &View) -> Result<Found, Status> {
-    let fresh = call.fresh_view(Need::Changes).await?;
+    let fresh = call.position(Age::Fresh).await?;
     // Only a store that names its histories tells their revisions apart by itself.
     let is_named = fresh.identity != lagging.identity && !call.api.mirror.store_kind().is_etcd();
     Ok(Found::Store {
