@@ -49,6 +49,11 @@ pub struct Attributes {
 
 impl Attributes {
     pub fn of(request: &Parts) -> Option<Self> {
+        Self::with_watch(request, PassedWatch::of(request))
+    }
+
+    /// The same for a request of which `watch` is known already.
+    pub fn with_watch(request: &Parts, watch: Option<PassedWatch>) -> Option<Self> {
         let is_special =
             |name: &HeaderName| name == UPGRADE || name.as_str().starts_with("impersonate-");
         if request.method != Method::GET || request.headers.keys().any(is_special) {
@@ -56,10 +61,9 @@ impl Attributes {
         }
         let mut attributes = Self::from_path(request.uri.path())?;
         attributes.read_query(request.uri.query().unwrap_or_default())?;
-        attributes.lists_objects = PassedWatch::of(request)
-            .map_or(attributes.verb == Verb::List, |watch| {
-                watch.begins_with_state
-            });
+        attributes.lists_objects = watch.map_or(attributes.verb == Verb::List, |watch| {
+            watch.begins_with_state
+        });
         Some(attributes)
     }
 

@@ -12,25 +12,26 @@ use http::{HeaderMap, HeaderValue, Response};
 
 use crate::attributes::{Attributes, Verb, is_true, option, wants_table};
 use crate::audit::{AUDIT_ID, audit_id};
+use crate::route::Why;
 
 const JSON: &str = "application/json";
 const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
 /// Go's sort keeps equal choices in their order only up to this many.
 const MAX_CHOICES: usize = 12;
 
-/// Why only kube-apiserver can give this read the right form, as a label for the metrics.
-pub fn obstacle(request: &Parts, read: &Attributes) -> Option<&'static str> {
+/// Why only kube-apiserver can give this read the right form.
+pub fn obstacle(request: &Parts, read: &Attributes) -> Option<Why> {
     let (headers, verb) = (&request.headers, read.verb);
     if !is_first_choice_known(headers, verb) {
         return Some(if wants_table(request) {
-            "table"
+            Why::Table
         } else {
-            "format"
+            Why::Format
         });
     }
     // Which origins are allowed is a flag of kube-apiserver's that it does not publish.
     if headers.contains_key(ORIGIN) {
-        return Some("origin");
+        return Some(Why::Origin);
     }
     // kube-apiserver makes an annotation of these kinds from a field, and leaves it out of the metadata alone.
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
@@ -39,19 +40,19 @@ pub fn obstacle(request: &Parts, read: &Attributes) -> Option<&'static str> {
         ("apps", "daemonsets" | "deployments")
     ) && accept.is_some_and(|it| it.contains("as="))
     {
-        return Some("format");
+        return Some(Why::Format);
     }
     // Whether such a page says how many objects remain depends on kube-apiserver's release.
     let is_paged = option(request, "limit").is_some_and(|limit| limit != "0");
     if verb == Verb::List && is_paged && read.selects_on("metadata.namespace") {
-        return Some("format");
+        return Some(Why::Format);
     }
     // Memory would close this state with a bookmark, which kube-apiserver does only if it is asked to.
     let flag = |name| option(request, name).is_some_and(|value| is_true(&value));
     if verb == Verb::Watch && flag("sendInitialEvents") && !flag("allowWatchBookmarks") {
-        return Some("format");
+        return Some(Why::Format);
     }
-    (is_for_people(headers, verb) && headers.contains_key(ACCEPT_ENCODING)).then_some("format")
+    (is_for_people(headers, verb) && headers.contains_key(ACCEPT_ENCODING)).then_some(Why::Format)
 }
 
 /// Whether memory and kube-apiserver are sure to make the same choice from `Accept`.

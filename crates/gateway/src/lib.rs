@@ -27,6 +27,7 @@ mod replay;
 mod resume_points;
 mod rights;
 mod rounds;
+mod route;
 mod showing;
 mod turns;
 mod visit;

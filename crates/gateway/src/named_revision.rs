@@ -2,29 +2,28 @@
 //! prefix, of which kube-apiserver knows nothing.
 
 use http::Method;
-use http::request::Parts;
 
 use crate::Memory;
 use crate::attributes::{continue_token, option};
 use crate::fallback::store_revision;
-use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
+use crate::visit::Visit;
 
-/// Fails if `request` goes on from a revision while that may name two states. `is_in_store` says
+/// Fails if the request goes on from a revision while that may name two states. `is_in_store` says
 /// that its kind is known to count the store's revisions, and not those of another etcd.
 pub async fn require_trusted_revision(
     memory: &dyn Memory,
-    request: &Parts,
+    visit: &Visit<'_>,
     is_in_store: bool,
 ) -> Result<(), Refusal> {
-    if !names_revision(request) {
+    if !names_revision(visit) {
         return Ok(());
     }
     // kube-apiserver may have found the restored etcd first. A cache that is cut off knows no better
     // than kube-apiserver does, and keeps its last verdict.
     Box::pin(store_revision(memory)).await;
     let since = memory.prefix_since().map_err(Refusal::RetryLater)?;
-    let named = option(request, "resourceVersion").and_then(|it| it.parse::<i64>().ok());
+    let named = option(visit.request, "resourceVersion").and_then(|it| it.parse::<i64>().ok());
     if is_in_store && named.is_some_and(|it| it < since) {
         return Err(Refusal::Expired(
             "it may have been served under another prefix",
@@ -38,10 +37,10 @@ pub async fn require_trusted_revision(
 }
 
 /// Whether its answer has to fit a state that the client holds. "Not older than" asks for no such thing.
-fn names_revision(request: &Parts) -> bool {
+fn names_revision(&Visit { request, watch, .. }: &Visit) -> bool {
     let is_set =
         |name| option(request, name).is_some_and(|it| it.bytes().any(|digit| digit != b'0'));
-    if let Some(watch) = PassedWatch::of(request) {
+    if let Some(watch) = watch {
         return !watch.begins_with_state && is_set("resourceVersion");
     }
     let is_exact = || match option(request, "resourceVersionMatch").as_deref() {

@@ -18,8 +18,9 @@ use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::kinds::Routes;
 use crate::memory::{SharedMemory, group_path};
-use crate::passed_watch::{PassedWatch, Resume, list_of};
+use crate::passed_watch::{Resume, list_of};
 use crate::rounds::Rounds;
+use crate::visit::Visit;
 
 /// The only object that the cache may write. deploy/kubernetes/rights.yaml names it.
 const MARKER: &str = "tidemark-resume-point";
@@ -46,8 +47,8 @@ impl ResumePoints {
     }
 
     /// Call it before `request` is passed on. If that is a list, a watch can then follow it.
-    pub async fn prepare_list(&self, request: &Parts) {
-        let lists = PassedWatch::of(request).is_none_or(|watch| watch.begins_with_state)
+    pub async fn prepare_list(&self, &Visit { request, watch, .. }: &Visit<'_>) {
+        let lists = watch.is_none_or(|watch| watch.begins_with_state)
             && request.method == Method::GET
             && continue_token(request).is_none();
         if lists && self.counted_kind(request).is_some() {
@@ -56,8 +57,8 @@ impl ResumePoints {
     }
 
     /// For a watch that resumes from a revision which may hold several of its events.
-    pub fn resume_of(self: &Arc<Self>, request: &Parts) -> Option<Resume> {
-        PassedWatch::of(request).filter(|watch| !watch.begins_with_state)?;
+    pub fn resume_of(self: &Arc<Self>, &Visit { request, watch, .. }: &Visit) -> Option<Resume> {
+        watch.filter(|watch| !watch.begins_with_state)?;
         let revision = option(request, "resourceVersion").filter(|it| !it.starts_with('+'))?;
         // Nothing is written at revision 1, and a watch from 0 would begin with the state.
         let revision = revision.parse().ok().filter(|revision| *revision > 1)?;

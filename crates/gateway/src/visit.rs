@@ -9,6 +9,7 @@ use tidemark_net::Peer;
 use crate::apiservers::Subjects;
 use crate::attributes::{Attributes, Verb};
 use crate::caller::User;
+use crate::passed_watch::PassedWatch;
 
 pub struct Visit<'a> {
     pub peer: &'a Peer,
@@ -16,6 +17,8 @@ pub struct Visit<'a> {
     pub arrived: SystemTime,
     /// What it asks for, if it is a read that memory might answer.
     pub read: Option<&'a Attributes>,
+    /// How to relay it, if it is a watch.
+    pub watch: Option<PassedWatch>,
     /// The client authorities that kube-apiserver named when it arrived.
     pub authorities: Arc<Subjects>,
     /// Who is calling, once that is known.

@@ -1,4 +1,4 @@
-//! Chooses the way of each request: from memory, on to kube-apiserver, or refused.
+//! Takes each request its way: from memory, on to kube-apiserver, or refused. [`route`] decides.
 
 use std::future::pending;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,8 +24,8 @@ use crate::kinds::{Route, Way};
 use crate::memory::{KindFailing, OwnToken};
 use crate::named_revision::require_trusted_revision;
 use crate::pages::with_their_token;
-use crate::passed_watch::PassedWatch;
 use crate::refusal::Refusal;
+use crate::route::{Finding, Next, Why, route};
 use crate::turns::{Taker, Turn};
 use crate::visit::Visit;
 
@@ -34,10 +34,8 @@ enum Outcome {
     PassOn(Passing),
 }
 
-#[derive(Default)]
 struct Passing {
-    /// A label for the metrics.
-    why: &'static str,
+    why: Why,
     /// Cancelled when the same request would be answered from memory.
     until: Option<CancellationToken>,
     /// A read has one if memory could have answered it, but not in time.
@@ -45,22 +43,23 @@ struct Passing {
 }
 
 impl Outcome {
-    fn pass_on(why: &'static str) -> Self {
+    fn pass_on(why: Why) -> Self {
         Self::PassOn(Passing {
             why,
-            ..Passing::default()
+            until: None,
+            turn: None,
         })
     }
 
     fn pass_on_kind(until: Option<CancellationToken>) -> Self {
         Self::PassOn(Passing {
-            why: "kind",
+            why: Why::Kind,
             until,
             turn: None,
         })
     }
 
-    fn fall_back(why: &'static str, turn: Turn) -> Self {
+    fn fall_back(why: Why, turn: Turn) -> Self {
         Self::PassOn(Passing {
             why,
             until: None,
@@ -107,7 +106,7 @@ impl Gateway {
                 }
                 outcome => outcome,
             },
-            None => Outcome::pass_on("not a plain read"),
+            None => Outcome::pass_on(Why::NotAPlainRead),
         };
         match outcome {
             Outcome::Answered(response) => {
@@ -131,27 +130,25 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
-        if !matches!(why, "not authenticated" | "not allowed") {
-            require_trusted_revision(&*self.memory, request, turn.is_some()).await?;
+        if !why.is_denial() {
+            require_trusted_revision(&*self.memory, visit, turn.is_some()).await?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
-        let watch = PassedWatch::of(request);
+        let watch = visit.watch;
         let is_known = (watch.is_some() || self.servers.is_crowded())
             && matches!(caller, Credential::Bearer(_))
             && (visit.user.is_some() || self.rights.reviews.is_accepted(caller).await);
-        // Whoever may not read is to hear that, and not that the token has expired.
-        let mut rewritten = match why {
-            "not authenticated" | "not allowed" => self.continued(visit).unwrap_or_default(),
-            _ => self.continued(visit)?,
+        let mut rewritten = match why.is_denial() {
+            true => self.continued(visit).unwrap_or_default(),
+            false => self.continued(visit)?,
         };
-        let stands_in_for_memory = turn.is_some() || matches!(why, "not allowed" | "not supported");
-        if rewritten.is_none() && stands_in_for_memory {
+        if rewritten.is_none() && why.stands_in_for_memory() {
             rewritten = as_consistent_read(&*self.memory, request, verb).await?;
         }
         // A read that memory is too slow for must not wait for the store after all.
         if turn.is_none() {
-            self.resume_points.prepare_list(request).await;
+            self.resume_points.prepare_list(visit).await;
         }
         let errand = Errand {
             peer,
@@ -160,7 +157,7 @@ impl Gateway {
             request: rewritten.as_ref().unwrap_or(request),
             is_known,
             watch,
-            resume: self.resume_points.resume_of(request),
+            resume: self.resume_points.resume_of(visit),
         };
         let taker = Taker::of(caller);
         let forwarding = errand.forward(&self.servers, body);
@@ -170,7 +167,7 @@ impl Gateway {
         }
         let (mut response, stream) = forwarded?;
         self.metrics
-            .count_request(request, &response, Way::PassedOn.as_str(), why);
+            .count_request(request, &response, Way::PassedOn.as_str(), why.label());
         if let Some(watch) = watch {
             let connection = peer.connection.clone();
             let can_return = visit
@@ -233,19 +230,17 @@ impl Gateway {
         let outcome = tokio::select! {
             biased;
             outcome = self.try_memory(visit, caller, read) => outcome,
-            Some(turn) = overdue, if is_urgent => return Ok(Outcome::fall_back("late", turn)),
+            Some(turn) = overdue, if is_urgent => return Ok(Outcome::fall_back(Why::Late, turn)),
         };
-        let is_resume = read.verb == Verb::Watch && !read.lists_objects;
-        let is_starting = || was_starting || self.servers.is_none_ready();
-        let why = match &outcome {
-            // A kube-apiserver that is starting fails reviews for a moment. It also remembers no
-            // past, so it would have the client list again, which a 429 does not.
-            Err(Refusal::NoReview(_)) if is_resume && is_starting() => return outcome,
-            Err(Refusal::NoReview(_)) => "no review",
-            Err(Refusal::RetryLater(_) | Refusal::KindChanged) if is_urgent => "late",
-            // One bad object can end a kind's history again and again, and spares other namespaces.
-            Err(Refusal::KindChanged) if !read.namespace.is_empty() => "late",
-            _ => return outcome,
+        let Err(refusal) = &outcome else {
+            return outcome;
+        };
+        let finding = Finding::Failure {
+            refusal,
+            is_apiserver_starting: was_starting || self.servers.is_none_ready(),
+        };
+        let Next::FallBack(why) = route(read, finding) else {
+            return outcome;
         };
         match take_turn().await {
             Some(turn) => Ok(Outcome::fall_back(why, turn)),
@@ -253,9 +248,7 @@ impl Gateway {
         }
     }
 
-    /// While etcd is down, kube-apiserver knows best what it can still serve. Lists that need etcd are
-    /// kept from it, since they would all be waiting there when etcd comes back. So are streamed lists,
-    /// which must be fresh: etcd may be down only for this node.
+    /// A streamed list needs etcd too, since it must be fresh, and etcd may be down only for this node.
     async fn without_store(
         &self,
         visit: &Visit<'_>,
@@ -267,35 +260,32 @@ impl Gateway {
             && (!given("resourceVersion")
                 || given("continue")
                 || is_streamed_list(visit.request, read.verb));
-        match needs_etcd {
-            true => Err(Refusal::RetryLater("etcd does not answer".into())),
-            false => self.wait_for_turn("etcd is down", caller, read).await,
-        }
+        self.divert(
+            caller,
+            read,
+            route(read, Finding::EtcdIsDown { needs_etcd }),
+        )
+        .await
     }
 
-    /// For a read whose kind the cache keeps failing to find.
-    async fn without_route(
+    /// Takes a read away from memory, as `next` says.
+    async fn divert(
         &self,
         caller: &Credential,
         read: &Attributes,
+        next: Next,
     ) -> Result<Outcome, Refusal> {
-        match read.is_wide() && self.memory.state().is_none() {
-            true => Err(Refusal::RetryLater(
-                "the cache is filling, or has lost touch with the store".into(),
-            )),
-            false => self.wait_for_turn("late", caller, read).await,
+        match next {
+            Next::Client => unreachable!("there is no answer for the client"),
+            Next::PassOn(why) => Ok(Outcome::pass_on(why)),
+            Next::RetryLater(why) => Err(Refusal::RetryLater(why.into())),
+            Next::FallBack(why) => {
+                let turn = Box::pin(self.fallback.turn(Taker::of(caller), read)).await;
+                let busy = || format!("too many reads are being passed on: {}", why.label());
+                let turn = turn.ok_or_else(|| Refusal::RetryLater(busy()))?;
+                Ok(Outcome::fall_back(why, turn))
+            }
         }
-    }
-
-    async fn wait_for_turn(
-        &self,
-        why: &'static str,
-        caller: &Credential,
-        read: &Attributes,
-    ) -> Result<Outcome, Refusal> {
-        let turn = Box::pin(self.fallback.turn(Taker::of(caller), read)).await;
-        let busy = || Refusal::RetryLater(format!("too many reads are being passed on: {why}"));
-        Ok(Outcome::fall_back(why, turn.ok_or_else(busy)?))
     }
 
     async fn try_memory(
@@ -311,18 +301,22 @@ impl Gateway {
         }
         visit.user = self.rights.authenticate(caller).await?;
         let Some(user) = &visit.user else {
-            return Ok(Outcome::pass_on("not authenticated"));
+            return Ok(Outcome::pass_on(Why::NotAuthenticated));
         };
-        let route = tokio::select! {
+        let of_kind = tokio::select! {
             biased;
-            route = self.routes.find(read) => route?,
+            found = self.routes.find(read) => found?,
             never = self.rights.prepare(user) => match never {},
         };
-        let (until, warnings) = match route {
+        let divert = |finding| self.divert(caller, read, route(read, finding));
+        let (until, warnings) = match of_kind {
             Route::Memory { until, warnings } => (until, warnings),
             Route::PassOn { until } => return Ok(Outcome::pass_on_kind(until)),
-            Route::Unlisted => return self.wait_for_turn("not listed yet", caller, read).await,
-            Route::Undecided => return self.without_route(caller, read).await,
+            Route::Unlisted => return divert(Finding::KindIsUnlisted).await,
+            Route::Undecided => {
+                let has_current_copy = self.memory.state().is_some();
+                return divert(Finding::KindIsUndecided { has_current_copy }).await;
+            }
         };
         let watch = (read.verb == Verb::Watch).then(|| {
             let mut watch = request.clone();
@@ -337,7 +331,7 @@ impl Gateway {
         let kind = read.kind();
         let answering = self.memory.read(peer, &user.name, &kind, asked);
         let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
-            return Ok(Outcome::pass_on("not allowed"));
+            return Ok(Outcome::pass_on(Why::NotAllowed));
         };
         let named = &self.servers.named_authorities;
         if matches!(caller, Credential::Certified(_)) && named.have_shrunk_since(&visit.authorities)
@@ -358,11 +352,9 @@ impl Gateway {
         if response.extensions().get::<KindFailing>().is_some() {
             return Err(Refusal::KindChanged);
         }
-        if response.status() == StatusCode::TOO_MANY_REQUESTS && is_urgent(read) {
-            return Err(Refusal::RetryLater("the cache is busy or behind".into()));
-        }
-        if !is_final(response.status()) {
-            return Ok(Outcome::pass_on("not supported"));
+        match route(read, Finding::Answer(response.status())) {
+            Next::Client => {}
+            next => return self.divert(caller, read, next).await,
         }
         for warning in warnings {
             response.headers_mut().append(WARNING, warning);
@@ -393,10 +385,4 @@ impl Gateway {
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)
     }
-}
-
-/// Any other status means that the cache does not understand an option, a format or a stored
-/// value, which kube-apiserver may.
-fn is_final(status: StatusCode) -> bool {
-    matches!(status.as_u16(), 200 | 404 | 410 | 429 | 504)
 }

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport};
-use crate::attributes::{Attributes, Verb, is_watch, option};
+use crate::attributes::{Attributes, Verb, option};
 use crate::audit::AuditLog;
 use crate::caller::Credential;
 use crate::fallback::Fallback;
@@ -27,6 +27,7 @@ use crate::forward::Cancellations;
 use crate::kinds::{KindReport, Routes};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
+use crate::passed_watch::PassedWatch;
 use crate::redirects::Redirects;
 use crate::refusal::Refusal;
 use crate::resume_points::ResumePoints;
@@ -201,15 +202,20 @@ impl Gateway {
     /// Answers any request of the Kubernetes API.
     pub async fn respond(&self, peer: &Peer, request: Request<Body>) -> Response<Body> {
         let (request, body) = request.into_parts();
-        let read = Attributes::of(&request);
-        let mut visit = self.visit(peer, &request, read.as_ref());
+        let watch = PassedWatch::of(&request);
+        let read = Attributes::with_watch(&request, watch);
+        let mut visit = Visit {
+            read: read.as_ref(),
+            watch,
+            ..self.visit(peer, &request)
+        };
         if self.reach() == Reach::Gone {
             self.redirects.send_elsewhere(peer, &request);
         }
         let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {
             let (status, mut response) = match refusal {
-                Refusal::Expired(_) if is_watch(&request) => {
+                Refusal::Expired(_) if watch.is_some() => {
                     let event = self
                         .memory
                         .expire_watch(peer, &request, refusal.to_string());
@@ -228,17 +234,13 @@ impl Gateway {
         })
     }
 
-    fn visit<'a>(
-        &self,
-        peer: &'a Peer,
-        request: &'a Parts,
-        read: Option<&'a Attributes>,
-    ) -> Visit<'a> {
+    fn visit<'a>(&self, peer: &'a Peer, request: &'a Parts) -> Visit<'a> {
         Visit {
             peer,
             request,
             arrived: SystemTime::now(),
-            read,
+            read: None,
+            watch: None,
             authorities: self.servers.named_authorities.current(),
             user: None,
             is_allowed: false,
@@ -276,7 +278,7 @@ impl Gateway {
         request: &Parts,
         page: impl Future<Output = Response<Body>>,
     ) -> Response<Body> {
-        let mut visit = self.visit(peer, request, None);
+        let mut visit = self.visit(peer, request);
         let mut response = match self.admit_to_monitoring(&mut visit).await {
             Ok(()) => page.await,
             Err(refusal) => refusal.into(),
