@@ -42,7 +42,7 @@ peer as a member, or if the peer trusts its disk and so may be serving. Each mem
 6. **A cache** moves from A to B on one member's word if B's claim against A is higher than A's against B. A claim is the round in which the other was discarded. Having ended it by an
    overrule is the lowest claim. A member's word is an answer to a probe, which has passed a read barrier. Against a higher claim, a history needs every address.
 7. **The kept history goes on above the discarded ones' revisions.** The command passes on the highest that it has seen, or the time in microseconds for a history that it cannot reach. Until
-   that is compacted, members answer no read, and one of them skips a million revisions beyond it.
+   that is compacted, members answer no read, and one of them skips a million revisions beyond both it and the time.
 
 ## The argument
 
@@ -62,6 +62,7 @@ The pause reaches the rest of that history with the next report. A member that s
 
 **No client mixes the two.** Rule 7 came last. I had assumed that the revisions of an overrule are so far ahead that its clients are told "too old" anyway. That fails with a low `--revision`, where both
 sides issue the same numbers. And even by the clock, the store's revision would go back for those clients. The number is saved with the verdicts, so the skip also happens if the kept history serves only later.
+Every history that hears the number may skip for it, so [the time keeps their skips apart](bugs/swapped_choice_repeats_the_skip.md).
 
 **A pause gives no wrong answer.** A write that was sent to the leader before it ends as confirmed or unknown, and only unsent ones are refused. A paused leader counts no lease down, and starts each afresh afterwards.
 

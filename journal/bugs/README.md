@@ -231,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The old disk of a founder that had rejoined stopped the store](old_disk_stops_the_store.md)
 - [The old disk of a founder stops a member that has restarted](old_disk_stops_restarted_member.md)
 - [A founder's old disk stops the store if a second founder was removed](removed_second_founder_stops_the_store.md)
+- [After a choice of histories was swapped, the kept one issued the other's revisions](swapped_choice_repeats_the_skip.md)
 - [In one seed of the simulation, a store grows too slowly](simulated_cluster_grows_too_slowly.md)
 - [A founder with the only copy advised emptying it, for a member that was gone](founder_objects_to_member_that_is_gone.md)
 - [The way to keep a majority's writes lacked its last step](majority_waits_for_emptied_founder.md)

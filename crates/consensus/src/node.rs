@@ -225,6 +225,11 @@ impl<R: Send + 'static> Node<R> {
         &self.shared.config.name
     }
 
+    /// This member's time of day, in microseconds since 1970.
+    pub fn clock(&self) -> u64 {
+        self.shared.clock()
+    }
+
     /// Follows the phase, the leader and the members.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.shared.status.subscribe()

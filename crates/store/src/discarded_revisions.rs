@@ -42,7 +42,11 @@ pub(crate) async fn skip(member: &Member) -> Infallible {
         if member.node.read_barrier().await.is_ok()
             && let Some(issued) = member.revision_to_skip()
         {
-            let target = issued.max(member.published.state().view.revision()) + SKIPPED_REVISIONS;
+            // Another history may have skipped for this same number. As for a new history, only time
+            // puts the later skip above the earlier.
+            let now = Revision(member.node.clock() as i64);
+            let own = member.published.state().view.revision();
+            let target = issued.max(own).max(now) + SKIPPED_REVISIONS;
             if let Ok(Ok(_)) = member.propose(Command::Raise(target)).await {
                 tracing::warn!(
                     "skipped the revisions of a discarded history; all clients list again"

@@ -158,12 +158,9 @@ impl Survey {
         for history in discard {
             highest = highest.max(match self.best_of(*history) {
                 Ok(holder) => holder.said.revision,
-                // The overrule or the earlier choice has gone past it.
-                Err(_)
-                    if kept.predecessors.contains(history) || kept.discarded.contains(history) =>
-                {
-                    0
-                }
+                // The earlier choice has gone past it. An overrule is not enough, since the history
+                // that it ended may have been kept afterwards, and skipped past it.
+                Err(_) if kept.discarded.contains(history) => 0,
                 Err(_) => revision_from_clock()?.0,
             });
         }

@@ -275,3 +275,58 @@ async fn no_client_of_a_discarded_history_resumes_in_the_kept_one() {
         assert_eq!(other.etcd().revision().await, revision);
     }
 }
+
+/// The old history is kept, skips, and confirms writes. Then the members that know of those are lost, and
+/// the operator keeps the overrule after all.
+async fn swap_the_choice_without_its_members(has_founder_heard: bool, is_laggard_up: bool) {
+    let cluster = stores(5, &[]).await;
+    write_on_both_sides(&cluster).await;
+    let [founder, other, .., laggard] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    laggard.etcd().put_eventually("/laggard", "").await;
+    cluster.heal();
+    until_paused(other).await;
+    let (new, old) = (history_of(founder).await, history_of(other).await);
+    founder.kill();
+    laggard.kill();
+    resolve(other, &old, &new).await.success();
+    let discarded = other.etcd().put_eventually("/kept-at-first", "").await;
+    if has_founder_heard {
+        founder.start();
+        until_paused(founder).await;
+    }
+    cluster.stores[1..4].iter().for_each(Node::kill);
+    if !has_founder_heard {
+        founder.start();
+        founder.listening().await;
+    }
+    if is_laggard_up {
+        laggard.start();
+        let survey = ["resolve", "--endpoints", &laggard.url];
+        let section = format!("History {old} began");
+        let is_seen = async || tidemark(survey).await.stdout.contains(&section);
+        until("the laggard's data", is_seen).await;
+    }
+    // The command is refused until the founder has read its disk.
+    let is_kept = async || resolve(founder, &new, &old).await.succeeded;
+    until("the second choice", is_kept).await;
+    // A founder that has restarted waits for the members that it lists.
+    for lost in &cluster.stores[1..if is_laggard_up { 4 } else { 5 }] {
+        fs::remove_dir_all(&lost.data_dir).unwrap();
+        lost.start();
+    }
+    let next = founder.etcd().put_eventually("/kept-at-last", "").await;
+    assert!(next > discarded + 1, "{next} is issued after {discarded}");
+    assert!(too_old(&founder.etcd(), discarded + 1).await > discarded + 1);
+}
+
+#[tokio::test]
+async fn a_swapped_choice_goes_past_the_skip_of_the_first_although_only_a_laggard_answers() {
+    swap_the_choice_without_its_members(true, true).await;
+}
+
+#[tokio::test]
+async fn a_swapped_choice_goes_past_the_skip_of_a_first_that_nobody_remembers() {
+    swap_the_choice_without_its_members(false, false).await;
+}
