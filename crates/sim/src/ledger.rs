@@ -1,7 +1,7 @@
 //! The ledger: one key for each write, so that the end of a run shows what every revision was.
 //!
-//! Writers add their own entries. A cache also writes now and then, only to move the store to a new
-//! revision, and that write gets its entry here, on its way into a member.
+//! Writers add their own entries. A cache also writes now and then, to move the store to a new revision
+//! or to keep its note in etcd, and that write gets its entry here, on its way into a member.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,17 +11,20 @@ use axum::body::Body;
 use http::Request;
 use http_body_util::BodyExt;
 use prost::Message;
+use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, TxnRequest};
 use tower::ServiceExt;
 
+use crate::check::{Ledger, Revision};
+
 pub const LEDGER: &str = "/ledger/";
 /// The part of the ledger that holds the caches' writes.
-pub const ADVANCES: &str = "/ledger/advance/";
-/// The only key that a cache may write by itself.
+const ADVANCES: &str = "/ledger/advance/";
+/// Beside the note, the only key that a cache may write by itself.
 const ADVANCE_KEY: &[u8] = b"tidemark_advance_key";
 /// A gRPC message follows a flag for compression, and its length.
-const FRAME_HEADER_BYTES: usize = 5;
+pub const FRAME_HEADER_BYTES: usize = 5;
 
 pub fn put(key: &str, value: Vec<u8>, lease: i64) -> RequestOp {
     let request = PutRequest {
@@ -66,10 +69,36 @@ fn with_entry(frame: &[u8], entry: &str) -> Option<Vec<u8>> {
     else {
         return None;
     };
-    if write.key != ADVANCE_KEY {
+    if write.key != ADVANCE_KEY && write.key != NOTE_KEY {
         return None;
     }
     txn.success.push(put(entry, Vec::new(), 0));
-    let length = (txn.encoded_len() as u32).to_be_bytes();
-    Some([&[0][..], &length, &txn.encode_to_vec()].concat())
+    Some(framed(&txn.encode_to_vec()))
+}
+
+/// `message` as gRPC sends it.
+pub fn framed(message: &[u8]) -> Vec<u8> {
+    [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat()
+}
+
+/// The ledger among the `keys` of a state at `revision`, each with the revision of its last put.
+pub fn among<'a>(
+    keys: impl Iterator<Item = (&'a [u8], Revision)>,
+    first_revision: Revision,
+    revision: Revision,
+) -> Ledger {
+    let mut ledger = Ledger {
+        first_revision,
+        revision,
+        ..Ledger::default()
+    };
+    for (key, put_at) in keys {
+        let key = String::from_utf8_lossy(key);
+        if key.starts_with(ADVANCES) {
+            ledger.advances.insert(put_at);
+        } else if let Some(number) = key.strip_prefix(LEDGER) {
+            (ledger.writes).insert(put_at, number.parse().expect("a writer made the key"));
+        }
+    }
+    ledger
 }

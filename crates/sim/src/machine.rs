@@ -5,12 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
+use axum::Router;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{DiskFault, Fatal, MemoryDisk};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use crate::etcd_front::EtcdLog;
 use crate::network::{Host, Network};
 use crate::process::{Process, now};
 use crate::scenario::{Membership, Scenario};
@@ -27,7 +29,11 @@ pub struct Machine {
     running: Option<Running>,
     /// When a process that has ended may start again.
     restart_at: Duration,
+    /// How many processes it has started.
+    pub starts: usize,
     pub disk: MemoryDisk,
+    /// What the disk is to those who take this member for etcd.
+    pub etcd_log: EtcdLog,
     /// Copies of the disk from earlier in the run.
     pub backups: Vec<MemoryDisk>,
     /// Whether the disk was tampered with, and no process has been ready since.
@@ -77,7 +83,9 @@ impl Machine {
             host,
             random,
             running: None,
+            starts: 0,
             disk,
+            etcd_log: EtcdLog::FIRST,
             backups: Vec::new(),
             is_suspect: false,
             has_been_ready: false,
@@ -142,6 +150,7 @@ impl Machine {
     }
 
     fn start(&mut self) {
+        self.starts += 1;
         self.network.restore_power(self.host);
         self.disk.set_fault(None);
         self.is_disk_failing = false;
@@ -154,6 +163,7 @@ impl Machine {
             seed: self.random.random(),
             shutdown: shutdown.clone(),
             signs: signs.clone(),
+            etcd_log: self.etcd_log,
         };
         let disk = self
             .scenario
@@ -263,6 +273,11 @@ impl Machine {
     pub fn is_becoming_stray(&self) -> bool {
         let is_ready = |running: &Running| running.signs.has_been_ready.load(Relaxed);
         self.stray_until.is_some() && !self.running.as_ref().is_some_and(is_ready)
+    }
+
+    /// What its member serves, even while it is frozen or cut off.
+    pub fn routes(&self) -> Option<Router> {
+        self.running.as_ref()?.signs.routes.get().cloned()
     }
 
     pub fn is_running(&self) -> bool {

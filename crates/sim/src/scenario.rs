@@ -60,6 +60,33 @@ pub enum Emphasis {
     /// Before the run, all members went back to older disks behind the caches' backs. Only consistent
     /// reads promise anything then, until the operator restarts the caches at the end of the faults.
     Rollback,
+    /// The same, but all that is lost is one write outside the prefix, which a cache has just confirmed.
+    RollbackOutside,
+    /// An operator keeps changing what a field of pods means, and where config maps lie.
+    Definitions,
+    /// The members show none of Tidemark's extensions, so the caches take them for etcd.
+    Etcd,
+    /// The same, and an operator restores that etcd, by the manual or with no bump.
+    EtcdRestores,
+    /// An operator restores the store from a backup.
+    Restores,
+    /// An operator overrules one member, and later chooses between the histories.
+    Overrules,
+}
+
+impl Emphasis {
+    pub fn is_rollback(self) -> bool {
+        matches!(self, Self::Rollback | Self::RollbackOutside)
+    }
+
+    pub fn is_on_etcd(self) -> bool {
+        matches!(self, Self::Etcd | Self::EtcdRestores)
+    }
+
+    /// Whether the run may have several histories.
+    pub fn forks(self) -> bool {
+        matches!(self, Self::EtcdRestores | Self::Restores | Self::Overrules)
+    }
 }
 
 /// The time before the run in which a rollback's lost writes are made.
@@ -114,7 +141,10 @@ fn millis(random: &mut StdRng, options: &[u64]) -> Duration {
 
 impl Scenario {
     pub fn draw(random: &mut StdRng, emphasis: Emphasis) -> Self {
-        let stores = pick(random, &[1, 3, 3, 3, 3, 5]);
+        let stores = match emphasis {
+            Emphasis::Overrules => pick(random, &[3, 3, 3, 5]),
+            _ => pick(random, &[1, 3, 3, 3, 3, 5]),
+        };
         let caches = random.random_range(1..=3);
         let mut faults = Fault::ALL.to_vec();
         let share = pick(random, &[0.2, 0.5, 1.0]);
@@ -178,10 +208,40 @@ impl Scenario {
             (forgetting.history_age, forgetting.history_bytes) =
                 (Duration::from_secs(600), 1 << 30);
         }
-        if emphasis == Emphasis::Rollback {
+        if emphasis.is_rollback() {
             scenario.follow_a_rollback(random);
         }
+        if emphasis == Emphasis::Definitions {
+            // Only while all history is kept can a relist be called needless.
+            scenario.forgetting.take_if(|_| random.random());
+            (scenario.faults).extend([Fault::Freeze, Fault::Restart, Fault::RestartAllCaches]);
+        }
+        if emphasis.is_on_etcd() {
+            (scenario.membership, scenario.first_revision) = (Membership::Fixed, 1);
+        }
+        if emphasis.forks() {
+            scenario.allow_for_forks();
+        }
+        let may_have_edges = matches!(
+            emphasis,
+            Emphasis::Definitions | Emphasis::Restores | Emphasis::Overrules
+        );
+        if may_have_edges && random.random() {
+            scenario.add_edges(random);
+        }
         scenario
+    }
+
+    fn allow_for_forks(&mut self) {
+        // A lease's end has no entry in the ledger, so it could hide among skipped revisions.
+        (self.membership, self.has_lease) = (Membership::Fixed, false);
+        // After a restore or an overrule one disk has the only copy, so none may go bad by chance.
+        let spares_disks =
+            |it: &Fault| !matches!(it, Fault::BadDisk | Fault::Amnesia | Fault::StrayMember);
+        self.faults.retain(spares_disks);
+        self.faults.push(Fault::Freeze);
+        self.fault_time = Duration::from_secs(2)..Duration::from_secs(16);
+        self.tick = Duration::from_millis(4);
     }
 
     fn follow_a_rollback(&mut self, random: &mut StdRng) {
@@ -203,7 +263,15 @@ impl Scenario {
 
     /// Whether clients also watch, and read at a revision of their choice or at any.
     pub fn has_unproven_reads(&self) -> bool {
-        self.emphasis != Emphasis::Rollback
+        !self.emphasis.is_rollback()
+    }
+
+    /// Those whose watches promise anything. A restored etcd lets its own resume across the restore.
+    pub fn watched_etcd_servers(&self) -> Range<Host> {
+        match self.emphasis {
+            Emphasis::EtcdRestores => self.full_caches(),
+            _ => self.etcd_servers(),
+        }
     }
 
     fn add_edges(&mut self, random: &mut StdRng) {

@@ -10,7 +10,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
 
-use crate::check::Tally;
+use crate::check::{Count, Tally};
 use crate::process::{now, take_panic};
 use crate::scenario::Emphasis;
 use crate::world::{self, Summary};
@@ -21,7 +21,13 @@ const EDGE_SEEDS: Range<u64> = 2000..2200;
 const BAD_VALUE_SEEDS: Range<u64> = 4000..4100;
 const CROWD_SEEDS: Range<u64> = 5000..5040;
 const ROLLBACK_SEEDS: Range<u64> = 6000..6060;
-const REPLAYED_SEEDS: Range<u64> = 0..48;
+const ROLLBACK_OUTSIDE_SEEDS: Range<u64> = 6100..6120;
+const DEFINITION_SEEDS: Range<u64> = 7000..7080;
+const ETCD_SEEDS: Range<u64> = 8000..8060;
+const ETCD_RESTORE_SEEDS: Range<u64> = 9000..9060;
+const RESTORE_SEEDS: Range<u64> = 10_000..10_040;
+const OVERRULE_SEEDS: Range<u64> = 11_000..11_060;
+const REPLAYED_SEEDS: Range<u64> = 0..58;
 
 #[test]
 fn the_promises_hold() {
@@ -57,6 +63,57 @@ fn the_promises_hold_after_a_rollback() {
     check_seeds(test, Emphasis::Rollback, ROLLBACK_SEEDS);
 }
 
+#[test]
+fn the_promises_hold_after_a_lost_write_outside_the_prefix() {
+    let test = "the_promises_hold_after_a_lost_write_outside_the_prefix";
+    check_seeds(test, Emphasis::RollbackOutside, ROLLBACK_OUTSIDE_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_while_definitions_change() {
+    let test = "the_promises_hold_while_definitions_change";
+    check_seeds(test, Emphasis::Definitions, DEFINITION_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_in_front_of_etcd() {
+    let test = "the_promises_hold_in_front_of_etcd";
+    check_seeds(test, Emphasis::Etcd, ETCD_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_across_restores_of_etcd() {
+    let test = "the_promises_hold_across_restores_of_etcd";
+    check_seeds(test, Emphasis::EtcdRestores, ETCD_RESTORE_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_across_restores_of_the_store() {
+    let test = "the_promises_hold_across_restores_of_the_store";
+    check_seeds(test, Emphasis::Restores, RESTORE_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_across_overrules() {
+    let test = "the_promises_hold_across_overrules";
+    check_seeds(test, Emphasis::Overrules, OVERRULE_SEEDS);
+}
+
+/// What so many seeds must reach, or else the test has stopped testing it.
+fn expected(emphasis: Emphasis, seeds: u64) -> &'static [Count] {
+    use Count::*;
+    match emphasis {
+        _ if seeds < 40 || emphasis.is_rollback() => &[],
+        Emphasis::Definitions => &[Redefinitions, Resumes],
+        Emphasis::Etcd => &[Resumes, Bookmarks, EtcdEvents],
+        Emphasis::EtcdRestores => &[Restores, RestoresWithoutBump, Acceptances, WritesGivenUp],
+        Emphasis::Restores => &[Restores, WritesGivenUp],
+        Emphasis::Overrules => &[KeptOverrules, DiscardedOverrules, OldDisks, WritesGivenUp],
+        _ if seeds < DEFAULT_SEEDS.end => &[],
+        _ => Count::ORDINARY,
+    }
+}
+
 fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {
     let seeds = seeds_from_environment().unwrap_or(default_seeds);
     let count = seeds.end - seeds.start;
@@ -87,13 +144,11 @@ fn check_seeds(test: &str, emphasis: Emphasis, default_seeds: Range<u64>) {
             failures.len()
         );
     }
-    if count >= DEFAULT_SEEDS.end && emphasis != Emphasis::Rollback {
-        let unused = tally.never_seen();
-        assert!(
-            unused.is_empty(),
-            "the clients no longer exercise {unused:?}"
-        );
-    }
+    let unused = tally.never_seen(expected(emphasis, count));
+    assert!(
+        unused.is_empty(),
+        "the clients no longer exercise {unused:?}"
+    );
 }
 
 #[test]
@@ -101,10 +156,14 @@ fn a_seed_replays_byte_for_byte() {
     let seeds = seeds_from_environment().unwrap_or(REPLAYED_SEEDS);
     let play = || {
         in_parallel(seeds.clone(), |seed| {
-            let emphasis = match seed % 48 {
+            let emphasis = match seed % 58 {
                 ..24 => Emphasis::None,
                 24..36 => Emphasis::StartingCaches,
-                _ => Emphasis::Edges,
+                36..48 => Emphasis::Edges,
+                48..50 => Emphasis::Definitions,
+                50..53 => Emphasis::EtcdRestores,
+                53..55 => Emphasis::Restores,
+                _ => Emphasis::Overrules,
             };
             run(seed, emphasis).map_err(|error| format!("{error:#}"))
         })

@@ -2,8 +2,8 @@
 //! sockets.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use crate::etcd_front::EtcdLog;
 use crate::ledger;
 use crate::network::{Host, Network, url};
 use crate::scenario::{Emphasis, Forgetting, Scenario, spread};
@@ -55,6 +56,7 @@ pub struct Boot {
     pub seed: u64,
     pub shutdown: CancellationToken,
     pub signs: Arc<Signs>,
+    pub etcd_log: EtcdLog,
 }
 
 /// What a member shows of itself, so that faults can be aimed.
@@ -62,14 +64,21 @@ pub struct Boot {
 pub struct Signs {
     pub has_been_ready: AtomicBool,
     pub leads: AtomicBool,
+    /// All that it serves, with no network in between. Only set in runs with several histories.
+    pub routes: OnceLock<Router>,
+}
+
+/// The settings of the member on `host`. `members` are those on its command line.
+pub fn member_config(scenario: &Scenario, host: Host, members: Range<Host>, seed: u64) -> Config {
+    let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
+    Config::new(scenario.name(host), members.collect(), seed)
 }
 
 impl Boot {
     /// `members` are those on its command line.
     pub async fn store(self, disk: MemoryDisk, members: Range<Host>) -> anyhow::Result<()> {
         let scenario = &self.scenario;
-        let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
-        let mut config = Config::new(scenario.name(self.host), members.collect(), self.seed);
+        let mut config = member_config(scenario, self.host, members.clone(), self.seed);
         // Every start finds its clock reset, which must do no harm.
         config.started_at = std::time::UNIX_EPOCH;
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
@@ -94,8 +103,15 @@ impl Boot {
             dialer,
             self.shutdown.clone(),
         );
+        let local = (routes.clone()).layer(axum::Extension(Peer::detached(Caller::anonymous())));
+        if scenario.emphasis.forks() {
+            _ = self.signs.routes.set(local);
+        }
         tokio::spawn(show_signs(routes.clone(), self.signs.clone()));
-        let routes = ledger::entering_advances(routes, self.seed);
+        let mut routes = ledger::entering_advances(routes, self.seed);
+        if scenario.emphasis.is_on_etcd() {
+            routes = self.etcd_log.in_front_of(routes, self.host, members);
+        }
         let stopped = CancellationToken::new();
         let member = async {
             let _stop_serving = stopped.drop_guard_ref();

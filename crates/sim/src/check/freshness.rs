@@ -140,6 +140,7 @@ impl Recovery {
                 let changes = model.changes(query, *complete);
                 let due = changes.take_while(|change| change.item.revision <= fresh);
                 due.count() <= standing.events_beyond
+                    && !model.needs_relist(query, *complete, fresh)
             })
         };
         let is_behind = |it: &&Standing| !it.has_succeeded && !misses_nothing(it);
@@ -225,7 +226,7 @@ mod tests {
             writes: [(2, 0)].into(),
             advances: [].into(),
         };
-        let model = Model::replay(&[write], &ledger).unwrap();
+        let model = Model::replay(&[write], &ledger, false).unwrap();
         recovery.judge(&model, &mut Tally::default()).is_ok()
     }
 

@@ -1,45 +1,111 @@
 //! The verdict on a run. Each error begins with the kind of promise that was broken.
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 
-use super::log::{Answer, Record};
+use super::histories::{Replayed, count_lost_writes};
+use super::log::{Answer, Entry, Record};
 use super::model::Model;
-use super::{Demand, Ledger, Message, Page, Query, Recovery, Revision, Source, Tally};
+use super::{Count, Demand, History, Message, Page, Query, Recovery, Revision, Source, Tally};
 
-pub fn judge(record: &Record, recovery: &Recovery, ledger: &Ledger) -> anyhow::Result<Tally> {
-    let model = Model::replay(&record.writes, ledger)?;
-    for (who, query, answer) in &record.answers {
-        let verdict = match answer {
-            Answer::State(demand, page) => judge_state(&model, query, *demand, page),
-            Answer::Changes {
-                after,
-                source,
-                messages,
-            } => judge_resume(&model, query, *after, *source, messages)
-                .and_then(|()| judge_changes(&model, query, *after, messages)),
-            Answer::Refused(after, source) => judge_refusal(&model, query, *after, *source),
-            Answer::Unreadable {
-                since,
-                key,
-                may_be_compacted,
-            } => judge_failure(&model, query, *since, key, *may_be_compacted),
-            Answer::Healed { since, key, sent } => {
-                judge_healing(&model, ledger, *since, key, *sent)
-            }
-        };
-        if let Err(error) = verdict {
-            bail!("{error:#} ({who}, for {query:?})");
-        }
+/// `last` is the history that the store ends with. `witnessed` has every one, if there may be several.
+pub fn judge(
+    record: &Record,
+    recovery: &Recovery,
+    last: &History,
+    witnessed: &[History],
+) -> anyhow::Result<Tally> {
+    let mut tally = record.tally.clone();
+    for _ in 0..count_lost_writes(&record.writes, &last.ledger, witnessed)? {
+        tally.count(Count::WritesGivenUp);
+    }
+    let replay = |history| Replayed::new(history, &record.writes, !witnessed.is_empty());
+    let histories = [last].into_iter().chain(witnessed).map(replay);
+    let histories = histories.collect::<anyhow::Result<Vec<_>>>()?;
+    // For each answer, the histories in which it is right, and so are all that it continues.
+    let mut homes: Vec<Vec<usize>> = Vec::new();
+    for entry in &record.answers {
+        let earlier = entry.follows.map(|it| &homes[it][..]);
+        let found = find_homes(&histories, entry, earlier);
+        homes.push(found.map_err(|why| anyhow!("{why:#} ({}, for {:?})", entry.who, entry.query))?);
     }
     if let Some(complaint) = record.complaints.first() {
         bail!("{complaint}");
     }
-    let mut tally = record.tally.clone();
-    recovery.judge(&model, &mut tally)?;
+    recovery.judge(&histories[0].model, &mut tally)?;
     Ok(tally)
 }
 
-fn judge_state(model: &Model, query: &Query, demand: Demand, page: &Page) -> anyhow::Result<()> {
+/// The positions of the histories in which `entry` is right, among the `earlier` ones if it continues another.
+fn find_homes(
+    histories: &[Replayed],
+    entry: &Entry,
+    earlier: Option<&[usize]>,
+) -> anyhow::Result<Vec<usize>> {
+    let (mut homes, mut faults, mut is_right_elsewhere) = (Vec::new(), Vec::new(), false);
+    let mut is_excused = false;
+    for (position, history) in histories.iter().enumerate() {
+        let is_possible = earlier.is_none_or(|it| it.contains(&position));
+        match (judge_answer(history, entry), is_possible) {
+            (Ok(()), true) => homes.push(position),
+            (Ok(()), false) if history.has_unaware_caches(entry.at) => is_excused = true,
+            (Ok(()), false) => is_right_elsewhere = true,
+            (Err(fault), true) => faults.push(format!("{fault:#}")),
+            (Err(_), false) => {}
+        }
+    }
+    faults.dedup();
+    let faults = faults.join("; or in another history, ");
+    match (homes.is_empty(), is_right_elsewhere) {
+        (false, _) => Ok(homes),
+        (true, _) if is_excused => Ok(Vec::from_iter(0..histories.len())),
+        (true, true) => {
+            bail!("crossed histories: it continues an answer from another, where it is {faults}")
+        }
+        (true, false) => bail!(faults),
+    }
+}
+
+fn judge_answer(history: &Replayed, entry: &Entry) -> anyhow::Result<()> {
+    let (model, ledger, query) = (&history.model, history.ledger(), &entry.query);
+    // A lease's end is no write, and may come at any time.
+    let was_sent = |revision| {
+        ledger
+            .writes
+            .get(&revision)
+            .is_none_or(|&it| it < entry.sent)
+    };
+    let was_redefined = |after| model.next_redefinition(query, after).is_some_and(was_sent);
+    match &entry.answer {
+        Answer::State(demand, page) => judge_state(history, query, *demand, page),
+        Answer::Changes {
+            after,
+            source,
+            messages,
+        } => judge_resume(model, query, *after, *source, messages)
+            .and_then(|()| judge_changes(model, query, *after, messages)),
+        Answer::Refused(after, _) | Answer::RefusedList(after) if was_redefined(*after) => Ok(()),
+        Answer::Refused(after, source) => judge_refusal(model, query, *after, *source),
+        Answer::RefusedList(revision) => {
+            bail!(
+                "needless relist: \"too old\" for a list at {revision}, though all history is kept"
+            )
+        }
+        Answer::Unreadable {
+            since,
+            key,
+            may_be_compacted,
+        } => judge_failure(model, query, *since, key, *may_be_compacted),
+        Answer::Healed { since, key } => judge_healing(model, *since, key, was_sent),
+    }
+}
+
+fn judge_state(
+    history: &Replayed,
+    query: &Query,
+    demand: Demand,
+    page: &Page,
+) -> anyhow::Result<()> {
+    let model = &history.model;
     let Page {
         revision,
         ref items,
@@ -47,6 +113,7 @@ fn judge_state(model: &Model, query: &Query, demand: Demand, page: &Page) -> any
         total,
     } = *page;
     match demand {
+        Demand::Fresh(start) => history.require_fresh(start, revision)?,
         Demand::AtLeast(floor) => ensure!(
             revision >= floor,
             "stale answer: at {revision}, after {floor} was seen"
@@ -57,8 +124,8 @@ fn judge_state(model: &Model, query: &Query, demand: Demand, page: &Page) -> any
         ),
     }
     ensure!(
-        revision <= model.head,
-        "lost write: revision {revision} was served, and the store ends at {}",
+        model.has(revision),
+        "lost write: revision {revision} was served, and is not in the store, which ends at {}",
         model.head
     );
     let expected = model.state(query, revision);
@@ -147,13 +214,11 @@ fn judge_failure(
 /// While a value stays bad, a list fails too. The reverse is not demanded: a cache may lag.
 fn judge_healing(
     model: &Model,
-    ledger: &Ledger,
     since: Revision,
     key: &str,
-    sent: usize,
+    was_sent: impl Fn(Revision) -> bool,
 ) -> anyhow::Result<()> {
-    // Nearly every key heals in the end. A lease's end is no write, and may come at any time.
-    let was_sent = |revision| ledger.writes.get(&revision).is_none_or(|&it| it < sent);
+    // Nearly every key heals in the end.
     ensure!(
         model.healings(key, since).any(was_sent),
         "needless relist: since {since}, no bad value of {key} had been mended or deleted"
@@ -169,7 +234,19 @@ fn judge_changes(
 ) -> anyhow::Result<()> {
     let mut expected = model.changes(query, after).peekable();
     let mut position = after;
+    let redefined = model
+        .next_redefinition(query, after)
+        .unwrap_or(Revision::MAX);
     for message in messages {
+        let reached = match message {
+            Message::Change(change) => change.item.revision,
+            Message::Mark(revision) => *revision,
+            Message::Boundary => position,
+        };
+        ensure!(
+            reached < redefined,
+            "crossed definitions: a watch from {after} reached {reached}, though its selection was redefined at {redefined}"
+        );
         match message {
             Message::Change(got) => {
                 let mut due = expected.next();
@@ -184,7 +261,7 @@ fn judge_changes(
             }
             Message::Mark(revision) => {
                 ensure!(
-                    (position..=model.head).contains(revision),
+                    position <= *revision && model.has(*revision),
                     "wrong progress: {revision} after {position}"
                 );
                 position = *revision;

@@ -1,6 +1,7 @@
 //! What the clients asked and what they got, in the order in which it happened.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -14,19 +15,36 @@ pub struct Log(Arc<Mutex<Record>>);
 #[derive(Default)]
 pub struct Record {
     pub(super) writes: Vec<Write>,
-    /// Each with who got it, from whom and when.
-    pub(super) answers: Vec<(String, Query, Answer)>,
+    pub(super) answers: Vec<Entry>,
     /// Answers that are wrong whatever the history is.
     pub(super) complaints: Vec<String>,
     pub(super) standings: Vec<Standing>,
     pub(super) tally: Tally,
     /// Any revision that a client has been shown is one that the store has reached.
     highest_seen: Revision,
+    /// Whether there may be several histories, so that a revision of one proves nothing of another.
+    may_fork: bool,
+    /// Whether the operator has begun to replace a history.
+    has_forked: bool,
+    /// A cache that has confirmed a write which the store has since lost.
+    betrayed_cache: Option<Host>,
     is_healed: bool,
     /// The first acknowledged write that was sent after the faults.
     pub(super) fresh_revision: Option<Revision>,
     /// Nothing is judged from here on, since the ledger need not cover it.
     is_closed: bool,
+}
+
+pub(super) struct Entry {
+    /// Who got it, from whom and when.
+    pub who: String,
+    pub at: Duration,
+    pub query: Query,
+    pub answer: Answer,
+    /// How many writes had been sent by then.
+    pub sent: usize,
+    /// The position of the answer that this one continues, and so must share a history with.
+    pub follows: Option<usize>,
 }
 
 pub(super) enum Answer {
@@ -38,6 +56,8 @@ pub(super) enum Answer {
     },
     /// A watch from this revision was "too old", although all history is kept.
     Refused(Revision, Source),
+    /// The same for a list at this revision, or one of its later pages.
+    RefusedList(Revision),
     /// A read of this revision or a later one failed because of the value at this key.
     Unreadable {
         since: Revision,
@@ -48,8 +68,6 @@ pub(super) enum Answer {
     Healed {
         since: Revision,
         key: String,
-        /// How many writes had been sent by then.
-        sent: usize,
     },
 }
 
@@ -66,8 +84,20 @@ pub enum Source {
 /// The revision that a read has a right to.
 #[derive(Clone, Copy, Debug)]
 pub enum Demand {
+    /// A consistent read.
+    Fresh(Start),
     AtLeast(Revision),
     Exactly(Revision),
+}
+
+impl Demand {
+    /// No right answer is at an earlier revision.
+    pub fn lowest(self) -> Revision {
+        match self {
+            Self::Fresh(start) => start.floor,
+            Self::AtLeast(revision) | Self::Exactly(revision) => revision,
+        }
+    }
 }
 
 /// All of a state, or its first items.
@@ -109,10 +139,11 @@ pub(super) struct Standing {
 }
 
 /// The moment before a request is sent.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Start {
     /// A consistent answer is at this revision or later.
     pub floor: Revision,
+    pub(super) at: Duration,
     is_after_faults: bool,
 }
 
@@ -121,8 +152,8 @@ pub struct Start {
 pub struct Client {
     log: Log,
     number: usize,
-    /// Its open watch, as a position in `answers`.
-    watch: usize,
+    /// Its latest page or watch, as a position in `answers`.
+    latest: Option<usize>,
     pub server: Host,
 }
 
@@ -147,13 +178,37 @@ impl Log {
         Client {
             log: self.clone(),
             number,
-            watch: 0,
+            latest: None,
             server: 0,
         }
     }
 }
 
 impl Record {
+    /// Call before any client starts, if the run may have several histories.
+    pub fn allow_forks(&mut self) {
+        self.may_fork = true;
+    }
+
+    /// From here on, clients may hold revisions that their server's history lacks.
+    pub fn fork(&mut self) {
+        self.has_forked = true;
+    }
+
+    /// This cache must confirm nothing more, since the store lacks a write that it has confirmed.
+    pub fn betray(&mut self, cache: Option<Host>) {
+        self.betrayed_cache = cache;
+    }
+
+    /// Call when all clients have been stopped. Nobody waits for them to be fresh.
+    pub fn forget_clients(&mut self) {
+        self.standings.clear();
+    }
+
+    pub fn count(&mut self, what: Count) {
+        self.tally.count(what);
+    }
+
     pub fn heal(&mut self) {
         self.is_healed = true;
     }
@@ -205,9 +260,23 @@ impl Client {
     pub fn start(&self) -> Start {
         let record = self.log.lock();
         Start {
-            floor: record.highest_seen,
+            floor: if record.may_fork {
+                0
+            } else {
+                record.highest_seen
+            },
+            at: now(),
             is_after_faults: record.is_healed,
         }
+    }
+
+    /// A revision that the store has reached lately, in some history.
+    pub fn highest_seen(&self) -> Revision {
+        self.log.lock().highest_seen
+    }
+
+    pub fn has_forked(&self) -> bool {
+        self.log.lock().has_forked
     }
 
     pub fn faults_have_ended(&self) -> bool {
@@ -240,6 +309,10 @@ impl Client {
         tracing::trace!(number, revision, server = self.server, "acknowledged");
         self.note(|record| {
             record.writes[number].acknowledged = Some((revision, succeeded));
+            record.writes[number].acknowledged_at = now();
+            if record.may_fork {
+                record.highest_seen = revision;
+            }
             record.see(revision);
             if start.is_after_faults {
                 record.fresh_revision.get_or_insert(revision);
@@ -250,10 +323,22 @@ impl Client {
 
     /// A write was acknowledged, or a consistent read completed.
     pub fn succeed(&self, start: Start) {
+        if self.log.lock().betrayed_cache == Some(self.server) {
+            self.complain(
+                "lost write: a cache goes on with a store that lacks a write which it confirmed"
+                    .to_owned(),
+            );
+        }
         self.note(|record| record.standings[self.number].has_succeeded |= start.is_after_faults);
     }
 
-    pub fn state(&self, query: &Query, demand: Demand, page: Page) {
+    /// Notes a whole state, or its first page.
+    pub fn state(&mut self, query: &Query, demand: Demand, page: Page) {
+        self.latest = None;
+        self.later_page(query, demand, page);
+    }
+
+    pub fn later_page(&mut self, query: &Query, demand: Demand, page: Page) {
         tracing::trace!(
             client = self.number,
             server = self.server,
@@ -261,14 +346,13 @@ impl Client {
             page.revision,
             "read"
         );
-        self.note(|record| {
-            record.see(page.revision);
-            record.answers.push((
-                record.describe(self),
-                query.clone(),
-                Answer::State(demand, page),
-            ));
-        });
+        self.note(|record| record.see(page.revision));
+        self.latest = self.note_answer(query, Answer::State(demand, page), self.latest);
+    }
+
+    /// Its next watch goes on from the state that `lister` got last.
+    pub fn take_state_of(&mut self, lister: &Self) {
+        self.latest = lister.latest;
     }
 
     /// Call before each connection that may be a slow one.
@@ -290,54 +374,55 @@ impl Client {
             after,
             "watching"
         );
-        self.watch = self.log.lock().answers.len();
-        self.note(|record| {
-            let answer = Answer::Changes {
-                after,
-                source,
-                messages: Vec::new(),
-            };
-            record
-                .answers
-                .push((record.describe(self), query.clone(), answer));
-        });
+        let answer = Answer::Changes {
+            after,
+            source,
+            messages: Vec::new(),
+        };
+        self.latest = self.note_answer(query, answer, self.latest);
     }
 
     pub fn refused(&self, query: &Query, after: Revision, source: Source) {
-        self.note(|record| {
-            let answer = Answer::Refused(after, source);
-            record
-                .answers
-                .push((record.describe(self), query.clone(), answer));
-        });
+        self.note_answer(query, Answer::Refused(after, source), None);
+    }
+
+    pub fn refused_list(&self, query: &Query, revision: Revision) {
+        self.note_answer(query, Answer::RefusedList(revision), None);
     }
 
     pub fn failed(&self, query: &Query, since: Revision, key: &str, may_be_compacted: bool) {
-        self.note_answer(query, |_| Answer::Unreadable {
+        let answer = Answer::Unreadable {
             since,
             key: key.to_owned(),
             may_be_compacted,
-        });
+        };
+        self.note_answer(query, answer, None);
     }
 
     pub fn healed(&self, query: &Query, since: Revision, key: &str) {
-        self.note_answer(query, |record| Answer::Healed {
-            since,
-            key: key.to_owned(),
-            sent: record.writes.len(),
-        });
+        let key = key.to_owned();
+        self.note_answer(query, Answer::Healed { since, key }, None);
     }
 
-    fn note_answer(&self, query: &Query, answer: impl FnOnce(&Record) -> Answer) {
+    /// Returns its position, unless the log is closed.
+    fn note_answer(&self, query: &Query, answer: Answer, follows: Option<usize>) -> Option<usize> {
+        let mut position = None;
         self.note(|record| {
-            let answer = answer(record);
-            record
-                .answers
-                .push((record.describe(self), query.clone(), answer));
+            position = Some(record.answers.len());
+            record.answers.push(Entry {
+                who: record.describe(self),
+                at: now(),
+                query: query.clone(),
+                answer,
+                sent: record.writes.len(),
+                follows,
+            });
         });
+        position
     }
 
     pub fn receive(&self, message: Message) {
+        tracing::trace!(client = self.number, "received {message:?}");
         self.note(|record| {
             if let Message::Change(Change {
                 item: Item { revision, .. },
@@ -356,7 +441,8 @@ impl Client {
                     Message::Boundary => 0,
                 };
             }
-            if let (_, _, Answer::Changes { messages, .. }) = &mut record.answers[self.watch] {
+            let watch = self.latest.expect("it has begun a watch");
+            if let Answer::Changes { messages, .. } = &mut record.answers[watch].answer {
                 messages.push(message);
             }
         });

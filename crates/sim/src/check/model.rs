@@ -1,8 +1,12 @@
 //! The store's true history, worked out from the writes alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::ensure;
+
+use super::Definitions;
 
 pub type Revision = i64;
 
@@ -27,11 +31,18 @@ pub enum Flaw {
 
 /// The node and the app of a key that has only ever been damaged.
 const NONE: u8 = u8::MAX;
+/// A longer run of revisions with no write in them is a skip, as after a restore.
+pub const LEAST_SKIP: Revision = 1000;
 
 #[derive(Clone, Debug)]
 pub enum Operation {
     Put(String, Object),
-    Delete { start: String, end: String },
+    Delete {
+        start: String,
+        end: String,
+    },
+    /// What the record of collections says, which the same write puts.
+    Define(Definitions),
 }
 
 /// One transaction.
@@ -44,9 +55,11 @@ pub struct Write {
     pub floor: Revision,
     /// Its revision, and whether the guard held.
     pub acknowledged: Option<(Revision, bool)>,
+    pub acknowledged_at: Duration,
 }
 
-/// What the store says at the end.
+/// What the store says at the end of a history.
+#[derive(Default)]
 pub struct Ledger {
     /// The revision of the empty store.
     pub first_revision: Revision,
@@ -64,7 +77,7 @@ pub enum Protocol {
 }
 
 /// Which objects a read is about.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Query {
     pub protocol: Protocol,
     pub start: String,
@@ -122,26 +135,35 @@ pub struct Model {
     events: Vec<Event>,
     /// Positions in `events`.
     by_key: BTreeMap<String, Vec<usize>>,
+    /// The revisions that this history has never had.
+    skips: Vec<Range<Revision>>,
+    /// Each change, with its revision.
+    definitions: Vec<(Revision, Definitions)>,
 }
 
 impl Model {
-    /// Fails if the ledger contradicts what the writers were told.
-    pub fn replay(writes: &[Write], ledger: &Ledger) -> anyhow::Result<Self> {
-        for (number, write) in writes.iter().enumerate() {
-            if let Some((revision, _)) = write.acknowledged {
-                let kept = ledger.writes.get(&revision);
-                ensure!(
-                    kept == Some(&number),
-                    "lost write: {number} was acknowledged at revision {revision}, where the store has {kept:?}"
-                );
-            }
-        }
+    /// Fails if the ledger contradicts itself, or what its writers were told.
+    pub fn replay(writes: &[Write], ledger: &Ledger, may_skip: bool) -> anyhow::Result<Self> {
         let mut model = Self {
             head: ledger.first_revision,
             events: Vec::new(),
             by_key: BTreeMap::new(),
+            skips: Vec::new(),
+            definitions: Vec::new(),
         };
-        for revision in ledger.first_revision + 1..=ledger.revision {
+        while model.head < ledger.revision {
+            let revision = model.head + 1;
+            let next_write = ledger.writes.range(revision..).next().map(|it| it.0);
+            let entries = next_write
+                .into_iter()
+                .chain(ledger.advances.range(revision..).next());
+            let next_entry = entries.min().map_or(ledger.revision + 1, |it| *it);
+            if may_skip && next_entry - revision > LEAST_SKIP {
+                // A skip ends with two revisions that change nothing.
+                model.skips.push(revision..next_entry - 2);
+                model.head = next_entry - 1;
+                continue;
+            }
             if ledger.advances.contains(&revision) {
                 model.head += 1;
                 continue;
@@ -158,6 +180,11 @@ impl Model {
                 revision > write.floor,
                 "lost write: {number} got revision {revision}, though a client had seen {} before it was sent",
                 write.floor
+            );
+            ensure!(
+                write.acknowledged.is_none_or(|told| told.0 == revision),
+                "repeated write: {number} was acknowledged as {:?}, and is also at revision {revision}",
+                write.acknowledged
             );
             let succeeded = model.apply(write);
             ensure!(
@@ -208,6 +235,7 @@ impl Model {
                         }),
                     );
                 }
+                Operation::Define(definitions) => self.definitions.push((head, *definitions)),
                 Operation::Delete { start, end } => {
                     let keys: Vec<_> = self
                         .by_key
@@ -256,8 +284,33 @@ impl Model {
         self.events[*positions[..count].last()?].after
     }
 
+    /// Whether `revision` names one of its states.
+    pub fn has(&self, revision: Revision) -> bool {
+        revision <= self.head && !self.skips.iter().any(|it| it.contains(&revision))
+    }
+
+    /// Whether a client with `query` as of `revision` has to list again before it can reach `later`.
+    pub fn needs_relist(&self, query: &Query, revision: Revision, later: Revision) -> bool {
+        let is_before_skip = self.skips.last().is_some_and(|it| revision < it.end);
+        is_before_skip || (self.next_redefinition(query, revision)).is_some_and(|it| it <= later)
+    }
+
+    /// What `query` stands for under the definitions at `revision`.
+    fn meaning(&self, query: &Query, revision: Revision) -> Query {
+        let latest = self.definitions.iter().rfind(|it| it.0 <= revision);
+        latest.map_or_else(|| query.clone(), |it| it.1.meaning(query))
+    }
+
+    /// The first revision after `after` that changes what `query` stands for.
+    pub fn next_redefinition(&self, query: &Query, after: Revision) -> Option<Revision> {
+        let before = self.meaning(query, after);
+        let differs = |it: &&(_, Definitions)| it.0 > after && it.1.meaning(query) != before;
+        self.definitions.iter().find(differs).map(|it| it.0)
+    }
+
     /// What `query` selects at `revision`, in order of key.
     pub fn state(&self, query: &Query, revision: Revision) -> Vec<Item> {
+        let query = self.meaning(query, revision);
         let keys = self
             .by_key
             .range(query.start.clone()..query.end.clone())
@@ -304,7 +357,8 @@ impl Model {
     /// What a watch of `query` from `after` must deliver, in order.
     pub fn changes(&self, query: &Query, after: Revision) -> impl Iterator<Item = Change> {
         let first = self.events.partition_point(|event| event.revision <= after);
-        self.events[first..].iter().filter_map(|event| {
+        let query = self.meaning(query, after);
+        self.events[first..].iter().filter_map(move |event| {
             let [before, after] =
                 [event.before, event.after].map(|version| query.item(&event.key, version?));
             let (kind, item) = match (before.clone(), after) {

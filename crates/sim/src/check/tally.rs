@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Count {
     AcknowledgedWrites,
     UnansweredWrites,
@@ -20,11 +20,21 @@ pub enum Count {
     TooOld,
     AddedMembers,
     LeaseGrants,
-    /// Too rare to be expected of ordinary seeds.
+    /// This and all that follow are not expected of ordinary seeds.
     HeldBackByWindow,
+    Redefinitions,
+    Restores,
+    RestoresWithoutBump,
+    Acceptances,
+    Overrules,
+    KeptOverrules,
+    DiscardedOverrules,
+    OldDisks,
+    /// Confirmed, and then given up by the operator.
+    WritesGivenUp,
 }
 
-const ALL: [Count; 17] = [
+const ALL: [Count; 26] = [
     Count::AcknowledgedWrites,
     Count::UnansweredWrites,
     Count::Gets,
@@ -42,6 +52,15 @@ const ALL: [Count; 17] = [
     Count::AddedMembers,
     Count::LeaseGrants,
     Count::HeldBackByWindow,
+    Count::Redefinitions,
+    Count::Restores,
+    Count::RestoresWithoutBump,
+    Count::Acceptances,
+    Count::Overrules,
+    Count::KeptOverrules,
+    Count::DiscardedOverrules,
+    Count::OldDisks,
+    Count::WritesGivenUp,
 ];
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -59,11 +78,16 @@ impl Tally {
             .for_each(|(sum, count)| *sum += count);
     }
 
-    pub fn never_seen(&self) -> Vec<Count> {
-        ALL.into_iter()
-            .filter(|&what| self.0[what as usize] == 0 && !matches!(what, Count::HeldBackByWindow))
-            .collect()
+    /// Those of `expected` that have not happened.
+    pub fn never_seen(&self, expected: &[Count]) -> Vec<Count> {
+        let is_missing = |what: &Count| self.0[*what as usize] == 0;
+        expected.iter().copied().filter(is_missing).collect()
     }
+}
+
+impl Count {
+    /// What a few hundred ordinary seeds must all reach.
+    pub const ORDINARY: &[Self] = ALL.split_at(Self::HeldBackByWindow as usize).0;
 }
 
 impl fmt::Display for Tally {

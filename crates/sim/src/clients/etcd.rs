@@ -17,6 +17,7 @@ impl From<Status> for Setback {
         let is_from_transport = std::error::Error::source(&status).is_some();
         match status.code() {
             Code::OutOfRange if status.message().ends_with("has been compacted") => Self::TooOld,
+            Code::OutOfRange if status.message().ends_with("a future revision") => Self::TooNew,
             Code::NotFound if status.message().ends_with("lease not found") => Self::Retry,
             Code::Unavailable | Code::ResourceExhausted => Self::Retry,
             _ if is_from_transport => Self::Retry,
@@ -43,7 +44,7 @@ impl Actor {
                 ..range_of(&query)
             };
             let start = self.log.start();
-            let mut demand = Demand::AtLeast(start.floor);
+            let mut demand = Demand::Fresh(start);
             match self.random.random_range(0..8) {
                 _ if !self.scenario.has_unproven_reads() => {}
                 0 => (request.serializable, demand) = (true, Self::ANY),

@@ -48,7 +48,7 @@ impl Actor {
             })
             .collect();
         loop {
-            self.choose_server(self.scenario.etcd_servers());
+            self.choose_server(self.scenario.watched_etcd_servers());
             let setback = self.follow_etcd(&mut watches).await.err();
             self.suffer(&setback.unwrap_or(Setback::Retry)).await;
         }
@@ -66,10 +66,13 @@ impl Actor {
             let position = match watch.position {
                 Some(position) => position,
                 None => {
-                    let demand = Demand::AtLeast(self.log.start().floor);
+                    let demand = Demand::Fresh(self.log.start());
                     let mut client = self.kv_client();
-                    self.range(&mut client, &watch.query, range_of(&watch.query), demand)
-                        .await?
+                    let listing =
+                        self.range(&mut client, &watch.query, range_of(&watch.query), demand);
+                    let revision = listing.await?;
+                    watch.log.take_state_of(&self.log);
+                    revision
                 }
             };
             watch.log.server = self.log.server;

@@ -34,9 +34,7 @@ impl Actor {
             let start = self.log.start();
             let recent = self.recent_revision();
             let (version, demand) = match self.random.random_range(0..10) {
-                _ if !self.scenario.has_unproven_reads() => {
-                    (String::new(), Demand::AtLeast(start.floor))
-                }
+                _ if !self.scenario.has_unproven_reads() => (String::new(), Demand::Fresh(start)),
                 0 => ("&resourceVersion=0".to_owned(), Self::ANY),
                 1 => (
                     format!("&resourceVersion={recent}&resourceVersionMatch=NotOlderThan"),
@@ -46,7 +44,7 @@ impl Actor {
                     format!("&resourceVersion={recent}&resourceVersionMatch=Exact"),
                     Demand::Exactly(recent),
                 ),
-                _ => (String::new(), Demand::AtLeast(start.floor)),
+                _ => (String::new(), Demand::Fresh(start)),
             };
             let mut query = Query::prefix(Protocol::Http, PODS);
             let outcome = if version.is_empty() && self.random.random_bool(0.4) {
@@ -57,7 +55,7 @@ impl Actor {
                 self.list(&selection, &version, demand).await.map(drop)
             };
             if let Err(Setback::Unreadable(key)) = &outcome {
-                let (Demand::AtLeast(since) | Demand::Exactly(since)) = demand;
+                let since = demand.lowest();
                 self.log
                     .failed(&query, since, key, self.scenario.compacts());
             }
@@ -65,6 +63,26 @@ impl Actor {
             match outcome {
                 Ok(()) if version.is_empty() => self.log.succeed(start),
                 Ok(()) => {}
+                Err(setback) => self.suffer(&setback).await,
+            }
+        }
+    }
+
+    /// Lists, and lists again at that revision. A cache that still doubts revisions refuses the second.
+    pub(super) async fn read_twice(mut self, cache: Host) {
+        loop {
+            self.rest(100..800).await;
+            let (start, selection) = (self.log.start(), self.selection());
+            let reading = async {
+                self.log.server = cache;
+                let revision = self.list(&selection, "", Demand::Fresh(start)).await?;
+                self.log.server = cache;
+                let exact = format!("&resourceVersion={revision}&resourceVersionMatch=Exact");
+                self.list(&selection, &exact, Demand::Exactly(revision))
+                    .await
+            };
+            match reading.await {
+                Ok(_) => self.log.succeed(start),
                 Err(setback) => self.suffer(&setback).await,
             }
         }
@@ -172,17 +190,28 @@ impl Actor {
         }
         let (mut query, mut from) = (selection.query.clone(), version.to_owned());
         loop {
-            let (page, token) = patiently(self.page(&format!("{target}{from}"))).await?;
+            let (page, token) = match (
+                patiently(self.page(&format!("{target}{from}"))).await,
+                demand,
+            ) {
+                // Whether that is needless depends on the definitions since that revision.
+                (Err(Setback::TooOld), Demand::Exactly(revision)) if !self.may_be_forgotten() => {
+                    self.log.refused_list(&query, revision);
+                    return Err(Setback::Retry);
+                }
+                (outcome, _) => outcome?,
+            };
             let (revision, rest) = (
                 page.revision,
                 page.items.last().map(|last| query.after(last)),
             );
-            self.log.state(&query, demand, page);
-            self.log.count(if from == version {
-                Count::Lists
+            if from == version {
+                self.log.state(&query, demand, page);
+                self.log.count(Count::Lists);
             } else {
-                Count::LaterPages
-            });
+                self.log.later_page(&query, demand, page);
+                self.log.count(Count::LaterPages);
+            }
             let Some(token) = token else {
                 return Ok(revision);
             };
@@ -242,6 +271,9 @@ impl Actor {
                 self.log.count(Count::Refusals);
                 Setback::Retry
             }
+            Some(504) if status["details"]["causes"][0]["reason"] == "ResourceVersionTooLarge" => {
+                Setback::TooNew
+            }
             Some(500) if let Some(key) = named_key(status) => Setback::Unreadable(key.to_owned()),
             _ => Setback::Unexpected(status.to_string()),
         }
@@ -262,9 +294,10 @@ impl Actor {
                         self.log.healed(&selection.query, since, key);
                     }
                 }
+                position.take_if(|_| matches!(setback, Setback::TooNew));
                 match position.take_if(|_| matches!(setback, Setback::TooOld)) {
                     // Whether this relist is needless depends on what that revision holds.
-                    Some(Position { revision, source }) if self.scenario.forgetting.is_none() => {
+                    Some(Position { revision, source }) if !self.may_be_forgotten() => {
                         self.log.refused(&selection.query, revision, source);
                         self.suffer(&Setback::Retry).await;
                     }
@@ -285,9 +318,7 @@ impl Actor {
         let Selection { query, target } = selection;
         if position.is_none() && self.random.random_bool(0.3) {
             let start = self.log.start();
-            let revision = self
-                .list(selection, "", Demand::AtLeast(start.floor))
-                .await?;
+            let revision = self.list(selection, "", Demand::Fresh(start)).await?;
             let source = Source::State;
             *position = Some(Position { revision, source });
             self.choose_server(self.scenario.caches.clone());
@@ -318,16 +349,17 @@ impl Actor {
         let position = position.insert(from);
         self.note_position(query, from);
         // Not even when compaction makes the cache fill again, since another may have kept up.
-        let may_be_overtaken = self
-            .scenario
-            .forgetting
-            .is_some_and(|limits| limits.trims_window());
+        let may_be_overtaken = (self.scenario.forgetting).is_some_and(|limits| limits.trims_window())
+            // A cache that has lost touch with etcd, and can no longer compare, cannot rule out a restore.
+            || self.scenario.emphasis.is_on_etcd() && self.scenario.compacts();
         let mut has_had_news = false;
         loop {
             let message = match self.next_message(&mut lines).await {
                 Ok(Some(message)) => message,
                 Ok(None) => break,
-                Err(Setback::TooOld) if has_begun && !may_be_overtaken => {
+                Err(Setback::TooOld)
+                    if has_begun && !may_be_overtaken && !self.log.has_forked() =>
+                {
                     self.log.complain(
                         "needless relist: a watch under way was not sent elsewhere".to_owned(),
                     );
@@ -387,7 +419,7 @@ impl Actor {
              &resourceVersionMatch=NotOlderThan&resourceVersion={}",
             pick(&mut self.random, &versions)
         );
-        let demand = Demand::AtLeast(self.log.start().floor);
+        let demand = Demand::Fresh(self.log.start());
         let mut lines = self.open(&target, is_slow).await?;
         let mut page = Page::default();
         while let Some(mut event) = self.next_event(&mut lines).await? {

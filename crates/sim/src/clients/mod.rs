@@ -1,5 +1,6 @@
 //! The clients. They retry promptly, and note everything in the log.
 
+mod definer;
 mod etcd;
 mod etcd_watcher;
 mod http;
@@ -33,11 +34,11 @@ const SLOW_WINDOW_BYTES: u32 = 8 << 10;
 
 const PODS: &str = "/registry/pods/";
 /// Seldom written.
-const CONFIG_MAPS: &str = "/registry/configmaps/";
+pub const CONFIG_MAPS: &str = "/registry/configmaps/";
 /// Not cached, so only progress notifications move a cache past a write here.
-const OUTSIDE: &str = "/outside/";
+pub const OUTSIDE: &str = "/outside/";
 const NAMESPACES: u32 = 2;
-const NODES: u8 = 3;
+pub const NODES: u8 = 3;
 const APPS: u8 = 2;
 
 /// What all clients share.
@@ -62,6 +63,8 @@ enum Setback {
     Retry,
     /// Start over from a fresh state.
     TooOld,
+    /// The server has not reached that revision. Start over from a fresh state.
+    TooNew,
     /// The value at this key cannot be served. Start over from a fresh state.
     Unreadable(String),
     /// A watch has met such a value, and is told that it has since been mended or deleted.
@@ -92,6 +95,9 @@ pub async fn run(stage: Stage, seed: u64) {
     if scenario.membership != Membership::Fixed {
         tokio::spawn(actor("operator").operate());
     }
+    if scenario.emphasis == Emphasis::Definitions {
+        tokio::spawn(actor("definer").define());
+    }
     if scenario.has_lease {
         tokio::spawn(actor("lease holder").hold_lease());
     }
@@ -101,6 +107,13 @@ pub async fn run(stage: Stage, seed: u64) {
     }
     for cache in scenario.caches.clone() {
         tokio::spawn(actor("HTTP reader").read_http(cache));
+    }
+    for cache in scenario
+        .caches
+        .clone()
+        .filter(|_| scenario.emphasis.forks())
+    {
+        tokio::spawn(actor("second reader").read_twice(cache));
     }
     if !scenario.has_unproven_reads() {
         return;
@@ -162,17 +175,26 @@ impl Actor {
     /// A revision that the store has reached, not long ago.
     fn recent_revision(&mut self) -> Revision {
         let distance = spread(&mut self.random, 1..256).as_millis() as Revision - 1;
-        (self.log.start().floor - distance).max(self.scenario.first_revision)
+        (self.log.highest_seen() - distance).max(self.scenario.first_revision)
     }
 
     /// What a read may demand that does not ask to be consistent.
     const ANY: Demand = Demand::AtLeast(1);
 
+    /// Whether a server may lack the past of a revision that a client has got.
+    fn may_be_forgotten(&self) -> bool {
+        self.scenario.forgetting.is_some() || self.log.has_forked()
+    }
+
     /// Notes a setback, and waits as long as a prompt client does.
     async fn suffer(&mut self, setback: &Setback) {
         match setback {
             Setback::Retry | Setback::Unreadable(_) | Setback::Healed(_) => {}
-            Setback::TooOld if self.scenario.forgetting.is_some() => self.log.count(Count::TooOld),
+            Setback::TooOld if self.may_be_forgotten() => self.log.count(Count::TooOld),
+            Setback::TooNew if self.log.has_forked() => {}
+            Setback::TooNew => self
+                .log
+                .complain("unexpected answer: a revision that was seen is too new".to_owned()),
             Setback::TooOld => self
                 .log
                 .complain("needless relist: \"too old\", though all history is kept".to_owned()),

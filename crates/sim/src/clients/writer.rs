@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::lease::LEASE;
 use super::{APPS, Actor, CONFIG_MAPS, NODES, OUTSIDE, PODS, Setback, Stage, patiently};
 use crate::check::{Count, Flaw, Ledger, Object, Operation, Protocol, Query, Revision, Write};
-use crate::ledger::{ADVANCES, LEDGER, put};
+use crate::ledger::{self, LEDGER, put};
 use crate::network::url;
 use crate::process::now;
 use crate::scenario::{Emphasis, pick};
@@ -37,9 +37,9 @@ const TOO_DEEP: usize = 1001;
 
 /// A transaction, as the checker and as the store are told it.
 #[derive(Default)]
-struct Draft {
-    write: Write,
-    requests: Vec<RequestOp>,
+pub(super) struct Draft {
+    pub write: Write,
+    pub requests: Vec<RequestOp>,
 }
 
 impl Actor {
@@ -73,7 +73,7 @@ impl Actor {
         }
     }
 
-    async fn send(
+    pub(super) async fn send(
         &mut self,
         client: &mut KvClient<tonic::transport::Channel>,
         Draft {
@@ -197,6 +197,9 @@ impl Actor {
             // So a shard holds what a label selects, and objects move between shards.
             object["metadata"]["uid"] = format!("a{app}").into();
         }
+        if self.scenario.emphasis == Emphasis::Definitions {
+            object["spec"]["nextNode"] = format!("n{}", (node + 1) % NODES).into();
+        }
         if self.scenario.emphasis == Emphasis::BadValues {
             // Long enough to be packed, so that it travels with an outline.
             object["notes"] = format!("{:x} and so on; ", self.random.random::<u128>())
@@ -283,19 +286,7 @@ pub async fn read_ledger(
             Err(_) => sleep(Duration::from_millis(100)).await,
         }
     };
-    let number = |key: &[u8]| str::from_utf8(&key[LEDGER.len()..]).ok()?.parse().ok();
-    let (advances, writes): (Vec<_>, Vec<_>) =
-        (response.kvs.iter()).partition(|kv| kv.key.starts_with(ADVANCES.as_bytes()));
-    let writes = writes.iter().map(|kv| {
-        (
-            kv.mod_revision,
-            number(&kv.key).expect("a writer made the key"),
-        )
-    });
-    Ledger {
-        first_revision: scenario.first_revision,
-        revision: response.header.unwrap_or_default().revision,
-        writes: writes.collect(),
-        advances: advances.iter().map(|kv| kv.mod_revision).collect(),
-    }
+    let keys = response.kvs.iter().map(|kv| (&kv.key[..], kv.mod_revision));
+    let revision = response.header.unwrap_or_default().revision;
+    ledger::among(keys, scenario.first_revision, revision)
 }
