@@ -204,6 +204,10 @@ impl Mirror {
                     }
                     Err(refusal) => return Ok(Err(refusal)),
                 };
+                // Only the feed shows a change of the collections, so no reader may get ahead of it.
+                if lease.is_ahead_of(&self.history().view()) {
+                    self.own_view(Wants::Window, Age::Fresh).await?;
+                }
                 let window = self.history().view();
                 // The history may have been replaced meanwhile.
                 let is_usable = |view: &Arc<View>| {

@@ -186,6 +186,12 @@ impl Membership {
 }
 
 impl Lease {
+    /// Whether the slice was cut at a revision that `window` has yet to reach.
+    pub fn is_ahead_of(&self, window: &View) -> bool {
+        (self.contents.as_ref())
+            .is_some_and(|it| it.history.lock().draft().revision() > window.revision())
+    }
+
     /// Whether the feed brings the slice's events to any window that was loaded before this call.
     pub fn is_followed(&self) -> bool {
         (self.membership.as_ref()).is_none_or(|membership| !membership.is_lost.load(SeqCst))
