@@ -61,7 +61,7 @@ impl<'a> Replayed<'a> {
     }
 
     /// Whether only a cache that has yet to hear of a restore can answer from it at this time, and takes
-    /// the new history's revisions for its own. journal/bugs/sleeping_cache_resumes_across_restore.md is open.
+    /// the new history's revisions for its own.
     pub fn has_unaware_caches(&self, time: Duration) -> bool {
         self.history.has_reused_revisions && self.history.served_until < time
     }
