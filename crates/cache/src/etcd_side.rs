@@ -181,10 +181,13 @@ impl Backend for EtcdSide {
         self.cache.mirror.timelines(identity)
     }
 
+    fn shortcut(&self) -> Option<OwnedSemaphorePermit> {
+        self.shortcuts.clone().try_acquire_owned().ok()
+    }
+
     /// The caches behind this one read the record of definitions through it.
     fn shortcut_for(&self, key: &[u8]) -> Option<OwnedSemaphorePermit> {
-        let shortcuts = HttpApi::is_own_key(key).then(|| self.shortcuts.clone())?;
-        shortcuts.try_acquire_owned().ok()
+        HttpApi::is_own_key(key).then(|| self.shortcut())?
     }
 
     fn authority(&self) -> Authority {

@@ -17,6 +17,7 @@ use crate::backend::{Authority, Backend, Store};
 use crate::call::Call;
 use crate::grpc::{Reply, ResponseWriter};
 use crate::health::ETCD_VERSION;
+use crate::upstream::Lane;
 use crate::{access, bulk, kv};
 
 /// Reads the request of a call that only an administrator may make.
@@ -81,6 +82,14 @@ pub async fn move_leader<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn status<B: Backend>(mut call: Call<B>) -> Reply {
     let request = call.request().await?;
+    // A cache behind this one compares the status with a read, which takes the probes' connection.
+    // A balancer may lead any other to another member.
+    if let Some(_room) = call.front.backend.shortcut()
+        && let Authority::Upstream(upstream) = call.authority()?
+    {
+        let asking = call.exchange(&*upstream, Lane::Probes, call.method.path, request);
+        return call.reply_copied(asking.await?).await;
+    }
     call.delegate(request, async |store, request| {
         let status = store.status(request).await?;
         // etcdctl divides by the size.

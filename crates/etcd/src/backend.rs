@@ -147,7 +147,12 @@ pub trait Backend: Send + Sync + 'static {
         BTreeMap::new()
     }
 
-    /// Room on the probes' connection, if other caches cannot serve until their read of `key` is answered.
+    /// Room on the probes' connection, for a tiny call that other caches cannot serve without.
+    fn shortcut(&self) -> Option<OwnedSemaphorePermit> {
+        None
+    }
+
+    /// The same, if a read of `key` is such a call.
     fn shortcut_for(&self, _key: &[u8]) -> Option<OwnedSemaphorePermit> {
         None
     }

@@ -151,21 +151,23 @@ async fn a_write_is_taken_by_a_cache_that_answered_an_earlier_probe() {
     cluster.caches[2].patient_etcd().put("/written", "").await;
 }
 
+/// Starts a server by which one member passes for etcd, and returns its URL.
+async fn as_etcd(cluster: &Cluster, member: usize) -> String {
+    let behind = cluster.stores[member].patient_etcd().channel;
+    let proxy = go_between(cluster, move |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        _ => Break(behind.clone().oneshot(request).map(Result::unwrap).boxed()),
+    });
+    proxy.await
+}
+
 /// etcd takes any call, and says nothing to an observer while it knows no leader.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_observer_does_not_wait_at_a_stray_etcd() {
     let mut cluster = Cluster::start(3, 0).await;
     split_off(&cluster).await;
     leave_note(&cluster.stores[1]).await;
-    let as_etcd = async |at: usize| {
-        let behind = cluster.stores[at].patient_etcd().channel;
-        let proxy = go_between(&cluster, move |request| match request.uri().path() {
-            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
-            _ => Break(behind.clone().oneshot(request).map(Result::unwrap).boxed()),
-        });
-        proxy.await
-    };
-    let (stray, good) = (as_etcd(0).await, as_etcd(1).await);
+    let (stray, good) = (as_etcd(&cluster, 0).await, as_etcd(&cluster, 1).await);
     let balancer = Balancer::with_cache(&mut cluster, &good).await;
     balancer.lead_to(&[&stray]);
     let mut election = ElectionClient::new(cluster.caches[0].patient_etcd().channel);
@@ -173,6 +175,27 @@ async fn an_observer_does_not_wait_at_a_stray_etcd() {
     let mut leaders = election.observe(LeaderRequest { name }).await.unwrap();
     let ending = patiently("an error", leaders.get_mut().message()).await;
     assert_eq!(ending.unwrap_err().code(), Code::Unavailable);
+}
+
+/// The second cache checks for a restore through the first, and needs all answers from one member.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chained_cache_resumes_although_calls_reach_another_etcd_than_the_probes() {
+    let mut cluster = Cluster::start(3, 0).await;
+    leave_note(&cluster.stores[0]).await;
+    let (probed, other) = (as_etcd(&cluster, 0).await, as_etcd(&cluster, 1).await);
+    let balancer = Balancer::with_cache(&mut cluster, &probed).await;
+    balancer.lead_to(&[&other]);
+    let first = cluster.caches[0].etcd_url.clone();
+    cluster.add_cache(&first, &[]).start();
+    cluster.ready().await;
+    let (store, second) = (cluster.stores[0].patient_etcd(), &cluster.caches[1]);
+    let before = store.put_pod("a", "n1").await;
+    store.put_pod("b", "n1").await;
+    let is_trusting = async || second.metric("tidemark_cache_revisions_refused").await == 0.0;
+    until("a verdict", is_trusting).await;
+    let resume = format!("/api/v1/pods?watch=true&resourceVersion={before}");
+    let event = second.http().watch(&resume).await.next().await;
+    assert_eq!(name_of(&event["object"]), "b");
 }
 
 #[tokio::test(flavor = "multi_thread")]
