@@ -245,6 +245,33 @@ func TestGatewayPassesOnAnEmptyKindIfItFollowsAnotherEtcdOrPrefix(t *testing.T) 
 	}
 }
 
+// Its defaults could enter the record of the cluster that lies there, and their removal would end all of that cluster's watches.
+func TestGatewayRecordsNoDefaultsUnderAnotherClustersPrefix(t *testing.T) {
+	z, cache := startShown(t)
+	harness.Oldest.StartControlPlane(t, z.Store, 1, "--etcd-prefix=/other")
+	const own, last = "/other/tidemark%defaults", "/other/tidemark%defaults-end"
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	before, err := store.Get(t.Context(), own)
+	require.NoError(t, err)
+	writes := store.Watch(t.Context(), own, clientv3.WithPrefix(), clientv3.WithRev(before.Header.Revision+1))
+	cache.Crash()
+	cache.Argv = slices.Concat(cache.Argv, []string{"--prefix", "/other/", "--tenant", "/other/"})
+	// The check of the prefix takes three round trips to etcd, and a holder's key only two.
+	upstream := &cache.Argv[slices.Index(cache.Argv, "--upstream")+1]
+	scheme, address, _ := strings.Cut(*upstream, "//")
+	*upstream = scheme + "//" + startSlowRelay(t, address, 150*time.Millisecond)
+	cache.Launch().Await()
+	for _, kind := range []string{"resourcequotas", "limitranges", "configmaps", "secrets"} {
+		_, isFromMemory := z.answerOf(z.cache + inDefault + kind)
+		assert.False(t, isFromMemory, kind)
+	}
+	// Each kind is tried again after 1 s, and after 2 s more.
+	time.Sleep(4 * time.Second)
+	_, err = store.Put(t.Context(), last, "")
+	require.NoError(t, err)
+	assert.Equal(t, last, string((<-writes).Events[0].Kv.Key))
+}
+
 func TestGatewayServesTheOtherKindsWhileOneWaitsForItsWebhook(t *testing.T) {
 	z, cache := startShown(t)
 	isAsked := make(chan bool, 1000)

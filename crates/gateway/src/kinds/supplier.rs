@@ -87,6 +87,8 @@ struct Run<'a> {
     showings: mpsc::Sender<Showing>,
     source: Arc<ArcSwapOption<Pinned>>,
     located: Notify,
+    /// Cancelled once the prefix has been found to be kube-apiserver's own.
+    is_prefix_right: CancellationToken,
     /// The other end of [`Supply::defined_at`], until it is known.
     defined_at: Mutex<Option<oneshot::Sender<(i64, Defaults)>>>,
     /// Cancelled once reads may be held for it. Those that are being passed on go on until then.
@@ -132,6 +134,7 @@ impl Supplier {
                 showings: sender,
                 source: archive.source.clone(),
                 located: Notify::new(),
+                is_prefix_right: CancellationToken::new(),
                 defined_at: Mutex::new(Some(announcer)),
                 may_take_reads: CancellationToken::new(),
                 has_met_other_schema: false.into(),
@@ -195,15 +198,17 @@ impl Run<'_> {
         let Supplier { shared, kind, .. } = self.supplier;
         loop {
             self.located.notified().await;
-            self.may_take_reads.cancelled().await;
             loop {
                 match shares_prefix(shared).await {
-                    Ok(true) => break shared.routes.set(kind, Reason::Shown),
+                    Ok(true) => break,
                     Ok(false) => return Reason::Elsewhere,
                     Err(why) => tracing::debug!(%why, "cannot check the prefix yet"),
                 }
                 sleep(RETRY).await;
             }
+            self.is_prefix_right.cancel();
+            self.may_take_reads.cancelled().await;
+            shared.routes.set(kind, Reason::Shown);
         }
     }
 
@@ -365,6 +370,8 @@ impl Run<'_> {
             ..
         } = self.supplier;
         let name = shared.defaults.of(source).await.map_err(Failure::Refused)?;
+        // Under another cluster's prefix, our defaults would come and go, and end that cluster's watches.
+        self.is_prefix_right.cancelled().await;
         let hold = || (name.clone(), shared.memory.hold_defaults(&name));
         let mut recording = defaults.lock().get_or_insert_with(hold).1.clone();
         loop {
