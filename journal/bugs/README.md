@@ -220,6 +220,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [Behind a balancer over etcd, a chained cache served no resume](balanced_etcd_strands_chained_cache.md)
+- [A cache whose etcd user was limited to its own prefix could not write its record](limited_user_cannot_claim_prefix.md)
 - [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
 - [In front of etcd, a cancelled Lock call left its key](cancelled_lock_leaves_key.md)
@@ -403,6 +405,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [A cache with another cluster's prefix wrote its defaults there](wrong_prefix_holds_defaults.md)
 - [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md)
 - [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md)
 - [An import misses a lease with no keys that a lagging member does not list](import_misses_keyless_lease.md)

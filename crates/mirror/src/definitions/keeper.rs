@@ -143,7 +143,7 @@ impl Keeper {
         let (key, prefix) = (&self.key, &self.own.prefix);
         match obstacle {
             NotRecorded::Store(why) if why.code() == Code::PermissionDenied => format!(
-                "the cache cannot record its collections: let its user write {key} and {}, or run `tidemark collections apply --prefix {prefix} --tenant {prefix} FILE`",
+                "the cache cannot record its collections: let its user write {key} and {}, and give it --tenant {prefix} if that user is limited to this prefix; or run `tidemark collections apply --prefix {prefix} --tenant {prefix} FILE`",
                 listing_key(prefix)
             ),
             NotRecorded::Store(_) => format!(
