@@ -53,7 +53,7 @@ That run showed that a cache under another prefix went on by the old record alon
 With no record for the defaults, a cache under another prefix cannot see whether `/registry/` has caches. It goes by whether that has objects. If not, it writes its own record and retires `/registry/` in the same
 transaction, because a cache there may be serving empty lists. It does so only at its first read over HTTP, so that a cache for etcd's clients writes nothing.
 
-That has a cost. In a store with no object at all, a mistyped prefix that is read first becomes the first prefix, and the right caches refuse until `tidemark collections move` is run. In 0.5.0 they [recovered by themselves](bugs/refusing_cache_disputes_for_good.md).
+That has a cost. In a store with no object at all, a mistyped prefix that is read first becomes the first prefix, and the right caches refuse until `tidemark collections move` is run. In 0.5.0 they [recovered by themselves](bugs/refusing_cache_disputes_for_good.md), so this is [an open bug](bugs/mistyped_prefix_stops_right_caches.md).
 I worked through two ways to claim only at the first object, and built neither. Both hold the feed for a write, and both need a record that a cache may change later, which only an administrator should.
 
 ## Wrong guesses
