@@ -46,7 +46,7 @@ Shrinking alone would be harmless, since the result could never grow. Rule 2 kee
 **The wait stays for one start.** We first meant to delete it. But that would have made stores that grew under 0.5.0 less safe than they are, and so would a member that loses its disk and its `--members` at once.
 So a lone store waits until it has once served under this release, and then notes on its disk that no cluster can have come of it.
 
-The tests of forks need disks that only 0.5.0 can make. Rebuilding them from restores with one seed would have lost the cases in which a fork grows. So `Config::resizes_freely` turns the rules off, for tests alone.
+The tests of forks need disks that only 0.5.0 can make. Rebuilding them from restores with one seed would have lost the cases in which a fork grows. So `Config::resizes_freely` turns the rules off, for tests alone. They use it to grow the store, and the member that meets the fault starts with the rules on, unless it has to grow or shrink too.
 
 ## The move
 

@@ -17,7 +17,7 @@ def check(rig):
     rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
     faults = []
     for what, address in (("another member", f"http://localhost:{STORE}"), ("a cache", url(SIDE))):
-        address = url(STORE + 1) if CONTROL else address
+        address = url(STORE + 3) if CONTROL else address
         rig.run("member", "add", "absent", address, "--endpoints", url(STORE))
         need("not started" in rig.run("member", "list", "--endpoints", url(STORE)), "the member is not listed")
         done = subprocess.run([TIDEMARK, "status", "--endpoints", url(STORE)], cwd=rig.dir, capture_output=True, text=True, timeout=30)

@@ -131,7 +131,8 @@ func (d *differential) round() {
 	}
 	// Nor does one with a watch that starts in the future.
 	for range futureSteps {
-		d.send(&pb.PutRequest{Key: []byte(pick(d.draw, keys...))})
+		key := []byte(pick(d.draw, keys...))
+		d.send(&pb.PutRequest{Key: key, Value: acceptable(key, nil)})
 	}
 	d.compareWatches()
 	if d.draw.oneIn(2) {

@@ -56,14 +56,24 @@ func (z *zoo) outcomeOf(kind string, watch *http.Response) string {
 	return event.Type
 }
 
-// awaitExpiry reads a watch that has to end with 410, at the latest when a dead cache's lease does.
-func (z *zoo) awaitExpiry(url string) {
-	watch := json.NewDecoder(z.open(url).Body)
+// awaitExpiry follows a watch that has to end with 410 once the old defaults have no holder. That takes at most a dead
+// cache's lease. An informer may get events until then, but none from which it could resume afterwards.
+func (z *zoo) awaitExpiry(kind, resume string) {
+	store, ctx := harness.EtcdClient(z.t, z.Store, z.Store.Endpoints()...), z.t.Context()
+	for _, holder := range sure(store.Get(ctx, defaultsKey+"-holder-", clientv3.WithPrefix())).Kvs {
+		assert.LessOrEqual(z.t, sure(store.TimeToLive(ctx, clientv3.LeaseID(holder.Lease))).GrantedTTL, int64(8))
+	}
+	watch := json.NewDecoder(z.open(resume + "&allowWatchBookmarks=true").Body)
+	z.write("PATCH", kind+"/s", fmt.Sprintf(`{"metadata":{"labels":{"at":%q}}}`, z.revision()))
+	reached := resume
 	event := z.nextEvent(watch)
-	for event.Type != "ERROR" {
-		event = z.nextEvent(watch)
+	for ; event.Type != "ERROR"; event = z.nextEvent(watch) {
+		reached = fmt.Sprint(resume[:strings.LastIndex(resume, "=")+1], revisionOf(event.Object))
 	}
 	assert.EqualValues(z.t, http.StatusGone, event.Object["code"])
+	for _, url := range []string{resume, reached} {
+		assert.Equal(z.t, "410", z.outcomeOf(kind, z.open(url)), url)
+	}
 }
 
 const defaultsKey = "/registry/tidemark%defaults"
@@ -126,7 +136,7 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 		}
 		z.awaitOK(z.cache + sets)
 		if round.expected == "410" {
-			z.awaitExpiry(resume)
+			z.awaitExpiry(sets, resume)
 		}
 		assert.Equal(t, round.expected, z.outcomeOf(sets, z.open(resume)), round.name)
 	}
@@ -144,7 +154,7 @@ func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing
 	z.cache = z.StartCaches(1)[0].HTTP
 	z.restartAPIServer(func(argv []string) []string { return append(argv, "--feature-gates=MaxUnavailableStatefulSet=true") })
 	z.awaitOK(z.cache + sets)
-	z.awaitExpiry(strings.Replace(resume, first, z.cache, 1))
+	z.awaitExpiry(sets, strings.Replace(resume, first, z.cache, 1))
 }
 
 // The upgrade from 0.5.0 makes no informer list again that 0.5.0 would have served, and serves none that it would have refused.
@@ -260,7 +270,7 @@ func TestGatewayResumesNothingWhileEtcdIsTooBusyForTheRecordOfDefaults(t *testin
 	}
 	isBusy.Store(false)
 	z.awaitFromMemory(sets)
-	z.awaitExpiry(resume)
+	z.awaitExpiry(sets, resume)
 }
 
 // kube-apiserver asks the webhook at each get, and nothing in etcd says that the webhook was upgraded.
@@ -387,7 +397,7 @@ func TestGatewayHasAnInformerListAgainWhoseCacheDiesJustAsAnotherRecordsNewDefau
 	z.awaitFromMemory(sets)
 	_, list := fetch(t, z.client, "GET", behind.HTTP+sets, "")
 	behind.Crash()
-	z.awaitExpiry(fmt.Sprint(ahead.HTTP, sets, "?watch=1&resourceVersion=", revisionOf(decodeAll(list)[0])))
+	z.awaitExpiry(sets, fmt.Sprint(ahead.HTTP, sets, "?watch=1&resourceVersion=", revisionOf(decodeAll(list)[0])))
 }
 
 // With such a bookmark, an informer could resume anywhere and would never hear that it has to list again.

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 
@@ -14,11 +15,10 @@ type requests struct {
 	revision int64
 }
 
-// Keys lie before, inside, on both edges of and after a cache's default prefix. None lies in a collection, where the
-// store would refuse these values.
+// Keys lie before, inside, on both edges of and after a cache's default prefix.
 var keys = []string{
 	"/a", "/registry", "/registry/", "/registry/a", "/registry/a\x00", "/registry/a/1", "/registry/a/2", "/registry/b",
-	"/registry/jobs/x/1", "/registry/jobs/x/2", "/registry/jobs/y/1", "/registry/\xff", "/registry0", "compact_rev_key",
+	"/registry/pods/x/1", "/registry/pods/x/2", "/registry/pods/y/1", "/registry/\xff", "/registry0", "compact_rev_key",
 }
 
 func (r *requests) oneIn(n int) bool { return r.IntN(n) == 0 }
@@ -39,7 +39,7 @@ func (r *requests) span() (key, end []byte) {
 	case 3, 4:
 		return []byte("/registry/"), []byte("/registry0")
 	case 5:
-		return []byte("/registry/jobs/"), []byte("/registry/jobs0")
+		return []byte("/registry/pods/"), []byte("/registry/pods0")
 	case 6:
 		return pick(r, []byte{0}, r.key()), []byte{0}
 	default:
@@ -49,6 +49,21 @@ func (r *requests) span() (key, end []byte) {
 
 func (r *requests) value() []byte {
 	return []byte(pick(r, "", "a", "b", "k8s\x00\xff", `{"metadata":{"name":"1"}}`, fmt.Sprint(r.IntN(1000))))
+}
+
+// acceptable turns the value of a pod into one that the store takes. A pod of y always has a node. One of x never has, and
+// mostly has no spec either, which the store writes only on a condition of its own.
+func acceptable(key, value []byte) []byte {
+	switch {
+	case !bytes.HasPrefix(key, []byte("/registry/pods/")):
+		return value
+	case bytes.Contains(key, []byte("/y/")):
+		return fmt.Appendf(nil, `{"spec":{"nodeName":"n%x"}}`, value)
+	case len(value) == 1:
+		return fmt.Appendf(nil, `{"spec":{"hostname":"%x"}}`, value)
+	default:
+		return fmt.Appendf(nil, `{"status":{"message":"%x"}}`, value)
+	}
 }
 
 func (r *requests) lease() int64 { return 1 + r.Int64N(4) }
@@ -97,6 +112,7 @@ func (r *requests) put() *pb.PutRequest {
 		Key: r.key(), Value: r.value(), Lease: sometimes(r, 4, r.lease()),
 		PrevKv: r.oneIn(3), IgnoreValue: r.oneIn(12), IgnoreLease: r.oneIn(12),
 	}
+	request.Value = acceptable(request.Key, request.Value)
 	if request.IgnoreValue && !r.oneIn(4) {
 		request.Value = nil
 	}

@@ -20,9 +20,10 @@ async fn add(cluster: &mut Cluster, through: usize, new: usize, stays_learner: b
     cluster.until_serving(new).await;
 }
 
-/// Member 0 is alone, and three more machines stand ready.
+/// Member 0 is alone, and three more machines stand ready. Only this process of it may grow.
 async fn lone_member() -> Cluster {
     let mut cluster = Cluster::start_resizable(1, 1).await;
+    cluster.resizes_freely = false;
     (0..3).for_each(|_| _ = cluster.prepare_member(4));
     cluster.write(0, 1).await;
     cluster
@@ -40,6 +41,14 @@ async fn grow_and_fork(cluster: &mut Cluster, disk: MemoryDisk) {
     cluster.boot(0);
 }
 
+/// Starts member 0 again as 0.5.0, which lets its fork grow.
+async fn restart_resizable(cluster: &mut Cluster) {
+    cluster.kill(0).await;
+    cluster.resizes_freely = true;
+    cluster.boot(0);
+    cluster.resizes_freely = false;
+}
+
 async fn write_to_fork(cluster: &Cluster, count: u64) {
     cluster.until_serving(0).await;
     for value in 1000..1000 + count {
@@ -52,6 +61,7 @@ async fn a_forks_list_of_members_removes_nobody() {
     let mut cluster = lone_member().await;
     let old_copy = cluster.members[0].disk.copy();
     grow_and_fork(&mut cluster, old_copy).await;
+    restart_resizable(&mut cluster).await;
     write_to_fork(&cluster, 100).await;
     add(&mut cluster, 0, 3, false).await;
     cluster.network.heal();
@@ -86,6 +96,7 @@ async fn a_forks_member_that_is_added_to_the_cluster_gives_up_its_data() {
     let mut cluster = lone_member().await;
     let old_copy = cluster.members[0].disk.copy();
     grow_and_fork(&mut cluster, old_copy).await;
+    restart_resizable(&mut cluster).await;
     write_to_fork(&cluster, 1).await;
     add(&mut cluster, 0, 3, true).await;
     cluster.kill(0).await;
@@ -116,9 +127,6 @@ async fn a_former_sole_voter_waits_until_members_that_run_have_dialled_again() {
             false => cluster.members[0].disk.copy(),
         };
         grow_and_fork(&mut cluster, disk).await;
-        cluster.kill(0).await;
-        cluster.resizes_freely = false;
-        cluster.boot(0);
         // A dial whose packets were lost is given up only after three election timeouts.
         sleep(Duration::from_millis(2_500)).await;
         let written = cluster.node(0).propose(command(1000, 8)).await;

@@ -80,6 +80,15 @@ async fn a_dead_member_is_replaced_under_its_own_name() {
     assert_eq!(cluster.status(dead).id, new_id);
 }
 
+/// It must refuse them once it knows of the others, and is then given the cluster's.
+async fn start_founder_with_its_first_flags(cluster: &mut Cluster) {
+    cluster.list_only(0, [0]);
+    cluster.boot(0);
+    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Config(_))));
+    cluster.list_everyone();
+    cluster.boot(0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_founder_that_comes_back_with_its_first_disk_does_not_rule_alone() {
     let mut cluster = Cluster::start_resizable(1, 1).await;
@@ -87,11 +96,12 @@ async fn a_founder_that_comes_back_with_its_first_disk_does_not_rule_alone() {
     let first_disk = cluster.members[0].disk.copy();
     grow(&mut cluster, 0).await;
     grow(&mut cluster, 1).await;
+    cluster.resizes_freely = false;
     for disk in [first_disk, Default::default()] {
         cluster.write(2, 3).await;
         cluster.kill(0).await;
         cluster.members[0].disk = disk;
-        cluster.boot(0);
+        start_founder_with_its_first_flags(&mut cluster).await;
         cluster.assert_holds_all_writes().await;
     }
 }
@@ -212,7 +222,8 @@ async fn a_removed_founder_with_nobody_to_ask_founds_no_second_cluster() {
         .await
         .unwrap();
     cluster.write(1, 3).await;
-    cluster.boot(0);
+    cluster.resizes_freely = false;
+    start_founder_with_its_first_flags(&mut cluster).await;
     cluster.assert_holds_all_writes().await;
     assert_ne!(cluster.status(0).id, founder);
 }
@@ -233,6 +244,7 @@ async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
         tokio::spawn(async move { node.propose(command(u64::MAX, 16)).await });
         sleep(Duration::from_millis(100)).await;
         cluster.cut_power(0).await;
+        cluster.resizes_freely = false;
         cluster.boot(0);
         let serves = || cluster.status(0).phase == Phase::Serving;
         cluster.until("the voter serves", serves).await;

@@ -213,12 +213,16 @@ impl Run {
         assert!(served.len() <= 1, "two histories that have met both serve");
         self.resolve(kept, &everyone).await;
         sleep(seconds(10)).await;
-        // Most voters may have come from the other side.
-        for machine in [kept].into_iter().chain(everyone.clone()) {
-            if !everyone.iter().all(|it| self.serves(*it)) {
-                self.overrule(machine).await.unwrap();
-                sleep(seconds(5)).await;
-            }
+        // Most voters may have come from the other side. But an overrule that nobody asks for would
+        // hide a member that is stuck.
+        if !everyone.iter().all(|it| self.serves(*it)) {
+            let phase = |it: &usize| self.cluster.status(*it).phase.to_string();
+            let phases = Vec::from_iter(everyone.iter().map(phase));
+            let is_advised = phases.iter().any(|it| it.contains("tidemark overrule"));
+            assert!(is_advised, "nobody asks for an overrule: {phases:?}");
+            self.overrule(kept).await.unwrap();
+            sleep(seconds(5)).await;
+            assert!(everyone.iter().all(|it| self.serves(*it)));
         }
     }
 

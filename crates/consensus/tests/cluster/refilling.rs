@@ -60,10 +60,17 @@ async fn an_empty_member_that_is_reached_as_it_founds_a_cluster_recovers_first()
         cluster.kill(0).await;
         cluster.wipe(0);
         cluster.isolate(1);
+        cluster.resizes_freely = false;
         cluster.boot(0);
         sleep(Duration::from_millis(reached_after_ms)).await;
         cluster.network.heal();
         cluster.isolate(1);
+        sleep(seconds(10)).await;
+        assert!(cluster.client(2).read().await.is_err());
+        // It may have stopped for its flags, and must recover with the cluster's too.
+        cluster.kill(0).await;
+        cluster.list_everyone();
+        cluster.boot(0);
         sleep(seconds(10)).await;
         assert!(cluster.client(2).read().await.is_err());
     }

@@ -131,9 +131,25 @@ async fn adding_a_namesake_locks_out_no_client_of_the_old_key() {
     // It counts as gone at its second check.
     let checks = world.seen("/readyz").len();
     eventually("it is gone", || world.seen("/readyz").len() > checks + 2).await;
-    until_it_goes_to(&gateway, &old.client, PODS, "memory").await;
+    assert_eq!(answer_to(&gateway, old).await, "memory");
     assert_eq!(answer_to(&gateway, new).await, "401");
     assert_eq!(gateway.check_ready(), Ok(()));
+}
+
+#[tokio::test]
+async fn a_server_that_has_stopped_keeps_no_key_trusted_that_the_other_then_drops() {
+    let [kept, dropped] = &namesakes();
+    let mut world = trusting(2, &[kept, dropped]);
+    world.install_probe(kept);
+    world.install_probe(dropped);
+    let gateway = start(&world);
+    until_it_goes_to(&gateway, &dropped.client, PODS, "memory").await;
+
+    world.servers.pop();
+    drop_at(&world, 0, &dropped.pem);
+    until_it_goes_to(&gateway, &dropped.client, PODS, "401").await;
+    until_it_goes_to(&gateway, &kept.client, PODS, "memory").await;
+    assert_eq!(answer_to(&gateway, dropped).await, "401");
 }
 
 #[tokio::test]

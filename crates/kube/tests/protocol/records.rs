@@ -108,3 +108,13 @@ fn no_more_kinds_may_have_an_owner_than_a_source_can_index() {
     let refusal = Catalog::new(ROOT, &file(MAX_OWNED_KINDS)).unwrap_err();
     assert!(refusal.to_string().contains("at most 16 collections"));
 }
+
+#[test]
+fn no_two_prefixes_share_a_key() {
+    use tidemark_kube::own_keys::{listing_key, prefix_of_listing, prefix_of_record, record_key};
+    for prefix in ["/team/a/", "/team_a/", "/team%2Fa/", "team/a/", "/"] {
+        let listed = prefix_of_listing(listing_key(prefix).as_bytes());
+        let recorded = prefix_of_record(record_key(prefix).as_bytes());
+        assert_eq!([listed.unwrap(), recorded.unwrap()], [prefix; 2]);
+    }
+}

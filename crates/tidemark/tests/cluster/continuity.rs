@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::pending;
 use tempfile::TempDir;
-use tidemark_proto::etcdserverpb::PutRequest;
+use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
+use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, Member, MemberListRequest, PutRequest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tonic::{Code, Status};
+use tonic_prost::ProstCodec;
 
 use crate::harness::*;
 use crate::strays::names_once_served;
@@ -43,6 +45,16 @@ async fn write_the_same_again(store: &Etcd) {
     }
 }
 
+/// The URL at which the first store answers as one of 0.5.0, which a cache has to judge by its runs and
+/// by its state.
+async fn without_timelines(cluster: &Cluster) -> String {
+    let store = cluster.stores[0].patient_etcd().channel;
+    go_between(cluster, move |request| {
+        edit_probe(&store, request, hide_timelines)
+    })
+    .await
+}
+
 async fn node_of_moved(cache: &Node) -> Option<String> {
     let list = Some(cache.http().get(PODS).await).filter(|list| list.status == 200)?;
     let node = &list.json()["items"][0]["spec"]["nodeName"];
@@ -72,10 +84,17 @@ async fn a_cache_that_has_seen_no_event_takes_no_proof_from_an_older_disk() {
 /// HTTP/2 proxy, which keeps the paused cache's connections open.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_other_value_behind_the_same_events_is_another_history() {
-    for is_etcd in [false, true] {
-        let cluster = match is_etcd {
-            true => start_as_if_on_etcd(&[]).await,
-            false => Cluster::start(1, 1).await,
+    for (is_etcd, has_timelines) in [(false, true), (false, false), (true, false)] {
+        let cluster = match (is_etcd, has_timelines) {
+            (true, _) => start_as_if_on_etcd(&[]).await,
+            (false, true) => Cluster::start(1, 1).await,
+            (false, false) => {
+                let mut cluster = Cluster::start(1, 0).await;
+                let url = without_timelines(&cluster).await;
+                cluster.add_cache(&url, &[]).start();
+                cluster.ready().await;
+                cluster
+            }
         };
         let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
         let disk = old_disk(&cluster).await;
@@ -97,6 +116,15 @@ async fn one_other_value_behind_the_same_events_is_another_history() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edge_takes_nothing_from_an_older_disk() {
+    put_an_older_disk_under_an_edge(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_starts_over_at_an_older_disk_of_0_5() {
+    put_an_older_disk_under_an_edge(false).await;
+}
+
+async fn put_an_older_disk_under_an_edge(has_timelines: bool) {
     // When the edge begins to follow the slice, and the nodes of the pods that differ.
     for (follows_early, lost_on, new_on) in [
         (true, "n1", "n2"),
@@ -106,7 +134,11 @@ async fn an_edge_takes_nothing_from_an_older_disk() {
     ] {
         let mut cluster = Cluster::start(1, 0).await;
         let disk = old_disk(&cluster).await;
-        cluster.add_edge(0, &[]).start();
+        let url = match has_timelines {
+            true => cluster.stores[0].proxied_url.clone(),
+            false => without_timelines(&cluster).await,
+        };
+        cluster.add_edge_of(&url, &[]).start();
         cluster.ready().await;
         let (store, edge) = (&cluster.stores[0], &cluster.caches[0]);
         if follows_early {
@@ -117,16 +149,31 @@ async fn an_edge_takes_nothing_from_an_older_disk() {
         let listed = revision_of(&edge.http().json(ON_N1).await);
         let path = format!("{ON_N1}&watch=true&resourceVersion={listed}");
         let mut watch = edge.http().watch(&path).await;
-        cluster.isolate(edge, Link::Cut);
+        // A cut does not reach the server that hides the timelines.
+        match has_timelines {
+            true => cluster.isolate(edge, Link::Cut),
+            false => edge.pause(),
+        }
         go_back(store, &disk).await;
         store.etcd().put_pod("new", new_on).await;
         write_the_same_again(&store.etcd()).await;
         cluster.heal();
-        until("the refusal", async || {
-            edge.log().contains("is not the one")
-        })
-        .await;
-        assert_eq!(edge.http().get(ON_N1).await.status, 429);
+        if has_timelines {
+            until("the refusal", async || {
+                edge.log().contains("is not the one")
+            })
+            .await;
+            assert_eq!(edge.http().get(ON_N1).await.status, 429);
+        } else {
+            edge.resume();
+            let list = eventually("a list", async || {
+                Some(edge.http().get(ON_N1).await).filter(|list| list.status == 200)
+            });
+            let list = list.await.json();
+            let names = Vec::from_iter(list["items"].as_array().unwrap().iter().map(name_of));
+            assert_eq!(names, ["new", "old"][usize::from(new_on != "n1")..]);
+            assert!(edge.log().contains("starting over"));
+        }
         store.etcd().put_pod("later", "n1").await;
         while let Some(event) = watch.try_next().await.unwrap() {
             assert_eq!(event["object"]["code"], 410, "{event}");
@@ -456,4 +503,60 @@ async fn a_write_waits_for_the_comparison_for_a_limited_time_and_is_never_applie
     reset.notify_waiters();
     cache.etcd().put_eventually("/later", "").await;
     assert_eq!(store.etcd().get("/refused").await, None);
+}
+
+/// Only 0.5.0 lets a lone store grow, so until the fork the proxy lists a second voter.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_is_being_compared_confirms_no_renewal() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let lease = cluster.stores[0].etcd().grant(600).await;
+    let disk = old_disk(&cluster).await;
+    let store = cluster.stores[0].patient_etcd();
+    let revoke = LeaseRevokeRequest { id: lease };
+    store.lease().lease_revoke(revoke).await.unwrap();
+    let added = Member {
+        id: 2,
+        client_ur_ls: vec![format!("http://{}:1", cluster.stores[0].ip)],
+        ..Member::default()
+    };
+    let members = ClusterClient::new(store.channel.clone());
+    let list_both = tower::service_fn(move |request: tonic::Request<MemberListRequest>| {
+        let (mut members, added) = (members.clone(), added.clone());
+        async move {
+            let mut answer = members
+                .member_list(request.into_inner())
+                .await?
+                .into_inner();
+            answer.members.push(added);
+            Ok(tonic::Response::new(answer))
+        }
+    });
+    let has_forked = Arc::new(AtomicBool::new(false));
+    let is_fork = has_forked.clone();
+    let server = go_between(&cluster, move |request| {
+        match (request.uri().path(), is_fork.load(SeqCst)) {
+            (path, true) if path.ends_with("KV/Range") => Break(pending().boxed()),
+            (path, false) if path.ends_with("/MemberList") => {
+                let (mut grpc, list) = (
+                    tonic::server::Grpc::new(ProstCodec::default()),
+                    list_both.clone(),
+                );
+                Break(async move { grpc.unary(list, request).await }.boxed())
+            }
+            _ => edit_probe(&store.channel, request, hide_timelines),
+        }
+    })
+    .await;
+    let (url, reset) = resettable(&cluster, &server).await;
+    cluster.add_cache(&url, &[]).start();
+    cluster.ready().await;
+
+    let (fork, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    fork.kill();
+    has_forked.store(true, SeqCst);
+    reset.notify_waiters();
+    go_back(fork, &disk).await;
+    assert_eq!(fork.etcd().renew(lease).await, Some(600));
+    until("the comparison", async || cache.log().contains("comparing")).await;
+    assert_eq!(cache.patient_etcd().renew(lease).await, None);
 }

@@ -134,6 +134,8 @@ async fn a_node_learns_nothing_of_another_nodes_pod_by_asking_for_it_or_from_an_
     let mut moved = pod("mine", "n2");
     (moved["apiVersion"], moved["metadata"]["uid"]) = ("payroll/v1".into(), "1".into());
     store.put(&pod_key("mine"), moved.to_string()).await;
+    let told = cluster.caches[0].http().get(&format!("{PODS}/mine")).await;
+    assert!(told.text().contains("payroll"), "{}", told.text());
     for path in ["/mine", "?fieldSelector=spec.nodeName=n1"] {
         let answer = http.get(&format!("{PODS}{path}")).await;
         assert!(answer.status == 500 && !answer.text().contains("payroll"));

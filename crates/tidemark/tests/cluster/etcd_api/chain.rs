@@ -37,7 +37,15 @@ async fn the_store_does_no_more_work_for_a_second_level() {
             .await
     };
     let scans_before = scans().await;
+    let ranges = async || {
+        let passed_on = "tidemark_etcd_passed_on_total{method=\"Range\"}";
+        cluster.caches[0].metric(passed_on).await
+    };
+    let ranges_before = ranges().await;
     cluster.caches[1].restart().await;
+    // At its start a cache reads the other prefixes and the record of 0.5.0, which lie beside its keys.
+    let ranges_at_start = ranges().await;
+    assert_eq!(ranges_at_start - ranges_before, 2.0);
     let etcd = cluster.caches[1].etcd();
     let mut watches = Vec::new();
     for _ in 0..50 {
@@ -49,10 +57,8 @@ async fn the_store_does_no_more_work_for_a_second_level() {
         store.metric("tidemark_etcd_watches").await == 1.0
     })
     .await;
-    // For each start of the second cache, Status goes through to check the version. So do two reads
-    // beside the prefix, and one of its record of collections if the first cache is starting too.
-    let ranges = "tidemark_etcd_passed_on_total{method=\"Range\"}";
-    assert!(cluster.caches[0].metric(ranges).await <= 5.0);
+    assert_eq!(ranges().await, ranges_at_start);
+    // Status goes through too, once for each start of the second cache, to check the version.
     for method in ["Probe", "Watch", "Split", "Scan"] {
         let passed_on = format!("tidemark_etcd_passed_on_total{{method=\"{method}\"}}");
         assert_eq!(cluster.caches[0].metric(&passed_on).await, 0.0, "{method}");

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use futures::FutureExt;
+use tidemark_proto::etcdserverpb::PutRequest;
 
 use super::*;
 use crate::harness::{
@@ -138,8 +139,24 @@ async fn a_value_that_was_damaged_in_0_5_stays_with_its_readers_through_compacti
         assert_only_its_readers_fail(cache).await;
     }
     // The note passes from one damaged version to the next.
-    damage(&cluster.stores[0].etcd(), "bad").await;
+    let store = cluster.stores[0].etcd();
+    damage(&store, "bad").await;
     for cache in &cluster.caches {
+        assert_only_its_readers_fail(cache).await;
+    }
+    // So it does by a put that keeps the value.
+    damage(&store, "new").await;
+    for name in ["bad", "new"] {
+        let keep = PutRequest {
+            key: pod_key(name).into(),
+            ignore_value: true,
+            ..PutRequest::default()
+        };
+        store.kv().put(keep).await.unwrap();
+    }
+    for cache in &cluster.caches {
+        assert_only_its_readers_fail(cache).await;
+        cache.restart().await;
         assert_only_its_readers_fail(cache).await;
     }
 }

@@ -2,10 +2,13 @@
 
 use std::ops::ControlFlow::Continue;
 
+use tidemark_kube::own_keys::listing_key;
 use tidemark_proto::etcdserverpb::PutRequest;
 
 use super::*;
-use crate::harness::{Cluster, refuse, start_cache_behind, start_with_damage_of_0_5};
+use crate::harness::{
+    Cluster, refuse, start_as_if_on_etcd, start_cache_behind, start_with_damage_of_0_5,
+};
 use crate::store::new_history::{back_up, restore};
 
 const NOT_THAT_POD: [&str; 8] = [
@@ -24,15 +27,15 @@ fn on_node(nth: usize) -> String {
 }
 
 /// Gives each sort of value a pod on a node of its own, and writes it over that pod twice.
-async fn overwrite_pods(store: &Etcd, prefix: &str) -> i64 {
+async fn overwrite_pods(store: &Etcd, directory: &str) -> i64 {
     for (nth, value) in NOT_THAT_POD.into_iter().enumerate() {
-        let key = format!("/registry/{prefix}/default/p{nth}");
+        let key = format!("{directory}/default/p{nth}");
         let good = json!({"spec": {"nodeName": format!("n{nth}")}});
         for value in [&good.to_string(), value, value] {
             store.put(&key, value).await;
         }
     }
-    let never_bound = format!("/registry/{prefix}/other/waiting");
+    let never_bound = format!("{directory}/other/waiting");
     store.put(&never_bound, "{}").await;
     store.put(&never_bound, "{}").await
 }
@@ -101,11 +104,45 @@ async fn a_pod_that_was_overwritten_in_0_5_fails_its_node_alone_under_any_prefix
 async fn in_front_of_etcd_the_history_tells_whom_an_overwritten_pod_concerns() {
     let mut cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
-    let last = overwrite_pods(&store, "workloads").await;
+    let last = overwrite_pods(&store, "/registry/workloads").await;
     declare_as_if_on_etcd(&mut cluster, &pods_under("workloads")).await;
     assert_only_their_nodes_fail(&cluster).await;
     store.compact(last).await;
     assert_only_their_nodes_fail(&cluster).await;
+}
+
+/// The store judges no value of a tenant that it does not list, just as etcd and a member of 0.5.0 judge none.
+#[tokio::test]
+async fn a_pod_that_is_overwritten_under_a_running_cache_fails_its_node_alone() {
+    let arguments = ["--prefix=/blue/", "--tenant=/blue/"];
+    for is_etcd in [false, true] {
+        let cluster = if is_etcd {
+            start_as_if_on_etcd(&arguments).await
+        } else {
+            let mut cluster = Cluster::builder().cache_args(&arguments).start().await;
+            cluster.add_edge(1, &arguments).start();
+            cluster.ready().await;
+            cluster
+        };
+        let store = cluster.stores[0].etcd();
+        let first = store.put("/blue/pods/default/first", "{}").await;
+        let mut watches = Vec::new();
+        for cache in &cluster.caches {
+            for nth in 0..NOT_THAT_POD.len() {
+                let own = format!("fieldSelector=spec.nodeName=n{nth}");
+                watches.push(cache.http().watch(&watch_path(first, &own)).await);
+            }
+        }
+        store.delete(&listing_key("/blue/")).await;
+        overwrite_pods(&store, "/blue/pods").await;
+        for watch in &mut watches {
+            assert_eq!(watch.next_change().await["type"], "ADDED");
+            expect_error(watch, 500).await;
+        }
+        assert_only_their_nodes_fail(&cluster).await;
+        cluster.caches[0].restart().await;
+        assert_only_their_nodes_fail(&cluster).await;
+    }
 }
 
 #[tokio::test]
@@ -174,7 +211,7 @@ async fn a_partial_object_that_the_store_has_not_judged_never_looks_deleted() {
     for is_compacted in [false, true] {
         let mut cluster = Cluster::start(1, 0).await;
         let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
-        let last = overwrite_pods(&store, "workloads").await;
+        let last = overwrite_pods(&store, "/registry/workloads").await;
         if is_compacted {
             store.compact(last).await;
         }

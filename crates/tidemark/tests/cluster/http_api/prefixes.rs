@@ -140,6 +140,27 @@ async fn the_first_prefix_to_be_read_in_an_unused_store_needs_no_declaration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_mistyped_prefix_that_was_read_first_hides_no_object_and_is_undone_by_one_command() {
+    let mut cluster = Cluster::start(1, 1).await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    cluster.add_cache(&url, &["--prefix=/registy/"]).start();
+    cluster.ready().await;
+    let (own, mistyped) = (&cluster.caches[0], &cluster.caches[1]);
+    let listed = list_revision(mistyped).await;
+    store.put_pod("a", "n1").await;
+    let undo = "tidemark collections move --from /registy/ --to /registry/";
+    expect_refusals(own, listed, undo).await;
+    expect_alert(&cluster, own, "refused", undo).await;
+    assert_eq!(mistyped.http().get(PODS).await.status, 429);
+
+    run(&cluster, undo).await;
+    assert_eq!(own.http().names(PODS).await, ["a"]);
+    assert!(pods_expire(&cluster, own, listed).await);
+    assert!(!pods_expire(&cluster, own, list_revision(own).await).await);
+    assert_eq!(mistyped.http().get(PODS).await.status, 429);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_prefix_that_the_caches_of_0_5_had_moved_to_is_kept_and_its_watches_resume() {
     let mut cluster = Cluster::start(1, 0).await;
     let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
