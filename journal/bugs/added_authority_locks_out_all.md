@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** A cache whose `--ca` has the new key still refuses both keys' clients if no kube-apiserver that it has reached has it. That looks the same as the old key having been dropped.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `adding_a_namesake_locks_out_no_client_of_the_old_key`.

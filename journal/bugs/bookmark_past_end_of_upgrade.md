@@ -18,3 +18,5 @@ Status: fixed.
 
 **Tried and failed.** At first a history that was held at its very start had no keys of the store to check its list by, and took the kind to lie elsewhere. A write of a definition could cause the same.
 `TestGatewayBeginsToFollowAKindJustBeforeTheEndOfATimeOfSeveralDefaults` shows that. Refusing resumes up to the moment at which a cache notices would still let an informer through that moves to a cache which noticed sooner.
+
+**Since 0.6.0,** which works otherwise here, the test is `TestGatewayBeginsToFollowAKindJustAtTheEndOfATimeOfSeveralDefaults`.

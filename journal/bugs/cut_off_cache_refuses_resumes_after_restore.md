@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** Each such resume first waits up to 1 s for the store, and costs kube-apiserver one small list.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores`.

@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_removed_member_that_serves_an_overrule_pauses_the_others_until_it_is_discarded`.

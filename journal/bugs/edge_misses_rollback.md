@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** After a restart of all members an edge fetches its slices up to twice.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `an_edge_takes_nothing_from_an_older_disk`.

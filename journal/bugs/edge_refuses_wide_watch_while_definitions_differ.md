@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** While definitions differ, such a watch stays with the full cache that listed, however busy that is. An edge keeps up to 100,000 notes, about 4 MB.
 
 **Tried and failed.** Nothing was built. Treating the list as the edge's own would let the watch be served under another definition than the list's.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_wide_read_at_an_edge_follows_a_change_too`.

@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** A successor that is dated earlier than the authority which it replaces is no longer taken for one. If `--ca` is a copy that keeps the replaced authority, that stays trusted, where the place in the list had shown it up. It is the case `earlier` of [the open bug](ca_keeps_other_key_than_apiserver.md).
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `of_two_namesakes_only_the_one_that_kube_apiserver_has_kept_counts`.

@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** That of the other fix.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `members_that_wrote_after_an_overrule_also_pause_for_a_founder_that_has_restarted`.

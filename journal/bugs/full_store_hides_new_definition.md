@@ -21,3 +21,5 @@ dispute, and would let a client resume from this cache's list. So it refuses the
 (`a_cache_that_cannot_tell_the_others_of_its_definition_lists_nothing_by_it`). It has [since](unrecorded_definition_resumes.md) come to do the same where the record says nothing of a name.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_kind_is_listed_only_once_its_definition_is_recorded`.

@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** While the store is full and two definitions run, both may refuse the reads concerned, until one has dropped the other.
 
 **Tried and failed.** I set aside counts of a fixed width. They would not help a cache that is denied the write.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_was_paused_hands_out_no_later_revision_under_its_old_definition`.

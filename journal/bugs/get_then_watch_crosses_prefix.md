@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** A get now waits, or gets 429, exactly where a list of that one name does. It waits about 5 s after a change of definition, and once for each store with another prefix than `/registry/` and no `--tenant`. It gets 429 while the cache may not read the record, or cannot write a definition that the record lacks or disputes. In each of these cases another cache could resume from its revision under another definition. A cache whose definitions are built in or recorded, and undisputed, still answers gets from a full or read-only store, and stale gets while the store is away.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the tests are `a_cache_that_was_paused_hands_out_no_later_revision_under_its_old_definition` and `a_second_prefix_is_refused_until_the_clients_are_moved_and_no_watch_crosses`.

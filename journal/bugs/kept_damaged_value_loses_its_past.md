@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** The value is decoded once at that put.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_value_that_was_damaged_in_0_5_stays_with_its_readers_through_compaction_and_restore`.

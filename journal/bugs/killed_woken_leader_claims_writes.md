@@ -22,3 +22,5 @@ The two tests of what a leader logs alone used a freeze to get that entry. They 
 **Cost.** After a stall of three election timeouts, the first write waits for one more commit.
 
 **Tried and failed.** Nothing was built. Stepping down on waking is shorter, but costs an election whenever all members stall together.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_leader_that_wakes_and_dies_at_any_moment_confirms_nothing_and_can_join_an_overrule`.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** For two minutes after a restore [that may reuse revisions](lawful_restore_expires_new_lists.md), an informer that moves to another connection lists again.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_in_doubt`.

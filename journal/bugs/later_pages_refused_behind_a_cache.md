@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `reissued_revisions::behind_another_cache_it_is_still_the_clients_own_connection_that_counts`, and `bugs/scripts/later_pages_refused_behind_a_cache.py`.
 
 **Cost.** One more header on such requests. A chained cache of 0.4.0 does not send it, so its lists are refused as above.
+
+**Since 0.6.0,** which works otherwise here, the test is `the_refusal_holds_at_a_cache_that_starts_later_and_at_one_behind_it`.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** None known.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `only_a_bump_as_large_as_the_manuals_is_proper`.

@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** A cache may go back before the two sides have met, while the later one is down. That side would stop when they meet.
 
 **Tried and failed.** Nothing was built. Following a second overrule only from a history with one voter would strand the caches if both voters of the first are lost for good.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_follows_whichever_of_two_overrules_the_operator_keeps`.

@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `members_that_wrote_after_an_overrule_pause_and_keep_their_writes`.

@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** With one authority for both, one more connection to each kube-apiserver every 2 s.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `an_authority_whose_name_is_left_only_for_front_proxies_vouches_for_no_client`.

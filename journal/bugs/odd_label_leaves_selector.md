@@ -16,3 +16,5 @@ Status: fixed.
 **Cost** Objects with such labels were served by 0.4.0, and now fail their readers.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_pod_that_was_overwritten_in_0_5_fails_its_node_alone_under_any_prefix`.

@@ -18,3 +18,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 The fix does not cover [a member that has restarted since, and so has forgotten the emptying](restarted_members_join_old_disk.md), or [a founder that was overruled twice](old_disk_revives_repeated_overrule.md).
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `the_old_disk_of_an_emptied_founder_replaces_no_idle_members_data`.

@@ -18,3 +18,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** None known. [A member that has restarted still stops](old_disk_stops_restarted_member.md).
 
 **Tried and failed.** Asking that the founder was seen with a longer log than the overrule records. In an idle store its log is no longer, and the script still failed.
+
+**Since 0.6.0,** which works otherwise here, the test is `the_old_disk_of_a_discarded_history_stops_nobody_whoever_has_restarted`.

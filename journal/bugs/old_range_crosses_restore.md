@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** Until etcd has passed the old history, reads from before the window get the compaction error.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_revision_that_has_left_the_window_is_not_passed_on`.

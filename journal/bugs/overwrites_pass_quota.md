@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** Within 512 MiB of the quota, each overwrite is decoded once more. A full store overwrites objects with damaged values only [within a margin](shorter_put_refused_at_quota.md).
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_full_store_takes_a_shorter_value_that_is_no_object`.

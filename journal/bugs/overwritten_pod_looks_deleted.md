@@ -19,3 +19,5 @@ whose last good version is lost fails all readers of its collection. In front of
 no `spec`.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_pod_that_was_overwritten_in_0_5_fails_its_node_alone_under_any_prefix`.

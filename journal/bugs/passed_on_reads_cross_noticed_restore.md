@@ -20,3 +20,5 @@ The script is `bugs/scripts/passed_on_reads_cross_noticed_restore.py`.
 **Cost.** For two minutes after a restore [that may reuse revisions](lawful_restore_expires_new_lists.md), a client that lists and watches on different connections cannot resume a passed-on watch. That includes every WebSocket. The fix also brought [a bug at a cache that is cut off](cut_off_cache_refuses_resumes_after_restore.md), which is fixed.
 
 **Tried and failed.** Only by reading. The cache could note the highest revision that it relays, but it would have to unpack and parse every answer that it passes on. Asking for a list on the connection for good would shut out WebSockets until the cache restarts.
+
+**Since 0.6.0,** which works otherwise here, the test is `nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_in_doubt`.

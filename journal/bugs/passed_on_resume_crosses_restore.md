@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** Until etcd has passed the old history, a client that lists and watches on different connections cannot resume such a watch. That includes every WebSocket. [A later fix](passed_on_reads_cross_noticed_restore.md) covers more revisions.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_in_doubt`.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** A watch of other keys from before the cache followed the new history is cancelled, even if it began in that history.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `nothing_is_served_from_a_revision_until_the_operator_accepts_the_restore`.

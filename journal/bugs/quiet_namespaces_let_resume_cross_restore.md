@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** The [needless 410](restore_expires_other_kinds_of_other_etcd.md) that the attempt had removed is back.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_in_doubt`.

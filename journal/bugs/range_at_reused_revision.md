@@ -20,3 +20,5 @@ Status: fixed.
 - One connection reads a first page at revision 3 of the lost history, and a first page of the same keys at revision 3 of the new one. It then asks for a second page. In one run that goes on with the first list, and in the other with the second.
 
 For keys outside its prefix, the cache does not see the revision of an answer. There a connection's read of the same keys at any reused revision counts. That and the second pair were [fixed later](other_read_vouches_for_old_revision.md).
+
+**Since 0.6.0,** which works otherwise here, the test is `nothing_is_served_from_a_revision_until_the_operator_accepts_the_restore`.

@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** Two more cases of `a_cache_that_cannot_record_its_definition_resumes_nobody_from_before_its_start`, and `bugs/scripts/read_only_store_stops_caches_lists.py`.
 
 **Cost.** None.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_kind_is_listed_only_once_its_definition_is_recorded`.

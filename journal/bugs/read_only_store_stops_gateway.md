@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** In that case, a watch from the store's current revision gets 410 until the next write.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `TestGatewayListsFromAReadOnlyStoreButServesNothingItselfUnderOtherDefaults`.

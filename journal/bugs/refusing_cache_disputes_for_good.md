@@ -17,3 +17,6 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** The other caches' watchers still list again until those definitions are dropped, since a list was served under them.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_mistyped_prefix_that_was_read_first_hides_no_object_and_is_undone_by_one_command`.
+The mistyped prefix then becomes the first, and [the right caches refuse](mistyped_prefix_stops_right_caches.md) until `tidemark collections move` is run.

@@ -18,3 +18,5 @@ At first any later write of `--ca` lifted that, which was [a bug of its own](rew
 **Cost.** If a namesake is added only at a kube-apiserver that a cache does not reach, that cache is not ready until one that it reaches has it too. The cache on the node where the file was changed goes on serving.
 
 **Tried and failed.** Nothing was built. Always trusting the newest keys would stop every cache after a rotation that was given up, until someone edited the config map.
+
+**Since 0.6.0,** which works otherwise here, the test is `of_two_namesakes_only_the_one_that_kube_apiserver_has_kept_counts`.

@@ -23,3 +23,5 @@ The founder stopped, and advised emptying the only copy of it.
 A founder that died during its overrule and comes back much later stops a serving majority too. A copy of its disk from that time [can do the same](old_disk_stops_restarted_member.md). Emptying it ends that.
 
 **Tried and failed.** Nothing else was tried.
+
+**Since 0.6.0,** which works otherwise here, the test is `members_that_wrote_after_an_overrule_also_pause_for_a_founder_that_has_restarted`.

@@ -23,3 +23,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** That open bug, and [slow clocks](slow_clocks_hide_writes_since_overrule.md) hide a write even if the founder's clock was right.
 
 **Tried and failed.** Nothing else was tried.
+
+**Since 0.6.0,** which works otherwise here, the test is `longer_logs_join_a_founder_that_has_restarted_once_they_are_told_to`.

@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_page_expires_by_the_record_of_defaults_under_which_the_history_began`.

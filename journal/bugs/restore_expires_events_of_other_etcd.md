@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** After a restore, each such request costs two probes and one list of one event.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores`.

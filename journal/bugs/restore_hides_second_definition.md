@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** The first list in a new history waits for one read of the record, and for 5 s if definitions differ. Each write of a watcher looks up the current view once more.
 
 **Tried and failed.** I set aside announcing whenever a cache has to add its meaning. A second cache with that meaning would find it there, and not wait.
+
+**Since 0.6.0,** which works otherwise here, the test is `after_a_restore_a_cache_serves_the_definition_of_the_backup`.

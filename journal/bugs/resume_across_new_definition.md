@@ -26,3 +26,5 @@ list again instead of resuming. The gaps of [a frozen cache](woken_cache_crosses
 
 **Tried and failed** I set two designs aside without building them. If superseded caches stopped serving, one cache that was started without the file
 would stop all others. A lease for each cache would make every cluster write.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_was_paused_hands_out_no_later_revision_under_its_old_definition`.

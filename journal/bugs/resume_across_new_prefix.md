@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** It falls on caches with another prefix than `/registry/` and no `--tenant`. The first list in a store waits 5.1 s, and watchers list again once at the upgrade. If two such tenants share a store, their watches resume only from a list on the same connection, and the caches write about once a second and log a warning.
 
 **Tried and failed.** I set two designs aside without building them. Recording when each prefix was first served misses rolling restarts and the way back. Recording the prefix for each cache's address misses a cache that returns at another, and makes every cluster write. In front of kube-apiserver the bug is [still open](gateway_resumes_across_new_prefix.md).
+
+**Since 0.6.0,** which works otherwise here, the test is `a_second_prefix_is_refused_until_the_clients_are_moved_and_no_watch_crosses`.

@@ -19,3 +19,5 @@ A `--ca` that is edited the other way than kube-apiserver's file is [still belie
 **Cost.** After a rotation that was given up, a cache that starts is not ready until someone deletes the config map, which kube-apiserver then writes anew. A running cache goes on, and warns of that.
 
 **Tried and failed.** Only by reading. Without the exception for a running cache, giving up a rotation would stop all caches at once. The cache could delete the config map itself, but it would need a right to change it.
+
+**Since 0.6.0,** which works otherwise here, the test is `of_two_namesakes_only_the_one_that_kube_apiserver_has_kept_counts`.

@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** A cache that is cut off from a serving store follows a mistaken second overrule, as it follows a mistaken first one.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_follows_a_second_overrule_on_the_command_that_status_gives`.

@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_server_that_has_stopped_keeps_no_key_trusted_that_the_other_then_drops`.

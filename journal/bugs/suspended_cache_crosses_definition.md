@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** Each write of a watcher reads two more clocks, which takes 66 ns.
 
 **Tried and failed.** It does not help [if all clocks stop](paused_machine_crosses_definition.md).
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_was_paused_hands_out_no_later_revision_under_its_old_definition`.

@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** A tenant with a `_` begins a new record. No release had `--tenant`, so only an unreleased build can have written the old one.
 
 **Tried and failed.** Nothing. In front of kube-apiserver the same mistake is [still open](prefixes_share_a_key.md).
+
+**Since 0.6.0,** which works otherwise here, the test is `no_two_prefixes_share_a_key`.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost** None that I know of.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `every_object_is_served_under_a_name_of_its_own_that_a_get_finds`.

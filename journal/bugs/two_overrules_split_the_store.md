@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** Two overrules at the same instant may both be refused.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `two_members_that_were_overruled_apart_pause_until_one_is_chosen`.

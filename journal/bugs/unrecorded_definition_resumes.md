@@ -17,3 +17,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 **Cost.** If etcd checks rights, the caches need the right to that key before the upgrade. A kind or a field that is first declared while the store is full or read-only gets 429 until the store takes a write. The etcd port goes on. Gets did too, until [a later fix](get_then_watch_crosses_prefix.md).
 
 **Tried and failed.** I set aside serving such lists and refusing only the resumes. A cache that can record its own meaning later knows nothing of those lists, and would resume their clients.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_has_not_read_the_record_neither_lists_nor_resumes`.

@@ -16,3 +16,5 @@ pods. For other kinds such a value had no note, which was [another bug](untyped_
 **Cost** None that I know of.
 
 **Tried and failed** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `damaged_protobuf_is_refused_although_it_leaves_out_its_type`.

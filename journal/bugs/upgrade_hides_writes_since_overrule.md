@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** A member that is upgraded after an overrule, and has a longer log than the overruled member had, stops and must be emptied.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `no_clock_that_is_corrected_makes_a_member_give_up_a_write`.

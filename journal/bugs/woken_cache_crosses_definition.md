@@ -19,3 +19,5 @@ The fix and the tests below have since been replaced by [one record in the feed]
 With the store killed or frozen, a full cache and an edge still answer a list with `resourceVersion=0` at once. Unlike 0.4.0 they hold it for 10 s and answer 429 in two cases, which I ran against both releases. One is a cache that was frozen for 4.5 s, and took in a write as it woke with the store away. The other is a cache that has never held an object or been asked for a list. That breaks no promise: the manual says only that such a list states its true revision, and that a cache may refuse in a partition. The changelog lists it as a break.
 
 **Tried and failed.** At first a watch that could not go on ended cleanly, but with no bookmark, which a check of recorded requests caught. It now ends with a 429. I set aside ending the new cache's watches when the dispute returns. The old cache may die before it has told anybody.
+
+**Since 0.6.0,** which works otherwise here, the test is `a_cache_that_was_paused_hands_out_no_later_revision_under_its_old_definition`.

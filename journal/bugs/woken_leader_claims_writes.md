@@ -17,3 +17,5 @@ The fix below has been replaced: [only the operator chooses between histories](.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `what_a_leader_logs_alone_is_given_up_only_on_the_operators_order`.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** One more header on each call that is passed on. Servers before 0.5.0 ignore it, which leaves [an open bug](released_stray_takes_proxied_writes.md) until the members are upgraded.
 
 **Tried and failed.** Nothing.
+
+**Since 0.6.0,** which works otherwise here, the test is `an_older_disk_that_lacks_only_a_relayed_write_gets_no_call`.
