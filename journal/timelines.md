@@ -63,3 +63,26 @@ A call that names a position also names a run that no server has, so that 0.5.0 
 - A member that joins a majority which went back, if their logs have different entries under one term and index. Raft then takes them for equal. The members' comparison of states finds that.
 - A cache that starts after the store went back has no position. One that had seen less than the store lost goes on, and lets the clients of other caches resume.
 - A RangeStream that is passed on has its header at its end, so it does not raise the position.
+
+## What it gained
+
+One run each, with a debug build of b35af387 against a release build of 0.5.0, on a busy machine of 32 cores.
+
+| | 0.5.0 | Timelines |
+| --- | --- | --- |
+| The first write through a cache after its only member restarts (`writes_wait_for_comparison.py`: 4 MB, over a link of 0.25 MB a second) | 10 s | 0.1 s |
+| A cache behind a proxy that deals calls out to three caches | Not ready | Ready |
+
+A rolling upgrade from 0.5.0 under writes, and then a crash of all members, cost two informers at a cache and an edge no event and no list. The three scenarios of `scripts/upgrade` passed.
+Each header grows by up to 12 bytes, and a cache takes a lock for each answer. What that costs in throughput was not measured.
+
+## Options that lost
+
+| Option | Why not |
+| --- | --- |
+| Only the server checks, and the cache keeps one position | Two calls can name the same position, and be answered by the old history and by the new. The cache would keep the higher revision, and forget the other. So it keeps the list, and links each answer itself |
+| A new kind of command, once all members are known to read it | A member that is down counts as 0.5.0. A cluster that was started with two of three members could then serve no new cache |
+| End a stream at an unknown timeline | Every election would make each edge join all its slices again |
+| Demand the cache's newest timeline of every member | The member that is upgraded last lacks it, and an idle cache would take that one for diverged |
+| Refuse upstreams of 0.5.0 | Runs and the comparison must stay for etcd anyway, so any order of upgrade costs almost no code |
+| A `fixed64` in the header | Built. The bug scripts' decoder reads only the wire types that etcd's headers have, and so may other small clients |

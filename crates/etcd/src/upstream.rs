@@ -141,10 +141,8 @@ impl dyn Upstream {
         path: &'static str,
         request: impl Message,
     ) -> Result<A, WriteError> {
-        let route = Route {
-            hops: 1,
-            ..Route::default()
-        };
+        // It counts no hop, so that the last cache of the longest chain can still read its records.
+        let route = Route::default();
         let mut delivery = Delivery::new(self, lane, path, &request)?;
         let deadline = Instant::now() + DELIVERY_TIMEOUT;
         loop {
