@@ -96,11 +96,15 @@ impl Call {
             false => Age::Any,
         };
         let keeper = self.api.mirror.definitions();
+        // A read that leaves the barrier early keeps its place there. So the crowd that waits for a
+        // cache to start must not leave when the definitions are first read, or it would count twice.
+        let are_known = self.definitions.are_known();
         tokio::select! {
             biased;
-            () = keeper.replaced(&self.definitions) => return self.require_current_definitions(),
+            () = keeper.replaced(&self.definitions), if are_known => {}
             view = self.position(age) => drop(view?),
         }
+        self.require_current_definitions()?;
         let has_keys = || !self.api.source.history().view().head.records().is_empty();
         let why = match admission {
             Admission::Since(_) => return Ok(()),

@@ -178,7 +178,14 @@ impl RequestReader {
 
 /// Decodes a request.
 pub fn decode<M: Message + Default>(encoded: Bytes) -> Result<M, Status> {
-    M::decode(encoded).map_err(|error| Status::internal(format!("tidemark: {error}")))
+    const TOO_DEEP: &str = "recursion limit reached";
+    // A request that nests too deeply is well formed, and only over a limit. prost has no type for that.
+    M::decode(encoded).map_err(|error| match error.to_string() {
+        error if error.ends_with(TOO_DEEP) => {
+            Status::invalid_argument(format!("tidemark: {TOO_DEEP}"))
+        }
+        error => Status::internal(format!("tidemark: {error}")),
+    })
 }
 
 fn within(length: usize, max_bytes: usize) -> Result<usize, Status> {
