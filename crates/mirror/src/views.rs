@@ -209,6 +209,11 @@ impl Mirror {
                     self.own_view(Wants::Window, Age::Fresh).await?;
                 }
                 let window = self.history().view();
+                // A read from before a change of its collection has other topics than the events,
+                // and would carry the slice past them for all its readers.
+                if window.indexes.catalog.get(read.collection().id).is_none() {
+                    return Err(Unproven::Filling);
+                }
                 // The history may have been replaced meanwhile.
                 let is_usable = |view: &Arc<View>| {
                     want.after.is_none_or(|after| view.floor <= after)

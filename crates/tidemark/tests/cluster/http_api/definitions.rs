@@ -1,5 +1,6 @@
 //! No watch and no paged list goes on under another definition than it began with.
 
+use std::cell::RefCell;
 use std::future::pending;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -8,7 +9,7 @@ use futures::FutureExt;
 use tonic::Status;
 
 use super::*;
-use crate::harness::{Cluster, Node, eventually, refuse, start_cache_behind};
+use crate::harness::{Cluster, Node, eventually, refuse, start_cache_behind, until};
 use crate::store::new_history::{back_up, run_restore};
 
 pub const TASKS: &str = "/apis/example.com/v1/tasks";
@@ -318,4 +319,47 @@ async fn no_list_begins_at_a_revision_of_another_definition() {
     let exact = format!("{TASKS}?resourceVersion={before}&resourceVersionMatch=Exact");
     assert_eq!(http.get(&exact).await.status, 200);
     assert_eq!(http.get(&format!("{exact}&{ON_N1}")).await.status, 410);
+}
+
+/// A read that waits while the edge starts over was parsed under the earlier definition.
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_under_way_at_a_change_leave_the_slices_of_an_edge_exact() {
+    let cluster = start_with_edge().await;
+    let (store, edge) = (cluster.stores[0].etcd(), cluster.caches[1].http());
+    let (written, lists) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
+    let write = async {
+        for nth in 0.. {
+            let key = format!("/registry/example.com/tasks/b/{nth}");
+            let revision = store.put(&key, r#"{"host":"n1"}"#).await;
+            written.borrow_mut().push(revision);
+        }
+    };
+    let read = futures::future::join_all((0..8).map(async |_| {
+        loop {
+            let answer = edge.get(&format!("{TASKS}?{ON_N1}")).await;
+            if answer.status == 200 {
+                let list = answer.json();
+                let count = list["items"].as_array().unwrap().len();
+                lists.borrow_mut().push((revision_of(&list), count));
+            }
+        }
+    }));
+    let change = async {
+        for more in ["selectable = ['wish']", ""].repeat(8) {
+            let revision = apply(&cluster, more).await;
+            let is_served = async || lists.borrow().last().is_some_and(|it| it.0 > revision + 10);
+            until("lists under the new definition", is_served).await;
+        }
+    };
+    tokio::select! {
+        () = write => unreachable!(),
+        _ = read => unreachable!(),
+        () = change => {}
+    }
+    let written = written.into_inner();
+    let is_known = |&(revision, _): &(i64, usize)| Some(&revision) <= written.last();
+    for (revision, count) in lists.into_inner().into_iter().filter(is_known) {
+        let expected = 2 + written.partition_point(|&it| it <= revision);
+        assert_eq!(count, expected, "at {revision}");
+    }
 }
