@@ -74,7 +74,7 @@ is known to be near: that of a note which caches kept renewing, or else the high
    1,000,000,000 that the manual asks for. etcd compacts all below, so etcd and kube-apiserver refuse the lost revisions themselves. A smaller bump proves nothing,
    because the note went back with the backup, and nobody knows how far the lost history came.
 4. **No answer comes between.** The verdict is set before the probe's answer releases any read, and before the feed may use the new connection. A request is
-   judged after it has its view. One that is to be passed on to kube-apiserver waits for a probe first.
+   judged after it has its view. It waits for a probe first, also if it is to be passed on to kube-apiserver.
 
 ## The hard cases
 
@@ -105,7 +105,7 @@ anything that it has seen, and records that for the others.
 - No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
 
 Writes are not refused, so a precondition from the lost history can match a reused revision. The manual has the writers stopped first.
-A cache that cannot reach etcd keeps its last verdict, and what it passes on is kube-apiserver's own answer.
+A cache that cannot reach etcd [serves nothing from a revision](bugs/cut_off_cache_serves_lost_history.md), and what it passes on is kube-apiserver's own answer.
 
 ## What the refusal costs
 

@@ -185,6 +185,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache misses that all members went back past a write outside its prefix](old_disk_passes_after_write_outside_prefix.md)
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 - [A serializable read outside the prefix missed a write that the cache had acknowledged](passed_on_read_misses_own_write.md)
+- [A cache that was cut off during a restore of etcd served the lost history](cut_off_cache_serves_lost_history.md)
+- [After a change of collections, an edge's slice missed events for good](outdated_read_spoils_slice.md)
 
 ## Security
 

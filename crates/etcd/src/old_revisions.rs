@@ -21,6 +21,11 @@ impl Origin {
         }
     }
 
+    /// Whether its revision may come from a restored etcd that only a later probe would show.
+    pub fn needs_barrier(self, backend: &impl Backend) -> bool {
+        !self.is_cache && backend.store_kind().is_etcd()
+    }
+
     /// Checks a read at `revision`, once it has its view. Zero or less names no revision.
     pub fn check(self, backend: &impl Backend, revision: i64) -> Result<(), Error> {
         if self.is_cache || revision <= 0 {

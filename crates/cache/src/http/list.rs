@@ -69,6 +69,7 @@ pub async fn list(
     if let Freshness::Exact(revision) = freshness {
         call.require_trusted_revisions()?;
         call.require_same_definition(revision)?;
+        call.hear_of_restores().await?;
     }
     let State { view, snapshot, .. } = match (continued, freshness) {
         (Some(identity), Freshness::Exact(revision)) => {

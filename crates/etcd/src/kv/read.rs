@@ -274,7 +274,9 @@ async fn catch_up_with_client<B: Backend>(front: &Front<B>, named: Revision) -> 
         ((view.identity.0, front.backend.era()), view.revision())
     };
     let missing = front.acknowledged.missing_from(history, head);
-    if missing.is_some() || (named > head && front.is_cache()) {
+    // A restored etcd may have issued it again, and only a later probe would show that.
+    let may_be_reused = named > Revision(0) && front.backend.store_kind().is_etcd();
+    if missing.is_some() || may_be_reused || (named > head && front.is_cache()) {
         front.backend.barrier().await?;
         missing.inspect(|&write| front.acknowledged.settle(write));
     }

@@ -19,6 +19,7 @@ use super::stream::{NO_WATCH, Watch, WatchStream};
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
+use crate::old_revisions::Origin;
 use crate::upstream::Upstream;
 
 /// The most watches on one stream. A progress request has to visit them all.
@@ -53,6 +54,7 @@ impl<B: Backend> WatchStream<B> {
             // On a cache "now" means the store's now, or a client would be sent changes that were
             // acknowledged to it before it asked.
             0 => self.call.front.is_cache(),
+            _ if Origin::of(&self.call).needs_barrier(&*self.call.front.backend) => true,
             // A start beyond the head may come from another history, or this server may only be
             // behind. The barrier tells the two apart.
             start => self.seems_replaced(Revision(start - 1), self.call.front.view().revision()),

@@ -1,8 +1,13 @@
 //! An etcd that goes back to an earlier state uses revisions for the second time. Here it goes back to an
 //! older disk, which a running cache notices. compat/suite restores real etcd, which any cache notices.
 
+use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use serde_json::Value;
-use tidemark_proto::etcdserverpb::RangeRequest;
+use tidemark_proto::etcdserverpb::{RangeRequest, WatchCreateRequest};
+use tonic::{Code, Status};
 
 use crate::harness::*;
 
@@ -139,4 +144,57 @@ async fn the_refusal_holds_at_a_cache_that_starts_later_and_at_one_behind_it() {
         assert_refused(cache, held).await;
     }
     accept_restore(&cluster).await;
+}
+
+/// Its client may have that revision from a restored etcd, through another cache.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_is_cut_off_serves_nothing_from_a_revision() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let link = is_cut.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match (
+            request.uri().path().starts_with("/tidemark."),
+            link.load(SeqCst),
+        ) {
+            (true, _) => refuse(Status::unimplemented("")),
+            (false, true) => refuse(Status::unavailable("cut off")),
+            (false, false) => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let revision = store.put_pod("a", "n1").await;
+    cache.reached(store.put_pod("lost", "n1").await).await;
+    is_cut.store(true, SeqCst);
+
+    let from = format!("{PODS}?resourceVersion={revision}");
+    let watch = format!("{from}&watch=true&timeoutSeconds=1");
+    let exact = format!("{from}&resourceVersionMatch=Exact");
+    let read = RangeRequest {
+        key: pod_key("a").into(),
+        revision,
+        serializable: true,
+        ..Default::default()
+    };
+    let (http, etcd) = (cache.http(), cache.patient_client(&cache.etcd_url));
+    let etcd_watch = async {
+        let mut stream = etcd.try_watch_stream().await?;
+        stream.create(WatchCreateRequest {
+            key: pod_key("lost").into(),
+            start_revision: revision + 1,
+            ..Default::default()
+        });
+        stream.try_next().await
+    };
+    let (watch, exact, read, etcd_watch) = tokio::join!(
+        http.get(&watch),
+        http.get(&exact),
+        etcd.try_range(read),
+        etcd_watch
+    );
+    assert_eq!([watch.status, exact.status], [429, 429]);
+    assert_eq!(read.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(etcd_watch.unwrap_err().code(), Code::Unavailable);
 }

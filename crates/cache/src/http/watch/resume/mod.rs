@@ -28,6 +28,7 @@ pub async fn resume(
     let (hand_off, admission) = (&call.api.hand_off, call.definitions.admit(&call.read));
     let (mut found, mut has_passed_barrier) = (Found::Nothing, false);
     let counts_forgotten_events = call.source.abilities().counts_forgotten_events;
+    let mut has_heard_of_restores = !call.api.mirror.store_kind().is_etcd();
     let mut view: Option<Arc<View>> = None;
     loop {
         let verdict = call.api.mirror.restore_verdict();
@@ -44,6 +45,11 @@ pub async fn resume(
                 hand_off.note_resume(call.transfer.connection.id());
                 let view = view.expect("a window was found");
                 return changes_after(call, &view, after, start, bookmarks);
+            }
+            Plan::Fetch(_) if !has_heard_of_restores => {
+                has_heard_of_restores = true;
+                call.hear_of_restores().await?;
+                Found::Nothing
             }
             Plan::Fetch(after) => {
                 let is_first_try = !matches!(found, Found::Gap { .. });
