@@ -111,6 +111,8 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
     ask_about_lease().await;
     // The cache keeps the connection that it has passed this on.
     cache.etcd().put("/before", "").await;
+    let kept = Etcd::new(&old_client.load().unwrap(), &cluster.stores[0].url);
+    kept.put("/before", "").await;
 
     let mut arguments = vec![
         "certs".to_owned(),
@@ -158,7 +160,15 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
         );
     }
     ask_about_lease().await;
-    // A member refuses the next write on that connection, in a way that lets the cache repeat it.
+    // A member refuses the next call on an old connection, in a way that lets a cache repeat it.
+    let mut passed_on = tonic::Request::new(LeaseTimeToLiveRequest { id, keys: false });
+    (passed_on.metadata_mut()).insert(tidemark_net::HOPS, 1.into());
+    let refusal = kept
+        .lease()
+        .lease_time_to_live(passed_on)
+        .await
+        .unwrap_err();
+    assert!(tidemark_net::was_not_taken(&refusal), "{refusal:?}");
     Etcd::new(&new_client, &cache.etcd_url)
         .put("/after", "")
         .await;
