@@ -74,6 +74,7 @@ One run each, with a debug build of b35af387 against a release build of 0.5.0, o
 | A cache behind a proxy that deals calls out to three caches | Not ready | Ready |
 
 A rolling upgrade from 0.5.0 under writes, and then a crash of all members, cost two informers at a cache and an edge no event and no list. The three scenarios of `scripts/upgrade` passed.
+The simulation catches the planted bug `older-disk-passes` in at least 5 of 60 seeds, and `write-to-a-stray` in 2 of 200.
 Each header grows by up to 12 bytes, and a cache takes a lock for each answer. What that costs in throughput was not measured.
 
 ## Options that lost
