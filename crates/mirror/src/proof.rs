@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::StoreKind;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use crate::Era;
 use crate::barrier::{Barrier, Holding, Probe, Probed, Unproven, Wants};
@@ -35,10 +35,6 @@ pub enum Prefix {
 /// Its inputs are reads, the probes' answers, what the ingest holds, and ticks.
 pub struct Proof {
     barrier: Mutex<Barrier<Release>>,
-    /// One permit for each read that may wait. A read that gives up returns its permit at once, but
-    /// stays in the barrier until its turn.
-    room: Semaphore,
-    max_waiting: usize,
     /// What every request asks of the barrier, kept up under its lock so that they need not take it.
     holding: ArcSwap<Holding>,
     staleness: AtomicU64,
@@ -61,12 +57,8 @@ pub struct Proof {
 
 impl Proof {
     pub fn new(max_waiting: usize) -> Self {
-        let max_waiting = max_waiting.min(Semaphore::MAX_PERMITS);
         Self {
-            // Every waiting read is made again when the collections' definitions arrive.
-            barrier: Mutex::new(Barrier::new(2 * max_waiting)),
-            room: Semaphore::new(max_waiting),
-            max_waiting,
+            barrier: Mutex::new(Barrier::new(max_waiting)),
             holding: ArcSwap::from_pointee(Holding::Nothing),
             staleness: AtomicU64::new(0),
             probe_wanted: Arc::default(),
@@ -83,7 +75,6 @@ impl Proof {
 
     /// Waits until the mirror holds what a read `wants`, with every write acknowledged before this call.
     pub async fn pass(&self, wants: Wants) -> Result<(), Unproven> {
-        let _place = self.room.try_acquire().or(Err(Unproven::Crowded))?;
         let (release, released) = oneshot::channel();
         self.barrier.lock().arrive(wants, release)?;
         self.request_probe();
@@ -174,7 +165,7 @@ impl Proof {
     }
 
     pub fn waiting(&self) -> usize {
-        self.max_waiting - self.room.available_permits()
+        self.barrier.lock().waiting()
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Barrier<Release>) -> T) -> T {
