@@ -75,7 +75,10 @@ impl Cache {
             shown_kinds,
             http: Arc::new(http),
         });
-        let (housekeeping, advancing) = (cache.clone().keep_house(), cache.http.clone().advance());
+        let (housekeeping, advancing) = (
+            cache.clone().keep_house(),
+            cache.http.advancer.clone().run(),
+        );
         let scheduling = cache.http.scheduler.clone().run();
         let upkeep = async {
             // Dropping the set stops them.

@@ -5,6 +5,7 @@
 //! a watcher is better off on another cache. [`run`] puts a cache on sockets; the rest runs as well
 //! on a simulated network and clock.
 
+mod advance;
 mod cache;
 mod etcd_side;
 mod gateway;

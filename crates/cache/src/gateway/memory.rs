@@ -24,7 +24,8 @@ use tokio::sync::watch;
 use super::defaults::HeldDefaults;
 use super::shown::{Shown, follow};
 use crate::Cache;
-use crate::http::{error_event, is_single_change};
+use crate::advance::is_single_change;
+use crate::http::error_event;
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
@@ -263,7 +264,7 @@ impl Memory for GatewayMemory {
 
     async fn leave_split_revision(&self) {
         if self.cache.mirror.is_current_within(MAX_STALENESS) {
-            self.cache.http().leave_split_revision().await;
+            self.cache.http().advancer.leave_split_revision().await;
         }
     }
 

@@ -24,7 +24,7 @@ pub struct Attempt {
 impl Attempt {
     pub fn first(api: &HttpApi) -> Self {
         Self {
-            definitions: api.mirror.definitions().current(),
+            definitions: api.store.definitions().current(),
             is_first: true,
         }
     }
@@ -52,7 +52,7 @@ impl HttpApi {
         if definitions.are_known() && !is_missing {
             return answer;
         }
-        let keeper = self.mirror.definitions();
+        let keeper = self.store.definitions();
         tokio::select! {
             biased;
             () = keeper.replaced(definitions) => {}
@@ -95,7 +95,7 @@ impl Call {
             true => Age::Fresh,
             false => Age::Any,
         };
-        let keeper = self.api.mirror.definitions();
+        let keeper = self.api.store.definitions();
         // A read that leaves the barrier early keeps its place there. So the crowd that waits for a
         // cache to start must not leave when the definitions are first read, or it would count twice.
         let are_known = self.definitions.are_known();
@@ -128,7 +128,7 @@ impl Call {
 
     /// Call after getting a view or a cursor, which may otherwise belong to later definitions.
     pub fn require_current_definitions(&self) -> Result<(), Status> {
-        match self.api.mirror.definitions().is_current(&self.definitions) {
+        match self.api.store.definitions().is_current(&self.definitions) {
             true => Ok(()),
             false => Err(self.retry_later("the collections have just been redefined")),
         }

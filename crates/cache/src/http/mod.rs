@@ -1,6 +1,5 @@
 //! The Kubernetes read API, and what it keeps for its clients. A request starts in [`stages`].
 
-mod advance;
 mod blocks;
 mod call;
 mod definitions;
@@ -17,6 +16,7 @@ mod resume_point;
 mod rights;
 mod source;
 mod stages;
+mod store;
 mod transfers;
 mod watch;
 mod websocket;
@@ -38,14 +38,14 @@ use tidemark_net::{CoarseClock, Scheduler};
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::advance::Advancer;
-pub(crate) use self::advance::is_single_change;
 use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
+use self::store::Store;
 use self::transfers::Transfers;
 use crate::Settings;
+use crate::advance::Advancer;
 use crate::handoff::HandOff;
 use crate::metrics::Metrics;
 
@@ -54,11 +54,10 @@ const REVISION_HEADER: HeaderName = HeaderName::from_static("tidemark-revision")
 /// With little data, slow readers may still keep this much of it alive beyond the window.
 const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 
-/// Answers gets, lists and watches from a mirror.
+/// Answers gets, lists and watches.
 pub struct HttpApi {
     settings: Settings,
-    /// Asked only about the store as a whole. Objects and changes come from a call's source.
-    mirror: Arc<Mirror>,
+    store: Arc<dyn Store>,
     /// That of every call, except in front of kube-apiserver, where each kind has its own.
     source: Arc<dyn Source>,
     hand_off: Arc<HandOff>,
@@ -66,7 +65,7 @@ pub struct HttpApi {
     pub(crate) scheduler: Arc<Scheduler>,
     readers: Readers,
     blocks: SharedBlocks,
-    advancer: Advancer,
+    pub(crate) advancer: Arc<Advancer>,
     full_caches: FullCaches,
     passed_on: full_caches::Load,
     clock: CoarseClock,
@@ -87,13 +86,13 @@ impl HttpApi {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
             settings,
             source: mirror.source(),
-            mirror,
+            advancer: Arc::new(Advancer::new(mirror.clone())),
+            store: mirror,
             hand_off,
             scheduler: Scheduler::new(Handle::current().metrics().num_workers()),
             readers: Readers::default(),
             blocks: SharedBlocks::default(),
             clock: CoarseClock::default(),
-            advancer: Advancer::default(),
             full_caches,
             passed_on: full_caches::Load::default(),
             draws: seed.into(),

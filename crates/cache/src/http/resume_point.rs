@@ -69,7 +69,7 @@ impl Call {
     /// Call before fetching the view for a revision that a client names. That may come from a restored
     /// etcd which this cache has not met yet, and only a later probe shows so.
     pub async fn hear_of_restores(&self) -> Result<(), Status> {
-        if self.api.mirror.store_kind().is_etcd() {
+        if !self.api.store.names_histories() {
             // The mirror's own, which need not wait for kube-apiserver. Boxed, because all reads
             // would pay for its size.
             Box::pin(self.ask(self.api.source.position(Age::Fresh))).await?;
@@ -80,7 +80,7 @@ impl Call {
     /// Fails while a restore of etcd leaves in doubt which state a client's revision names. Ask after
     /// getting the view that is to be served.
     pub fn require_trusted_revisions(&self) -> Result<(), Status> {
-        let verdict = self.api.mirror.restore_verdict();
+        let verdict = self.api.store.restore_verdict();
         self.distrust(verdict).map_or(Ok(()), Err)
     }
 

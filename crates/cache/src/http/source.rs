@@ -26,7 +26,7 @@ impl Call {
             Ok(_) | Err(Refusal::TooOld { .. }) => self.require_current_definitions()?,
             Err(refusal) => return Err(self.refused(refusal)),
         }
-        if self.api.mirror.has_window() {
+        if self.api.store.is_followed() {
             *self.viewed.lock() = Instant::now();
         }
         Ok(answer)

@@ -178,7 +178,7 @@ impl Follower {
             "a bookmark at revision {revision} would be {position:?}"
         );
         // The client would resume past changes to the objects that this cache does not find.
-        if self.output.call.api.mirror.misses_objects() {
+        if self.output.call.api.store.has_misplaced_objects() {
             return;
         }
         self.output.bookmark(revision);

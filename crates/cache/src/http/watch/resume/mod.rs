@@ -28,10 +28,10 @@ pub async fn resume(
     let (hand_off, admission) = (&call.api.hand_off, call.definitions.admit(&call.read));
     let (mut found, mut has_passed_barrier) = (Found::Nothing, false);
     let counts_forgotten_events = call.source.abilities().counts_forgotten_events;
-    let mut has_heard_of_restores = !call.api.mirror.store_kind().is_etcd();
+    let mut has_heard_of_restores = call.api.store.names_histories();
     let mut view: Option<Arc<View>> = None;
     loop {
-        let verdict = call.api.mirror.restore_verdict();
+        let verdict = call.api.store.restore_verdict();
         let next = plan(&Facts {
             from,
             admission,
@@ -91,8 +91,7 @@ pub async fn resume(
 
 async fn pass_barrier(call: &Call, lagging: &View) -> Result<Found, Status> {
     let fresh = call.position(Age::Fresh).await?;
-    // Only a store that names its histories tells their revisions apart by itself.
-    let is_named = fresh.identity != lagging.identity && !call.api.mirror.store_kind().is_etcd();
+    let is_named = fresh.identity != lagging.identity && call.api.store.names_histories();
     Ok(Found::Store {
         revision: fresh.revision(),
         is_replaced: fresh.indexes.era != lagging.indexes.era && !is_named,

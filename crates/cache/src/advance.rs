@@ -16,7 +16,7 @@ use tidemark_proto::etcdserverpb::{Compare, PutRequest, RequestOp, TxnRequest};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::HttpApi;
+use crate::HttpApi;
 use crate::gateway::DEFAULTS_KEY_PREFIX;
 use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 
@@ -24,8 +24,8 @@ use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 const KEY: Bytes = tidemark_kv::ADVANCE_KEY;
 
 /// Gathers all the readers' wishes for such a revision, so that one write serves them all.
-#[derive(Default)]
 pub struct Advancer {
+    mirror: Arc<Mirror>,
     /// The highest revision that a reader has asked to get past since the last write began.
     wanted: Mutex<Option<Revision>>,
     asked: Notify,
@@ -33,6 +33,15 @@ pub struct Advancer {
 }
 
 impl Advancer {
+    pub fn new(mirror: Arc<Mirror>) -> Self {
+        Self {
+            mirror,
+            wanted: Mutex::default(),
+            asked: Notify::new(),
+            is_failing: false.into(),
+        }
+    }
+
     /// Asks for a revision after `revision` that any watch can resume from. If the attempt works,
     /// that revision shows up in the mirror.
     pub fn request_past(&self, revision: Revision) {
@@ -45,6 +54,44 @@ impl Advancer {
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Relaxed)
     }
+
+    /// Returns once the store's newest revision is one that any watch can resume from, or is later
+    /// than it was. It gives up after [`ADVANCE_TIMEOUT`].
+    pub async fn leave_split_revision(&self) {
+        let leaving = async {
+            let head = self.mirror.fresh_view(Need::Changes).await.ok()?.revision();
+            // A mirror that has just started does not know the events of its first revision yet.
+            if !is_single_change(&*self.mirror.reach_back(head - 1).await, head) {
+                self.request_past(head);
+                (!self.is_failing()).then_some(())?;
+                let history = self.mirror.history();
+                history.wait_until(|view| view.revision() > head).await;
+            }
+            Some(())
+        };
+        _ = timeout(ADVANCE_TIMEOUT, leaving).await;
+    }
+
+    /// Makes the writes that readers ask for, one at a time and with a pause after each.
+    pub async fn run(self: Arc<Self>) {
+        let mut failures = 0_u64;
+        loop {
+            self.asked.notified().await;
+            let Some(revision) = self.wanted.lock().take() else {
+                continue;
+            };
+            let attempt = timeout(ADVANCE_TIMEOUT, get_past(&self.mirror, revision)).await;
+            let outcome = attempt.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            self.is_failing.store(outcome.is_err(), Relaxed);
+            if let Err(error) = outcome {
+                failures += 1;
+                if failures.is_power_of_two() {
+                    tracing::warn!(%error, failures, key = ?KEY, "cannot write the key that ends a revision of several events; watches from that revision must list again");
+                }
+            }
+            sleep(ADVANCE_GRACE).await;
+        }
+    }
 }
 
 impl HttpApi {
@@ -56,44 +103,6 @@ impl HttpApi {
         let is_of_defaults =
             key.starts_with(DEFAULTS_KEY_PREFIX.as_bytes()) && !key.contains(&b'/');
         *key == *KEY || *key == *NOTE_KEY || own_keys::is_own(key) || is_of_defaults
-    }
-
-    /// Returns once the store's newest revision is one that any watch can resume from, or is later
-    /// than it was. It gives up after [`ADVANCE_TIMEOUT`].
-    pub(crate) async fn leave_split_revision(&self) {
-        let leaving = async {
-            let head = self.mirror.fresh_view(Need::Changes).await.ok()?.revision();
-            // A mirror that has just started does not know the events of its first revision yet.
-            if !is_single_change(&*self.mirror.reach_back(head - 1).await, head) {
-                self.advancer.request_past(head);
-                (!self.advancer.is_failing()).then_some(())?;
-                let history = self.mirror.history();
-                history.wait_until(|view| view.revision() > head).await;
-            }
-            Some(())
-        };
-        _ = timeout(ADVANCE_TIMEOUT, leaving).await;
-    }
-
-    /// Makes the writes that readers ask for, one at a time and with a pause after each.
-    pub(crate) async fn advance(self: Arc<Self>) {
-        let mut failures = 0_u64;
-        loop {
-            self.advancer.asked.notified().await;
-            let Some(revision) = self.advancer.wanted.lock().take() else {
-                continue;
-            };
-            let attempt = timeout(ADVANCE_TIMEOUT, get_past(&self.mirror, revision)).await;
-            let outcome = attempt.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            self.advancer.is_failing.store(outcome.is_err(), Relaxed);
-            if let Err(error) = outcome {
-                failures += 1;
-                if failures.is_power_of_two() {
-                    tracing::warn!(%error, failures, key = ?KEY, "cannot write the key that ends a revision of several events; watches from that revision must list again");
-                }
-            }
-            sleep(ADVANCE_GRACE).await;
-        }
     }
 }
 
