@@ -40,7 +40,8 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     let encoding = renderer.format().encoding;
     let mut response = match &found {
         Some(record) if record.value.len() > CHUNK_BYTES => {
-            let pieces = objects::large_object(call, renderer, record).await?;
+            // Boxed, because few gets come here and all would pay for its size.
+            let pieces = Box::pin(objects::large_object(call, renderer, record)).await?;
             let transfer = OpenTransfer::new(&call.api, &call.transfer);
             encoding::streamed(transfer, encoding.content_type(), false, Box::pin(pieces))
         }

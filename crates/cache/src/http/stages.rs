@@ -276,8 +276,8 @@ async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, S
     let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
     call.wait_for_definitions().await?;
     match call.read.verb {
-        // Each verb is boxed apart, so that a resume does not carry the size of a list.
-        Verb::Get(freshness) => Box::pin(list::get(call, freshness)).await,
+        Verb::Get(freshness) => list::get(call, freshness).await,
+        // Boxed, so that a resume does not carry the size of a list.
         Verb::List {
             freshness,
             limit,
