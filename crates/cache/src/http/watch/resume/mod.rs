@@ -1,4 +1,4 @@
-//! A watch from a revision that its client names. [`plan`] decides each step, and this takes it.
+//! A watch from a revision that its client names. [`plan()`] decides each step, and this takes it.
 
 mod plan;
 #[cfg(test)]
