@@ -38,6 +38,7 @@ pub async fn resume(
             hand_off: hand_off.resume(from),
             verdict,
             found,
+            has_heard_of_restores,
             has_passed_barrier,
         });
         found = match next {
@@ -46,7 +47,7 @@ pub async fn resume(
                 let view = view.expect("a window was found");
                 return changes_after(call, &view, after, start, bookmarks);
             }
-            Plan::Fetch(_) if !has_heard_of_restores => {
+            Plan::HearOfRestores => {
                 has_heard_of_restores = true;
                 call.hear_of_restores().await?;
                 Found::Nothing

@@ -19,6 +19,8 @@ pub struct Facts {
     pub hand_off: Resume,
     pub verdict: Verdict,
     pub found: Found,
+    /// Whether `verdict` covers every restore from before the client asked.
+    pub has_heard_of_restores: bool,
     pub has_passed_barrier: bool,
 }
 
@@ -51,6 +53,8 @@ pub enum Found {
 pub enum Plan {
     /// Send the changes after this revision, from the window that was fetched last.
     Serve(Revision, Start),
+    /// Wait for a probe, since the revision may come from a restored etcd that this cache has not met.
+    HearOfRestores,
     /// Get the changes after this revision.
     Fetch(Revision),
     /// Find out how far the store is.
@@ -109,7 +113,8 @@ pub fn plan(facts: &Facts) -> Plan {
         // A refusal should not first fetch older events.
         Found::Nothing | Found::Store { .. } => unless_handed_off(if_trusted(
             match facts.admission <= Admission::Since(from) {
-                true => Plan::Fetch(oldest_needed),
+                true if facts.has_heard_of_restores => Plan::Fetch(oldest_needed),
+                true => Plan::HearOfRestores,
                 false => Plan::TooOld(Cause::Redefined),
             },
         )),

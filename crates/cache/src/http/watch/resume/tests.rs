@@ -46,6 +46,7 @@ fn check(change: impl Fn(&mut Facts), rows: &[(Found, Plan)]) {
             hand_off: Resume::Serve,
             verdict: Verdict::Trusted,
             found,
+            has_heard_of_restores: true,
             has_passed_barrier: matches!(found, Found::Store { .. }),
         };
         change(&mut facts);
@@ -118,6 +119,14 @@ fn nothing_is_served_or_first_fetched_while_a_restore_leaves_revisions_in_doubt(
         ];
         check(|it| it.verdict = verdict, &rows);
     }
+}
+
+#[test]
+fn a_cache_hears_of_restores_before_it_fetches_but_not_before_it_hands_off() {
+    let rows = [(Found::Nothing, Plan::HearOfRestores)];
+    check(|it| it.has_heard_of_restores = false, &rows);
+    let change = |it: &mut Facts| (it.has_heard_of_restores, it.hand_off) = (false, Resume::Refuse);
+    check(change, &[(Found::Nothing, CutOff)]);
 }
 
 #[test]
