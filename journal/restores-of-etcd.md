@@ -102,6 +102,7 @@ anything that it has seen, and records that for the others.
 - One backup is restored twice with the same bump. That is a rollback to the moment after the first restore. Two backups with one bump collide in the same way, so the manual now takes the bump from the date. A bump below the number of lost revisions is alike: the same
   backup and flags would be right had less been lost.
 - No cache renews the note for 900,000,000 revisions, and a backup from then is restored with no bump. A proper restore of an older backup looks the same.
+- A backup is taken after a proper restore but before any cache has renewed the note, and is restored with no bump. The old note then makes that pass for the proper restore.
 - No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
 
 Writes are not refused, so a precondition from the lost history can match a reused revision. The manual has the writers stopped first.

@@ -150,7 +150,45 @@ misnamed first version meets that bug.
 judged clients start only then, so the checker still knows one history. They only write and read consistently, since nothing else is promised of a cache that
 holds lost writes. The planted bug `older-disk-passes` is caught by 2 of its 60 seeds.
 
-Overrules, members that move and replaced processes are simulated [without caches](recovery.md#seeded-tests-of-these-rules). With caches, only tests of real processes cover them.
+Members that move and replaced processes are simulated only [without caches](recovery.md#seeded-tests-of-these-rules).
+
+## Etcd, restores, overrules and definitions
+
+**Result.** Most open bugs of 0.5.0 lay where the simulation did not reach. Six new tests go there, with 320 seeds that take about 6 minutes of one core. Their first runs found two wrong answers in the new designs.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What plays etcd | A model of etcd: it would need Raft, disks and watches of its own, and their bugs | Our members behind a front that hides every extension, and gives ids by the cluster token. Its Raft index is one entry for each revision, because our log puts several commands in an entry |
+| The ledger of a lost history | Booting its disks afterwards: a member sets them aside. A watch at each member: it ends when the member pauses | After each step the simulation asks each member for its revision, past the network. If that is new it opens a backup, which costs nothing until it is read at the end |
+| Which history an answer is from | The cluster id: HTTP has none, and a restored etcd keeps it | Any in which it is exact. A watch or a later page inherits the candidates of what it continues, and must leave one |
+| What is stale | Older than any revision seen: two histories' revisions do not compare | Older than a confirmed write of its own history, or from a history that no member has served since the read began |
+| Which writes may be lost | All that an overrule lacks | Only those above a restored backup, or in a history that `resolve` has named. The operator runs that only once a member has paused, so a silent loss is never excused |
+
+| Found | Seeds | Fix |
+|---|---|---|
+| [A slice that was ahead of the feed took a client past a change of definition](bugs/slice_runs_past_new_definition.md) | 2 of 80 | Its reader passes the barrier first |
+| [A cache that slept through a restore of etcd served the lost history to a client of the new one](bugs/cut_off_cache_serves_lost_history.md). A model tester found it in the same minute | 1 of 60 | In front of etcd, a request that names a revision passes the barrier first |
+
+Each planted bug was tried once, on the seeds of one test:
+
+| Planted bug | Seeds that caught it | As |
+|---|---|---|
+| `resume-across-a-restore` | 12 of 60 | crossed histories |
+| `resume-across-a-definition` | 43 of 80 | crossed definitions (36), wrong contents, wrong event |
+| `every-kind-relists` | 38 of 80 | needless relist |
+| `slice-ahead-of-the-feed` | 2 of 80 | crossed definitions |
+| `rollback-outside-the-prefix` | 13 of 20 | lost write |
+| `longer-log-given-up` | 25 of 60 | lost write |
+| `discarded-revisions-not-skipped` | 2 of 60 | lost write: a revived history issued its revisions again |
+| `write-repeated-after-a-reset` | 1 of 60 | repeated write. The simulation resets connections, and has no proxy that resets one stream |
+
+These failures were the simulation's own:
+
+- **A write in two histories** (4 of 300 seeds). A leader logged it and was cut off, the others proposed it again, and the leader was overruled. Each history has it once, at another revision. The checker had called that a repeat.
+- **Restores that no later cache can see.** One backup was that of an etcd at revision 1. Another was taken after a bump and before any cache had renewed the note, so its restore passed for that bump. Both are
+  [beyond any server](restores-of-etcd.md#what-no-server-can-tell), and the operator now takes a later backup.
+- **An operator who had not read the manual.** It bumped by less than 1,000,000,000, overruled a member whose log was not the longest, and never swapped the ids once the kept history had no member left.
+- **A relist in front of etcd.** A cache that loses all its connections and finds its revision compacted ends its watches with "too old". That is documented, so the checker allows it where etcd compacts.
 
 ## An operator who lost time
 

@@ -23,6 +23,11 @@ pub fn now() -> Duration {
     NOW.get()
 }
 
+/// Microseconds since 1970 by a clock that is right, which is past every first revision.
+pub fn revision_from_clock() -> i64 {
+    1_800_000_001_000_000 + now().as_micros() as i64
+}
+
 pub fn set_now(now: Duration) {
     NOW.set(now);
 }

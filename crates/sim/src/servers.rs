@@ -34,6 +34,7 @@ use tower::ServiceExt;
 use crate::etcd_front::EtcdLog;
 use crate::ledger;
 use crate::network::{Host, Network, url};
+use crate::process::revision_from_clock;
 use crate::scenario::{Emphasis, Forgetting, Scenario, spread};
 
 pub const ETCD_PORT: u16 = 2379;
@@ -81,6 +82,10 @@ impl Boot {
         let mut config = member_config(scenario, self.host, members.clone(), self.seed);
         // Every start finds its clock reset, which must do no harm.
         config.started_at = std::time::UNIX_EPOCH;
+        if scenario.emphasis.forks() {
+            // Only time keeps the revisions of several histories apart.
+            config.started_at += Duration::from_micros(revision_from_clock() as u64);
+        }
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
         // A cluster starts just above the number that it is given, unless that is 1.
         let first_revision = Some((scenario.first_revision - 1).max(1));

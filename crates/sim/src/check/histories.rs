@@ -14,8 +14,6 @@ pub struct History {
     pub served_until: Duration,
     /// The operator has given up its writes above this revision.
     pub kept_through: Revision,
-    /// Whether a restore of etcd with no bump has ended it.
-    pub has_reused_revisions: bool,
 }
 
 impl History {
@@ -25,7 +23,6 @@ impl History {
             ledger,
             served_until: Duration::MAX,
             kept_through: Revision::MAX,
-            has_reused_revisions: false,
         }
     }
 }
@@ -45,9 +42,7 @@ impl<'a> Replayed<'a> {
             .iter()
             .filter_map(|(&revision, &number)| {
                 let write = &writes[number];
-                write
-                    .acknowledged
-                    .map(|_| (revision, write.acknowledged_at))
+                (write.acknowledged?.0 == revision).then_some((revision, write.acknowledged_at))
             });
         Ok(Self {
             history,
@@ -58,12 +53,6 @@ impl<'a> Replayed<'a> {
 
     pub fn ledger(&self) -> &Ledger {
         &self.history.ledger
-    }
-
-    /// Whether only a cache that has yet to hear of a restore can answer from it at this time, and takes
-    /// the new history's revisions for its own.
-    pub fn has_unaware_caches(&self, time: Duration) -> bool {
-        self.history.has_reused_revisions && self.history.served_until < time
     }
 
     /// Fails unless this history may answer a consistent read from `start` at `revision`.

@@ -42,12 +42,10 @@ fn find_homes(
     earlier: Option<&[usize]>,
 ) -> anyhow::Result<Vec<usize>> {
     let (mut homes, mut faults, mut is_right_elsewhere) = (Vec::new(), Vec::new(), false);
-    let mut is_excused = false;
     for (position, history) in histories.iter().enumerate() {
         let is_possible = earlier.is_none_or(|it| it.contains(&position));
         match (judge_answer(history, entry), is_possible) {
             (Ok(()), true) => homes.push(position),
-            (Ok(()), false) if history.has_unaware_caches(entry.at) => is_excused = true,
             (Ok(()), false) => is_right_elsewhere = true,
             (Err(fault), true) => faults.push(format!("{fault:#}")),
             (Err(_), false) => {}
@@ -57,7 +55,6 @@ fn find_homes(
     let faults = faults.join("; or in another history, ");
     match (homes.is_empty(), is_right_elsewhere) {
         (false, _) => Ok(homes),
-        (true, _) if is_excused => Ok(Vec::from_iter(0..histories.len())),
         (true, true) => {
             bail!("crossed histories: it continues an answer from another, where it is {faults}")
         }

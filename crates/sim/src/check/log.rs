@@ -38,7 +38,6 @@ pub struct Record {
 pub(super) struct Entry {
     /// Who got it, from whom and when.
     pub who: String,
-    pub at: Duration,
     pub query: Query,
     pub answer: Answer,
     /// How many writes had been sent by then.
@@ -411,7 +410,6 @@ impl Client {
             position = Some(record.answers.len());
             record.answers.push(Entry {
                 who: record.describe(self),
-                at: now(),
                 query: query.clone(),
                 answer,
                 sent: record.writes.len(),

@@ -181,16 +181,11 @@ impl Model {
                 "lost write: {number} got revision {revision}, though a client had seen {} before it was sent",
                 write.floor
             );
-            ensure!(
-                write.acknowledged.is_none_or(|told| told.0 == revision),
-                "repeated write: {number} was acknowledged as {:?}, and is also at revision {revision}",
-                write.acknowledged
-            );
             let succeeded = model.apply(write);
+            // An overrule takes a whole log, with entries that the others have dropped and proposed again.
+            // Such a write is once in each history, and was acknowledged in the other.
             ensure!(
-                write
-                    .acknowledged
-                    .is_none_or(|told| told == (revision, succeeded)),
+                write.acknowledged != Some((revision, !succeeded)),
                 "wrong comparison: the guard of write {number} should have given {succeeded}"
             );
         }

@@ -17,12 +17,11 @@ use tidemark_proto::tidemark::v1::{
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
-use super::restore::revision_from_clock;
 use super::{CALL_LIMIT, World};
 use crate::check::Count;
 use crate::machine::Ending;
 use crate::network::{Harm, Host, Impairment};
-use crate::process::now;
+use crate::process::{now, revision_from_clock};
 use crate::scenario::{pick, spread};
 
 /// For how long all members have to answer, and none serve, before the operator overrules again.
@@ -132,7 +131,8 @@ impl World {
                 return Ok(());
             }
             if all().any(|it| it.is_paused) && !held.is_empty() {
-                kept.take_if(|it| is_complete && !held.contains(it));
+                // The choice is made anew if nobody holds that history any more, and now and then on a whim.
+                kept.take_if(|it| is_complete && !held.contains(it) || random.random_bool(0.2));
                 self.resolve(&survey, *kept.get_or_insert_with(|| pick(random, &held)))?;
                 waiting_since = now();
             } else if !is_complete || self.faults.is_some() || all().any(|it| it.problem.is_empty())
@@ -164,7 +164,7 @@ impl World {
         }
         let issued_by = |history: &u64| match survey.best_of(*history) {
             Some((_, holder)) => holder.revision,
-            None if kept.predecessors.contains(history) || kept.discarded.contains(history) => 0,
+            None if kept.discarded.contains(history) => 0,
             None => revision_from_clock(),
         };
         let Some(issued) = discard.iter().map(issued_by).max() else {

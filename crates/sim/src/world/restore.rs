@@ -17,26 +17,28 @@ use crate::check::{Count, Revision};
 use crate::clients;
 use crate::etcd_front::EtcdLog;
 use crate::machine::Ending;
-use crate::process::{Process, now};
+use crate::process::{Process, now, revision_from_clock};
 use crate::scenario::{pick, spread};
 use crate::servers::member_config;
 
-/// The operator's clock at the start of a run, in microseconds. It is past every first revision.
-const EPOCH: Revision = 1_800_000_001_000_000;
-
 /// The least that the manual adds to the revision of etcd's backup.
 const LEAST_BUMP: Revision = 1_000_000_000;
-
-/// Where the manual has a new history start.
-pub fn revision_from_clock() -> Revision {
-    EPOCH + now().as_micros() as Revision
-}
 
 struct Backup(Vec<u8>);
 
 impl Backup {
     fn read(&self) -> anyhow::Result<Machine> {
         backup::read(Cursor::new(&self.0))
+    }
+
+    /// Whether a cache that starts after a restore of it can tell. It cannot if the backup is that of a new
+    /// etcd. Nor can it if the note is from before `log` began, since the last bump then passes for this one's.
+    fn shows_its_restore(&self, log: EtcdLog) -> anyhow::Result<bool> {
+        let is_new = self.read()?.state().view.revision().0 == 1;
+        Ok(!is_new
+            && self
+                .note()?
+                .is_none_or(|it| it.mark.revision >= log.first_revision))
     }
 
     /// The note by which a cache that starts later judges a restore of etcd.
@@ -71,12 +73,7 @@ impl World {
         for _ in 0..pick(random, &[1, 1, 2]) {
             self.wait(random, 1600..6400)?;
             let mut backup = self.back_up()?;
-            // With a note from before the last bump, any restore passes for that one. No later cache can tell.
-            let log_began = self.machines[0].etcd_log.first_revision;
-            while backup
-                .note()?
-                .is_some_and(|it| it.mark.revision < log_began)
-            {
+            while !backup.shows_its_restore(self.machines[0].etcd_log)? {
                 self.wait(random, 400..1600)?;
                 backup = self.back_up()?;
             }
@@ -146,7 +143,7 @@ impl World {
             true => Count::Restores,
             false => Count::RestoresWithoutBump,
         });
-        self.witness.note_restore(backed_up_at, is_bumped);
+        self.witness.note_restore(backed_up_at);
         let ending = pick(random, &[Ending::Kill, Ending::PowerLoss]);
         for (host, member) in stores.zip(&mut self.machines) {
             member.end(ending, now() + spread(random, 10..640));

@@ -29,7 +29,6 @@ struct Seen {
     backups: Vec<Streaming<SnapshotResponse>>,
     served_until: Duration,
     kept_through: Revision,
-    has_reused_revisions: bool,
 }
 
 impl Witness {
@@ -61,7 +60,6 @@ impl Witness {
             backups: Vec::new(),
             served_until: Duration::ZERO,
             kept_through: Revision::MAX,
-            has_reused_revisions: false,
         })
     }
 
@@ -72,10 +70,9 @@ impl Witness {
     }
 
     /// All histories so far are replaced by a backup from `revision`.
-    pub fn note_restore(&mut self, revision: Revision, is_bumped: bool) {
+    pub fn note_restore(&mut self, revision: Revision) {
         for seen in self.0.values_mut() {
             seen.kept_through = revision.min(seen.kept_through);
-            seen.has_reused_revisions |= !is_bumped;
         }
     }
 
@@ -90,7 +87,6 @@ impl Witness {
                     ledger: ledger::among(keys, first_revision, head.revision.0),
                     served_until: seen.served_until,
                     kept_through: seen.kept_through,
-                    has_reused_revisions: seen.has_reused_revisions,
                 });
             }
         }
