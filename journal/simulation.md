@@ -169,6 +169,9 @@ Members that move and replaced processes are simulated only [without caches](rec
 | [A slice that was ahead of the feed took a client past a change of definition](bugs/slice_runs_past_new_definition.md) | 2 of 80 | Its reader passes the barrier first |
 | [A cache that slept through a restore of etcd served the lost history to a client of the new one](bugs/cut_off_cache_serves_lost_history.md). A model tester found it in the same minute | 1 of 60 | In front of etcd, a request that names a revision passes the barrier first |
 
+Further seeds of the older test of bad values found [a wrong type of event](bugs/mended_object_is_modified_unseen.md) in 1 of 400. One more of those was late, and is not mended: its store kept only 16 KiB of
+history, a cache was overtaken six times as it refilled, and the cache behind that one served after 10.01 s.
+
 Each planted bug was tried once, on the seeds of one test:
 
 | Planted bug | Seeds that caught it | As |

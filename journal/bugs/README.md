@@ -138,6 +138,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An emptied pod looked deleted where pods have `equivalent-versions`](declared_pods_drop_emptied_pod.md)
 - [A full store hid a change of definition](full_store_hides_new_definition.md)
 - [A healthy cache vouches for one that follows a stray etcd](cache_vouches_for_strays_cache.md)
+- [A mended object came as MODIFIED to a watcher that had never held it](mended_object_is_modified_unseen.md)
 - [A slice that was ahead of the feed took a client past a change of definition](slice_runs_past_new_definition.md)
 - [A resume that came early crossed a change of definition](early_resume_crosses_definition.md)
 - [A cache answered a read at the revision below a history's first](cache_reads_below_first_revision.md)

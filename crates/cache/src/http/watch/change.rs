@@ -22,6 +22,13 @@ impl<'a> Change<'a> {
         let (kind, record) = match (held, event.current()) {
             (None, Some(current)) if selects(read, current) => (EventType::Added, current),
             (None, _) => return None,
+            // An unreadable version fails whoever held the object, so this watcher did not. That version
+            // may select it all the same, if the last good one has been compacted since it listed.
+            (Some(previous), Some(current))
+                if !is_readable(previous) && is_readable(current) && selects(read, current) =>
+            {
+                (EventType::Added, current)
+            }
             // An object that turns unreadable has not left the selector.
             (Some(_), Some(current)) if selects(read, current) || !is_readable(current) => {
                 (EventType::Modified, current)

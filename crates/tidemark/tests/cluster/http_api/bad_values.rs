@@ -341,6 +341,22 @@ async fn a_selective_resume_meets_a_value_in_another_encoding_that_has_healed_si
     expect_change(&mut after, "ADDED", "c", later).await;
 }
 
+/// No list that succeeded at that revision has held the object.
+#[tokio::test]
+async fn a_version_that_replaces_an_unreadable_one_is_added() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put_pod("a", "n1").await;
+    let damaged = store
+        .put(&pod_key("a"), &unreadable_pod("default", "a"))
+        .await;
+    let mended = store.put_pod("a", "n1").await;
+    cache.reached(mended).await;
+
+    let mut watch = cache.http().watch(&watch_path(damaged, "")).await;
+    expect_change(&mut watch, "ADDED", "a", mended).await;
+}
+
 /// kube-rs lists again only after a 410, and repeats a resume that fails otherwise.
 #[tokio::test]
 async fn a_resume_that_meets_a_value_which_has_healed_is_told_to_list_again() {
