@@ -154,7 +154,7 @@ Members that move and replaced processes are simulated only [without caches](rec
 
 ## Etcd, restores, overrules and definitions
 
-**Result.** Most open bugs of 0.5.0 lay where the simulation did not reach. Six new tests go there, with 320 seeds that take about 6 minutes of one core. Their first runs found two wrong answers in the new designs.
+**Result.** Most open bugs of 0.5.0 lay where the simulation did not reach. Six new tests go there, with 320 seeds that take about 5 minutes of one core. Their first runs found two wrong answers in the new designs.
 
 | Question | Rejected | Chosen |
 |---|---|---|
