@@ -143,6 +143,11 @@ func attributes(id asn1.ObjectIdentifier, tag int, values ...string) func(*link)
 	}
 }
 
+// twoNames keeps the subject unique, since roots that share one are trusted only once they have been probed.
+func twoNames(l *link) {
+	attributes(asn1.ObjectIdentifier{2, 5, 4, 3}, asn1.TagUTF8String, "first", "last of "+l.Subject.CommonName)(l)
+}
+
 func usages(all ...x509.ExtKeyUsage) func(*link) { return func(l *link) { l.ExtKeyUsage = all } }
 
 func pathLength(most int) func(*link) {
@@ -202,7 +207,7 @@ var oddities = []oddity{
 	{"one UID", attributes(kubernetesUID, asn1.TagUTF8String, "a")},
 	{"two UIDs", attributes(kubernetesUID, asn1.TagUTF8String, "a", "b")},
 	{"an empty UID", attributes(kubernetesUID, asn1.TagUTF8String, "")},
-	{"two names", attributes(asn1.ObjectIdentifier{2, 5, 4, 3}, asn1.TagUTF8String, "first", "last")},
+	{"two names", twoNames},
 	{"a group in Latin-1", attributes(asn1.ObjectIdentifier{2, 5, 4, 10}, asn1.TagT61String, "caf\xe9")},
 	{"a group in UTF-16", attributes(asn1.ObjectIdentifier{2, 5, 4, 10}, asn1.TagBMPString, "\x00o\x00p\x00s")},
 	{"an unprintable PrintableString", attributes(asn1.ObjectIdentifier{2, 5, 4, 11}, asn1.TagPrintableString, "a_b")},
