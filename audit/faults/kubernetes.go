@@ -25,6 +25,8 @@ func (c *cluster) startKubernetes(ctx context.Context, binary string, s Scenario
 	save(ca.issue("kube-apiserver", nil, c.subnet), file("server"))
 	save(ca.issue("admin", []string{"system:masters"}, ""), file("admin"))
 	save(frontProxies.issue("front-proxy-client", nil, ""), file("front-proxy-client"))
+	// The two authorities have one name, so the caches must try the clients' at kube-apiserver.
+	must(exec.Command(binary, "certs", "--probe", "--dir", c.directory).Run())
 	c.client.Transport.(*http.Transport).TLSClientConfig = ca.certify("admin", "system:masters")
 
 	if s.OnEtcd {
