@@ -407,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, a state that was read slowly could never be followed](slow_state_never_follows_gateway.md)
 - [In front of kube-apiserver, watches with nothing to read got 410 when other writes overflowed the window](quiet_watch_falls_out_at_gateway.md)
 - [After a restore to before a change of defaults, every second page got 410](restore_before_new_defaults.md)
+- [A watch that resumed just as the collections changed got 410](resume_during_apply_expires.md)
 
 ## Smaller
 

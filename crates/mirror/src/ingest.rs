@@ -76,6 +76,8 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                     (mirror.definitions().has_caused_restart).store(ingest.is_redefined, Relaxed);
                     // Its watchers may belong to a history that has just been replaced.
                     if evacuates && mirror.has_window() {
+                        // First, or a watch could begin on this window after the others have left it.
+                        proof.hold(start.era, Holding::Nothing);
                         mirror.window_lost.send_replace(Some(Instant::now()));
                     }
                     break;
