@@ -411,6 +411,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [A later page was told to retry although its CRD had changed](page_retried_after_crd_change.md)
 - [A cache with another cluster's prefix wrote its defaults there](wrong_prefix_holds_defaults.md)
 - [A large object that is damaged twice fails all readers of its collection](second_damage_loses_large_version.md)
 - [A full store refuses to overwrite objects with shorter text](full_store_refuses_shorter_text.md)

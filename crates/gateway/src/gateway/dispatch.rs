@@ -339,14 +339,19 @@ impl Gateway {
             return Err(Refusal::AuthoritiesChanged);
         }
         visit.is_allowed = true;
+        let began_at = self.own_token(request).map(|token| token.revision);
         // While the read waited, the kind may have been withdrawn, or the cache may have caught up
         // with a new definition of it.
         match self.routes.find_now(read) {
             Some(Route::Memory { .. }) if !until.is_cancelled() => {}
             Some(Route::PassOn { until }) => return Ok(Outcome::pass_on_kind(until)),
+            // Asking again would not help a later page, whose list has to start over.
+            _ if began_at.is_some_and(|it| !self.routes.is_unchanged_since(read, it)) => {
+                return Err(Refusal::ContinueExpired);
+            }
             _ => return Err(Refusal::KindChanged),
         }
-        if (self.own_token(request)).is_some_and(|it| it.revision < self.routes.defined_at(read)) {
+        if began_at.is_some_and(|it| it < self.routes.defined_at(read)) {
             return Err(Refusal::ContinueExpired);
         }
         if response.extensions().get::<KindFailing>().is_some() {

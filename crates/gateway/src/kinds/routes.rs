@@ -281,10 +281,19 @@ impl Routes {
         // A kind that only discovery names has no prefix, whatever its reason is.
         let is_ours = !entry.prefix.is_empty()
             && !matches!(entry.reason, Reason::Aggregated | Reason::Elsewhere);
+        (is_ours && self.is_unchanged(&entry, read, revision)).then(|| entry.prefix.clone())
+    }
+
+    /// Whether a read's kind is known to have the form that it had at `revision`. Unlike
+    /// [`Routes::defined_at`], this counts a write of its definition that no survey has read yet.
+    pub fn is_unchanged_since(&self, read: &Attributes, revision: i64) -> bool {
+        (self.entry(&read.kind())).is_some_and(|it| self.is_unchanged(&it.borrow(), read, revision))
+    }
+
+    fn is_unchanged(&self, entry: &Entry, read: &Attributes, revision: i64) -> bool {
         let written = || self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
-        let is_unchanged = entry.defined_at <= revision
-            && (!entry.is_custom || written().flatten().is_some_and(|it| it <= revision));
-        (is_ours && is_unchanged).then(|| entry.prefix.clone())
+        entry.defined_at <= revision
+            && (!entry.is_custom || written().flatten().is_some_and(|it| it <= revision))
     }
 
     /// Whether a read's kind is known, and not known to take its revisions from another store.
