@@ -170,7 +170,7 @@ Members that move and replaced processes are simulated only [without caches](rec
 | [A cache that slept through a restore of etcd served the lost history to a client of the new one](bugs/cut_off_cache_serves_lost_history.md). A model tester found it in the same minute | 1 of 60 | In front of etcd, a request that names a revision passes the barrier first |
 
 Further seeds of the older test of bad values found [a wrong type of event](bugs/mended_object_is_modified_unseen.md) in 1 of 400. One more of those was late, and is not mended: its store kept only 16 KiB of
-history, a cache was overtaken six times as it refilled, and the cache behind that one served after 10.01 s.
+history, a cache was overtaken six times, and [the cache behind that one](bugs/chained_cache_waits_out_evacuation.md) served after 10.01 s.
 
 Each planted bug was tried once, on the seeds of one test:
 
@@ -192,6 +192,9 @@ These failures were the simulation's own:
   [beyond any server](restores-of-etcd.md#what-no-server-can-tell), and the operator now takes a later backup.
 - **An operator who had not read the manual.** It bumped by less than 1,000,000,000, overruled a member whose log was not the longest, and never swapped the ids once the kept history had no member left.
 - **A relist in front of etcd.** A cache that loses all its connections and finds its revision compacted ends its watches with "too old". That is documented, so the checker allows it where etcd compacts.
+- **A watch that its own client starves** (seed 0 of the restores of etcd, which still fails). The simulated client drops a whole stream when one of its watches is compacted, where etcd's clients end only that watch.
+  The store keeps 16 KiB of history, so the first two watches expire in turn, each while the other lists. The third was asked for 18 times after the faults, and the client never read as far as its cancellation.
+  In a trial the client read on for 1 s, once the faults had ended. The third watch's cancellation had arrived in the same step as the first's, and the seed passed. The client is unchanged, since a new one changes what every seed does.
 
 ## An operator who lost time
 

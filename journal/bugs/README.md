@@ -450,6 +450,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Malformed URIs and IPv4-mapped addresses passed name constraints](odd_names_pass_constraints.md)
 - [Each stopped backup left a hidden file with the store's data](stopped_backup_leaves_secrets.md)
 - [A server's certificate with a critical policy was refused](server_with_critical_policy_is_refused.md)
+- [A cache behind an overtaken cache waits 3 s before it starts over](chained_cache_waits_out_evacuation.md) (**open**)
 - [A client that puts a port or brackets in its TLS server name fails the handshake, where kube-apiserver serves it](odd_server_name.md) (**open**)
 - [After a restore of etcd, a serializable read needs a majority](restore_makes_serializable_read_need_majority.md)
 - [A cache never got ready if its kubeconfig had an address in brackets as the server name](bracketed_name_in_kubeconfig.md)
