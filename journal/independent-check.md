@@ -15,6 +15,7 @@ That paragraph, and the sections from [Runs on ten machines](#runs-on-ten-machin
 [The check of 0.2.0](#the-check-of-020) was made by another model that wrote none of the servers, apart from one fix that it names.
 [That of 0.3.0](#the-check-of-030) was made by a third, which wrote none of them at all.
 [That of 0.4.0](#the-check-of-040) was made by a fourth, which wrote only the fix of three lines that it names.
+[That of 0.6.0](#the-check-of-060) used other loads than the audit, and found two wrong answers.
 
 ## Design
 
@@ -29,6 +30,65 @@ The checker needs the store's true history.
 Porcupine runs on each key apart, since it keeps a bit for every request in every state that it visits.
 That cannot see a wrong order across keys, so revisions are also checked against real time. Neither
 alternative was built.
+
+## The check of 0.6.0
+
+**No run lost a confirmed write. Two bugs gave wrong answers, and one a needless 410. All three are fixed:**
+[a cut-off cache after a restore of etcd](bugs/cut_off_cache_serves_lost_history.md), [a slice after a change of collections](bugs/outdated_read_spoils_slice.md), and [a resume during one](bugs/resume_during_apply_expires.md).
+The checker wrote none of the servers but these three fixes, which nobody else has read. Its loads are those of earlier model testers, adapted, and one new one. They are not in this repository.
+
+### What was checked, and how
+
+| Promise | Check |
+|---|---|
+| The five promises; a write takes effect once; no lease ends early; a lock has one holder | Every answer is held against the history that watches on the members saw, and that history against the writers' answers |
+| Members give up no confirmed write unasked, and `resolve` keeps the history that was named | Each new history's first state must hold all that its parent had confirmed, unless the operator discarded that. After an overrule it must hold what its member had served |
+| Caches and edges follow the kept history, and no client mixes two | No watch or page crosses histories. While two can serve, an answer must include all that its own has shown. Afterwards every cache must serve the kept one |
+| A restore holds all that was confirmed before the backup, and refuses older revisions | As in the second and third rows |
+| After a restore of etcd, with or without a bump, no revision names two states for a client | The new load. Each client keeps a state, which must be the store's at that revision in one era. Some come back late, once the store has passed their revision again. Caches run, are paused, or start later |
+| No fault of etcd passes for a restore | No cache may log that verdict |
+| Running caches and edges refuse members whose disks have all gone back | No consistent read and no write may succeed through them |
+| `import` keeps all that a lone store confirmed, and stops it | Writers go on. The cluster must begin with the lone store's last state |
+| `collections apply` and the upgrade from 0.5.0 make no informer list again | A 410 for a recent revision that a client was given fails the run, unless that revision has several events |
+
+### Runs
+
+On 32 cores with a load average of 50 to 350, so no time was judged. "First" is `674af6be`, and "between" is a debug build with the first two fixes.
+
+| Build | Run | Answered writes | Result |
+|---|---|---|---|
+| First | 3 and 5 members with caches and edges: 21 overrules, 12 of them beside a serving majority. Each side was kept 9 times. 7 restores | 49,230 | Pass, after mistakes A and B |
+| First | 2 to 6 members, struck inside 22 overrules, 12 restores and 18 changes of members | 10,465 | Pass, after mistake C |
+| First | An import, and 2 rollbacks of all disks | 6,193 | Pass |
+| First | 6 restores of etcd, 3 of them without the manual's bump | 8,405 | **The cut-off cache** |
+| First | 5 more in front of kube-apiserver | 4,239 | Pass |
+| First | 4 restores of etcd by the manual, under faults; and faults of etcd with compactions | 35,457 | No wrong answer, and no false alarm. Both runs failed for [needless refusals](#what-else-showed) |
+| First | HAProxy in `mode http`, rolling restarts and `collections apply`, twice | 27,338 | **The slice,** and [writes that gRPC resent](#what-else-showed) |
+| First | Upgrades from 0.5.0: plain, with faults, and on etcd | 46,252 | Pass, but for 8 reads below the first revision at caches of 0.5.0 |
+| Between | The failed run of restores again, with its seed; 2 rollbacks; 28 faults around a gateway; `apply` every 2 s | 36,121 | Pass |
+| Between | etcd behind caches behind HAProxy, with locks and `apply` | 30,361 | No wrong answer. A cache with that proxy as its upstream refused it and exited, which failed the run |
+| `03af7bed` | All of the above but compactions of etcd, and the upgrade with faults, in 12 runs: 23 overrules, 10 restores of the store and 7 of etcd | 138,766 | 9 pass. **The needless 410** failed two, and mistake D one |
+| `03af7bed` | `scripts/upgrade` from 0.5.0 | 45,246 | 3 of 3 pass |
+| `b0a56ad6` | The two that had met the 410, with their seed; overrules; both upgrades | 103,513 | 5 of 5 pass |
+
+| Mistake of the check | Now |
+|---|---|
+| A. Its operator wiped a member, kept the history that had then lost most disks, and did not overrule. That run was stopped unjudged | It keeps the other history there |
+| B. It demanded that an overrule's first state is one of the old history. But the member's log may end in writes that the others never committed | Beyond what that member had served, any value that a client sent counts. The same record passes |
+| C. It took a history's id for 16 digits, and leading zeroes are not printed. So it never ended one pause | It takes shorter ids |
+| D. It newly judged locks in front of etcd, also at caches of 0.5.0, whose header does not say when the lock was had | Only at upgraded caches. The same record passes |
+
+### What else showed
+
+- **A Go client that itself dials HAProxy in `mode http` [can write twice](bugs/proxy_refusal_repeats_write.md).** The check excuses a repeat only if the client's library reported that it had resent that write. No cache repeated one.
+- **A cache that has started over in front of etcd refuses revisions before its new copy, and watches from the future.** That follows a restore, or a loss of all connections during which etcd compacted. The manual says so, and the checker still fails it.
+- `tidemark_cache_revisions_refused` is 1 for up to 2 s while a new connection to etcd is unchecked. Its alert waits 30 s.
+- After a rollback of all disks, `tidemark status` says that the members serve another history, but not what ends that.
+
+### What was left out
+
+TLS and rights outside the gateway; power cuts that lose unsynced data; an overrule with a low `--revision`; three histories at once, and reversing a choice; a restore of etcd from a backup without the note; etcd before 3.7;
+changes of definition that must expire a resume; tenants and `collections move`; damaged values; the upgrade of a gateway. The simulation and the bugs' scripts cover several of these.
 
 ## The check of 0.4.0
 
