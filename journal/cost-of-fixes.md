@@ -1,4 +1,4 @@
-# What the fixes of 0.5.0 cost
+# What the fixes of 0.5.0 and 0.6.0 cost
 
 0.5.0 only fixes bugs, and a fix was kept whatever it cost. [The manual](../docs/performance.md) has the two main fleets. These are the other workloads that the fixes were likely to slow.
 
@@ -45,3 +45,19 @@ Not measured: a restart of all members at once, after which each cache [compares
 | No fault: write to event, p99, ms | 6.8 (6.8–7.2) | 6.8 (6.3–6.9) |
 
 Most of those fixes concern calls that a cache passes on, which this workload does not time. Their entries count the added round trips.
+
+## The redesigns of 0.6.0
+
+Timelines, the record of collections, the store's check of values, the barrier for a slice's reader and the `Source` seam together leave a restart of `nodes` as it was. None was timed by itself.
+These are three alternating runs of 3f3ded34 and 226f3dd4 under one simulator, with TLS and gzip, [pinned](yardstick.md), on 32 cores that ran nothing else. No promise was broken.
+
+| Median (range) | 3f3ded34 | 226f3dd4 |
+| --- | --- | --- |
+| Resume: whole nodes' p99, s | 1.72 (1.55 to 1.76) | 1.73 (1.60 to 1.79) |
+| The caches' core-seconds until that is fresh | 20.5 (19.7 to 21.0) | 20.7 (19.0 to 21.3) |
+| Relist: whole nodes' p99, s | 8.4 (8.2 to 9.2) | 8.1 (8.0 to 8.9) |
+| No fault: the caches' cores | 6.0 (5.9 to 6.1) | 6.1 (5.9 to 6.4) |
+| No fault: the stores' cores | 2.76 (2.74 to 2.79) | 2.80 (2.78 to 2.83) |
+| No fault: write p99, ms | 7.8 (6.5 to 7.9) | 8.2 (7.7 to 8.9) |
+
+The last two rows are slightly worse in all three pairs. Nothing was timed in front of etcd, where a resume now waits for a probe, nor in front of kube-apiserver.
