@@ -109,7 +109,10 @@ func TestCacheMovesBetweenEtcdMembersWithoutAGap(t *testing.T) {
 			members := harness.StartEtcd(t, 3)
 			cache := harness.StartCache(t, endpointsOf(members)...)
 			watch := curl(t, cache.HTTP+"/api/v1/pods?watch=true&resourceVersion=1")
-			var want []string
+			// A resume needs an answer from etcd, so the watch must be open before the first fault.
+			first := podWriter{t, harness.PlainEtcdClient(t, members[0].Endpoint)}
+			want := []string{fmt.Sprint("ADDED ", first.putOnce("default/first", "one", 0))}
+			watch.AwaitOutput("ADDED")
 			// Each member fails in turn, so the cache's own does too.
 			for i, member := range members {
 				fault.begin(member)
