@@ -18,6 +18,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -27,6 +28,7 @@ from typing import Any, NamedTuple, NoReturn
 from alone import BASE, BROKEN, TIDEMARK, need, until
 from etcdrig import ETCD
 
+HERE = Path(__file__).resolve().parent
 ROOT = Path.cwd()
 SCRIPT = Path(sys.argv[0]).stem
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -76,6 +78,7 @@ class Server:
         self.host, self.port = "127.0.0.1", BASE + number
         self.on_its_machine: list[str] = []
         self.argv: list[object] = []
+        self.is_starved = False
 
     @property
     def url(self) -> str:
@@ -112,17 +115,24 @@ class Server:
         need(lines, f"{self.name} did not give the metric {name}")
         return sum(float(line.split()[-1]) for line in lines)
 
-    def give_machine(self) -> None:
+    def give_machine(self, round_trip_ms: float = 0) -> None:
         """The link is named as the server is on this side, and `far` on the server's."""
         name = self.name
         self.gateway, self.host = f"10.9.{self.number}.1", f"10.9.{self.number}.2"
         self.on_its_machine = ["ip", "netns", "exec", name]
         run("ip", "netns", "add", name)
-        run("ip", "link", "add", name, "type", "veth", "peer", "name", "far")
-        outside = [f"link set far netns {name}", f"addr add {self.gateway}/24 dev {name}", f"link set {name} up"]
+        if round_trip_ms:
+            run("cc", "-O2", "-pthread", "-o", self.cluster.dir / "delay", HERE / "delay.c")
+            self.cluster.spawn("delay", self.cluster.dir / "delay", name, "far", round_trip_ms / 2)
+            need(until(lambda: "ready" in self.cluster.log("delay"), 10), f"no delaying link: {self.cluster.log('delay')}")
+            options = "mtu 9000 txqueuelen 20000"
+        else:
+            run("ip", "link", "add", name, "type", "veth", "peer", "name", "far")
+            options = ""
+        outside = [f"link set far netns {name}", f"addr add {self.gateway}/24 dev {name}", f"link set {name} {options} up"]
         inside = [
             f"addr add {self.host}/24 dev far",
-            "link set far up",
+            f"link set far {options} up",
             "link set lo up",
             f"route add default via {self.gateway}",
         ]
@@ -137,6 +147,12 @@ class Server:
         self.give_machine()
         self.start()
 
+    def totals(self) -> tuple[int, int, float]:
+        """The bytes that its machine has sent and received, and its seconds of processor time."""
+        counts = json.loads(run("ip", "-json", "-stats", "link", "show", self.name))[0]["stats64"]
+        ticks = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return counts["rx"]["bytes"], counts["tx"]["bytes"], sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
     def lose(self, percent: int) -> None:
         """The network loses that share of its packets each way. They are dropped where they arrive, so that no sender is told."""
         for where, link in (([], self.name), (self.on_its_machine, "far")):
@@ -146,8 +162,52 @@ class Server:
                 rules.append(f'add rule {table} c iifname "{link}" numgen random mod 100 <= {percent - 1} drop')
             run(*where, "nft", "-f", "-", stdin="\n".join(rules) + "\n")
 
+    def limit_sending(self, bytes_per_second: float | None) -> None:
+        shape(self.on_its_machine, "far", bytes_per_second)
+
+    def limit_receiving(self, bytes_per_second: float | None) -> None:
+        shape([], self.name, bytes_per_second)
+
+    def starve(self, share: float) -> None:
+        """Lets it run for only that share of every 100 ms, as a CPU quota does, until it is healed."""
+
+        def stop_and_go() -> None:
+            while self.is_starved:
+                self.process.send_signal(signal.SIGSTOP)
+                time.sleep(0.1 * (1 - share))
+                self.process.send_signal(signal.SIGCONT)
+                time.sleep(0.1 * share)
+
+        self.is_starved = True
+        threading.Thread(target=stop_and_go, daemon=True).start()
+
     def heal(self) -> None:
+        self.is_starved = False
         self.lose(0)
+        self.limit_sending(None)
+        self.limit_receiving(None)
+
+
+def shape(where: list[str], link: str, bytes_per_second: float | None) -> None:
+    """Gives one direction of a link that speed and 50 ms of queue. None lifts the limit."""
+    if bytes_per_second:
+        run(*where, *f"tc qdisc replace dev {link} root tbf rate {bytes_per_second:.0f}bps burst 80k latency 50ms".split())
+    elif "tbf" in run(*where, "tc", "qdisc", "show", "dev", link):
+        run(*where, "tc", "qdisc", "delete", "dev", link, "root")
+
+
+class Use(NamedTuple):
+    sent: float
+    received: float
+    cores: float
+
+
+def measure_use(servers: list[Server], seconds: float) -> dict[Server, Use]:
+    """Watches them for that long, and gives the bytes a second and the cores of each."""
+    before, began = {server: server.totals() for server in servers}, time.monotonic()
+    time.sleep(seconds)
+    after, took = {server: server.totals() for server in servers}, time.monotonic() - began
+    return {server: Use(*((new - old) / took for old, new in zip(before[server], after[server]))) for server in servers}
 
 
 class Cluster:

@@ -13,6 +13,9 @@ use tokio::time::Instant;
 
 use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DELAY};
 
+/// Longer than a storm keeps every probe slow.
+const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(30);
+
 /// The signs that the store, the network or this process has too much to do.
 #[derive(Default)]
 pub struct Congestion {
@@ -22,7 +25,9 @@ pub struct Congestion {
     nodes_backlog: Option<Instant>,
     probe_sent: Option<Instant>,
     last_round_trip: Duration,
-    least_round_trip: Option<Duration>,
+    /// The least round trips of this [`ROUND_TRIP_PERIOD`] and of the one before, and when this one began.
+    /// The least of all time may be that of a near member which has died since.
+    least_round_trips: Option<([Duration; 2], Instant)>,
 }
 
 impl Congestion {
@@ -49,15 +54,17 @@ impl Congestion {
             .take()
             .map_or(Duration::ZERO, |sent| now - sent);
         self.last_round_trip = round_trip;
-        self.least_round_trip = Some(
-            self.least_round_trip
-                .map_or(round_trip, |it| it.min(round_trip)),
-        );
+        let ([latest, earlier], began) =
+            (self.least_round_trips).get_or_insert(([round_trip; 2], now));
+        if now - *began >= ROUND_TRIP_PERIOD {
+            (*earlier, *latest, *began) = (*latest, round_trip, now);
+        }
+        *latest = round_trip.min(*latest);
     }
 
     pub fn is_present(&self, now: Instant) -> bool {
         let unanswered_for = self.probe_sent.map_or(Duration::ZERO, |sent| now - sent);
-        let usual = self.least_round_trip.unwrap_or_default();
+        let usual = (self.least_round_trips).map_or(Duration::ZERO, |([a, b], _)| a.min(b));
         self.backlog.is_some_and(|last| now - last < LULL)
             || unanswered_for.max(self.last_round_trip) > 2 * usual + TOLERATED_PROBE_DELAY
     }
@@ -156,5 +163,19 @@ mod tests {
         assert!(!congestion.is_present(at(250)) && congestion.is_present(at(400)));
         congestion.note_probe_answered(at(400));
         assert!(congestion.is_present(at(500)));
+    }
+
+    #[test]
+    fn the_round_trip_to_a_more_distant_member_becomes_the_usual_one() {
+        let (mut congestion, start) = (Congestion::default(), Instant::now());
+        let mut is_slow = |second, round_trip_ms| {
+            let sent = start + Duration::from_secs(second);
+            let answered = sent + Duration::from_millis(round_trip_ms);
+            congestion.note_probe_sent(sent);
+            congestion.note_probe_answered(answered);
+            congestion.is_present(answered)
+        };
+        assert!(!is_slow(0, 1));
+        assert_eq!((1..200).filter(|second| is_slow(*second, 30)).count(), 59);
     }
 }

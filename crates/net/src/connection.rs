@@ -166,6 +166,11 @@ impl Connection {
         self.shared.wire.lock().is_some_and(wire::is_delivering)
     }
 
+    /// Whether the kernel holds bytes that it has not been able to send yet.
+    pub fn has_backlog(&self) -> bool {
+        self.shared.wire.lock().is_some_and(wire::has_backlog)
+    }
+
     /// Has other threads serve this connection from now on, unless it has moved already. Only its
     /// first call shows whether a connection brings small requests or takes gigabytes, and sending
     /// those would keep the small requests of all other connections waiting.

@@ -20,6 +20,7 @@ mod held_open;
 mod http2;
 mod inherited;
 mod limits;
+mod link_delay;
 pub mod monitoring;
 mod not_serving;
 mod outbox;

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
+use crate::link_delay::Sampler;
 use crate::{CoarseClock, Connection, Limits, State};
 
 /// How often each connection asks the kernel whether its peer still acknowledges anything.
@@ -66,6 +67,7 @@ pub(crate) struct Socket {
     stream: TcpStream,
     next_check: Pin<Box<Sleep>>,
     connection: Option<Connection>,
+    sampler: Sampler,
 }
 
 impl Socket {
@@ -81,6 +83,7 @@ impl Socket {
             stream,
             next_check: Box::pin(tokio::time::sleep(first_check)),
             connection: None,
+            sampler: Sampler::default(),
         })
     }
 
@@ -106,6 +109,17 @@ impl Socket {
     fn is_check_due(&mut self, cx: &mut Context<'_>) -> bool {
         Instant::now() + CHECK_SLACK >= self.next_check.deadline()
             || self.next_check.as_mut().poll(cx).is_ready()
+    }
+
+    fn after_write(
+        &mut self,
+        cx: &mut Context<'_>,
+        poll: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        if let (Poll::Ready(Ok(_)), Some(connection)) = (&poll, &self.connection) {
+            self.sampler.note_write(connection);
+        }
+        self.unless_dead(cx, poll)
     }
 
     /// Turns waiting on a dead peer into an error.
@@ -179,7 +193,7 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write(cx, bytes);
-        self.unless_dead(cx, poll)
+        self.after_write(cx, poll)
     }
 
     fn poll_write_vectored(
@@ -188,7 +202,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
-        self.unless_dead(cx, poll)
+        self.after_write(cx, poll)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -234,6 +248,17 @@ pub(crate) mod kernel {
         let info = info(stream.as_raw_fd())?;
         let unanswered = info.tcpi_retransmits.max(info.tcpi_probes);
         Ok(unanswered >= UNANSWERED_LIMIT && info.tcpi_last_ack_recv >= SILENCE_LIMIT_MS)
+    }
+
+    /// The bytes that were written, and that the peer has not acknowledged.
+    #[allow(unsafe_code, reason = "no dependency wraps SIOCOUTQ")]
+    pub fn queued_bytes(socket: RawFd) -> io::Result<u64> {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the kernel writes one `int`. On a socket, `TIOCOUTQ` is `SIOCOUTQ`.
+        match unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) } {
+            0 => Ok(bytes as u64),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     /// The fields that an old kernel does not know are zero.

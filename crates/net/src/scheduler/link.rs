@@ -15,7 +15,7 @@ const LOWEST_RATE: f64 = 4e6;
 /// The rate is reconsidered this often.
 const STEP: Duration = Duration::from_millis(10);
 /// How much longer than its shortest round trip an acknowledgement may take.
-const TOLERANCE: Duration = Duration::from_millis(8);
+pub const TOLERANCE: Duration = Duration::from_millis(8);
 const LONGEST_TOLERANCE: Duration = Duration::from_millis(256);
 /// Fewer connections than this cannot outvote TCP, which shares a link well between a few.
 const MIN_WITNESSES: usize = 4;
@@ -23,8 +23,8 @@ const MIN_WITNESSES: usize = 4;
 const LONGEST_STEP: Duration = Duration::from_millis(100);
 /// A queue of our own making is gone after this many cuts. Otherwise the network is just uneven.
 const FUTILE_CUTS: u32 = 50;
-/// After this many steps without a cut, a tolerance that was raised is halved again.
-const CALM_STEPS: u32 = 6000;
+/// If this many samples in a row need no raised tolerance, the network is no longer uneven.
+const PROMPT_SAMPLES: u32 = 8;
 /// An address that was on time among late ones is not paced for this many steps, or until it is late.
 const EXEMPT_STEPS: u32 = 1000;
 
@@ -33,6 +33,8 @@ pub struct Link {
     exempt: BTreeMap<IpAddr, u32>,
     rate: f64,
     tolerance: Duration,
+    /// How many samples in a row were acknowledged within [`TOLERANCE`].
+    prompt_samples: u32,
     /// The highest rate that was used lately.
     peak: f64,
     /// The mean rate of the last few steps.
@@ -76,6 +78,7 @@ impl Default for Link {
             exempt: BTreeMap::new(),
             rate: FIRST_RATE,
             tolerance: TOLERANCE,
+            prompt_samples: 0,
             peak: 0.0,
             usual: 0.0,
             queueing: None,
@@ -98,6 +101,21 @@ impl Link {
 
     pub fn paces(&self, address: IpAddr) -> bool {
         !self.exempt.contains_key(&address)
+    }
+
+    /// Says whether a sample has arrived within [`TOLERANCE`], whatever the present tolerance is. A
+    /// raised one cannot show that itself: under it the link overshoots, and every cut seems futile.
+    pub fn note_promptness(&mut self, address: IpAddr, is_prompt: bool) {
+        if self.paces(address) {
+            self.prompt_samples = if is_prompt {
+                self.prompt_samples + 1
+            } else {
+                0
+            };
+        }
+        if self.prompt_samples == PROMPT_SAMPLES {
+            (self.tolerance, self.prompt_samples) = (TOLERANCE, 0);
+        }
     }
 
     pub fn hear(&mut self, witness: Witness) {
@@ -186,9 +204,6 @@ impl Link {
             self.raises += 1;
             self.rate *= (1.005 + 0.002 * f64::from(self.raises)).min(1.1);
         }
-        self.steps_since_cut = self.steps_since_cut.wrapping_add(1);
-        if self.steps_since_cut.is_multiple_of(CALM_STEPS) {
-            self.tolerance = TOLERANCE.max(self.tolerance / 2);
-        }
+        self.steps_since_cut = self.steps_since_cut.saturating_add(1);
     }
 }

@@ -71,7 +71,9 @@ struct State {
 struct Sample {
     connection: Connection,
     sent: Sent,
-    due: Instant,
+    expected: Instant,
+    /// How long after that it is looked at.
+    tolerance: Duration,
 }
 
 /// Too many answers of a class wait, or one has waited for too long.
@@ -165,6 +167,15 @@ impl Scheduler {
     /// The most bytes a second that it lets onto the link at present.
     pub fn rate(&self) -> f64 {
         self.state.lock().link.rate()
+    }
+
+    /// How long writes wait for the link, and then for their acknowledgements beyond the round trip.
+    /// A few clients that are slow, far away or dead do not count. Call it several times a second.
+    pub fn link_delay(&self) -> Duration {
+        let state = self.state.lock();
+        let wait = state.turns.held_back_bytes() as f64 / state.link.rate();
+        drop(state);
+        Duration::from_secs_f64(wait) + crate::link_delay::of_acknowledgements()
     }
 
     /// The first moment after `after` of a beat with this `period`. All streams of a connection have
@@ -266,31 +277,24 @@ impl Scheduler {
 
     /// Takes one step, and says whether another is needed.
     fn follow_link(self: &Arc<Self>, now: Instant, samples: &mut Vec<Sample>) -> bool {
-        let judged = samples.extract_if(.., |sample| sample.due <= now);
-        let witnesses = Vec::from_iter(judged.filter_map(
-            |Sample {
-                 connection, sent, ..
-             }| {
-                Some(Witness {
-                    connection: connection.id(),
-                    address: connection.remote_address()?,
-                    is_late: !connection.has_arrived(sent)?,
-                })
-            },
-        ));
+        let due = samples.extract_if(.., |sample| sample.expected + sample.tolerance <= now);
+        let judged = Vec::from_iter(
+            due.filter_map(|sample| Some((sample.connection.has_arrived(sample.sent)?, sample))),
+        );
         let mut state = self.state.lock();
-        witnesses.into_iter().for_each(|it| state.link.hear(it));
-        let (offered, tolerance) = (std::mem::take(&mut state.offered), state.link.tolerance());
+        let judged = judged.into_iter();
+        samples.extend(judged.filter_map(|(has_arrived, it)| state.judge(it, has_arrived)));
+        let offered = std::mem::take(&mut state.offered);
         let is_stepping = state.step(now) || !samples.is_empty() || !offered.is_empty();
         state.is_stepping = is_stepping;
         self.hand_out(state);
         samples.extend(offered.into_iter().filter_map(|connection| {
             let sent = connection.sent()?;
-            let due = now + sent.round_trip + tolerance;
             Some(Sample {
                 connection,
                 sent,
-                due,
+                expected: now + sent.round_trip,
+                tolerance: link::TOLERANCE,
             })
         }));
         is_stepping
@@ -298,6 +302,27 @@ impl Scheduler {
 }
 
 impl State {
+    /// Tells the link of a sample. Returns it if a raised tolerance gives it more time.
+    fn judge(&mut self, sample: Sample, has_arrived: bool) -> Option<Sample> {
+        let address = sample.connection.remote_address()?;
+        if sample.tolerance == link::TOLERANCE {
+            self.link.note_promptness(address, has_arrived);
+        }
+        let tolerance = self.link.tolerance();
+        if !has_arrived && sample.tolerance < tolerance {
+            return Some(Sample {
+                tolerance,
+                ..sample
+            });
+        }
+        self.link.hear(Witness {
+            connection: sample.connection.id(),
+            address,
+            is_late: !has_arrived,
+        });
+        None
+    }
+
     /// Brings the link up to `now`. Says whether it is in use.
     fn step(&mut self, now: Instant) -> bool {
         let elapsed = now - self.stepped;

@@ -36,6 +36,7 @@ fn saturate(
     noise: impl Fn(u64) -> Duration,
 ) -> Vec<(Duration, f64)> {
     let (mut queued, mut samples) = (0.0, VecDeque::new());
+    let mut promptness = VecDeque::new();
     let step = |now: u64| {
         let sent = link.rate() / 1000.0;
         let carried = (capacity / 1000.0).min(queued + sent);
@@ -47,6 +48,11 @@ fn saturate(
         ));
         while let Some((_, is_late)) = samples.pop_front_if(|(due, _)| *due <= now) {
             link.hear(witness(now % connections, is_late));
+        }
+        let first_look = now + link::TOLERANCE.as_millis() as u64;
+        promptness.push_back((first_look, delay + noise(now) <= link::TOLERANCE));
+        if let Some((_, is_prompt)) = promptness.pop_front_if(|(due, _)| *due <= now) {
+            link.note_promptness(witness(now % connections, false).address, is_prompt);
         }
         link.pass(MILLISECOND, sent, true);
         (delay, carried)
@@ -82,6 +88,17 @@ fn lateness_that_the_cache_does_not_cause_does_not_stop_it() {
     let first = link.rate();
     saturate(&mut link, 650e6, 3, |_| Duration::from_secs(1));
     assert!(link.rate() >= first, "three slow clients are no full link");
+}
+
+#[test]
+fn a_full_link_gets_its_short_queue_back_after_a_fault() {
+    let mut link = Link::default();
+    saturate(&mut link, 650e6, 1000, |_| Duration::from_secs(1));
+    assert!(link.tolerance() > 200 * MILLISECOND);
+    let run = saturate(&mut link, 650e6, 1000, |_| Duration::ZERO);
+    let longest = run.iter().map(|(delay, _)| *delay).max().unwrap();
+    assert!(longest < 25 * MILLISECOND, "{longest:?}");
+    assert!(share_used(&run, 650e6) > 0.85);
 }
 
 #[test]

@@ -156,6 +156,12 @@ impl<F> Turns<F> {
         (self.queues.iter()).any(|queue| queue.turn.is_paced && !queue.waiting.is_empty())
     }
 
+    /// What the link has to carry until all who wait for it have had one turn.
+    pub fn held_back_bytes(&self) -> usize {
+        let paced = (self.queues.iter()).filter(|it| it.turn.is_paced && self.balance <= 0.0);
+        paced.map(|it| it.waiting.len() * it.turn.deposit()).sum()
+    }
+
     /// Whether the link is what they wait for.
     pub fn is_holding_back(&self) -> bool {
         self.balance <= 0.0 && self.has_paced()
