@@ -97,7 +97,11 @@ pub struct Settings {
     /// The most HTTP watches at once. One authenticated client may hold a tenth of them
     #[arg(long, default_value_t = 500_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_watches: usize,
-    /// How long a client may leave an answer unread before it is disconnected (60s with --kubeconfig)
+    /// How long a client may leave a watch unread before it is disconnected. The default is --stall-timeout if that is given
+    // Buffers hide minutes of a slow watcher's progress. See journal/bugs/steady_python_watcher_is_dropped.md.
+    #[arg(long, default_value = "10m", default_value_if("stall_timeout", clap::builder::ArgPredicate::IsPresent, None), value_name = "DURATION", value_parser = positive_duration)]
+    pub watch_stall_timeout: Option<Duration>,
+    /// How long a client may leave a list unread before it is disconnected (60s with --kubeconfig)
     #[arg(long, default_value = "30s", default_value_if("kubeconfig", clap::builder::ArgPredicate::IsPresent, "60s"), value_name = "DURATION", value_parser = positive_duration)]
     pub stall_timeout: Duration,
     /// The longest that a watcher with bookmarks stays before it is asked to reconnect, which

@@ -171,6 +171,13 @@ impl Connection {
         self.shared.wire.lock().is_some_and(wire::has_backlog)
     }
 
+    /// Keeps the kernel from dropping a live peer that takes no bytes for `pause`.
+    pub fn allow_pause(&self, pause: std::time::Duration) {
+        if let Some(socket) = *self.shared.wire.lock() {
+            crate::socket::kernel::allow_pause(socket, pause);
+        }
+    }
+
     /// Has other threads serve this connection from now on, unless it has moved already. Only its
     /// first call shows whether a connection brings small requests or takes gigabytes, and sending
     /// those would keep the small requests of all other connections waiting.

@@ -220,7 +220,7 @@ impl AsyncWrite for Socket {
 
 #[cfg(target_os = "linux")]
 pub(crate) mod kernel {
-    use std::os::fd::{AsRawFd, RawFd};
+    use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 
     use super::{Duration, SockRef, TcpStream, io};
 
@@ -235,6 +235,18 @@ pub(crate) mod kernel {
     pub fn bound_backlog(socket: &SockRef<'_>, allows_pauses: bool) -> io::Result<()> {
         socket.set_tcp_user_timeout((!allows_pauses).then_some(STALL_LIMIT))?;
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)
+    }
+
+    /// Only ever lengthens the limit, and leaves a socket that has none alone.
+    #[allow(unsafe_code, reason = "the socket belongs to another task")]
+    pub fn allow_pause(socket: RawFd, pause: Duration) {
+        // SAFETY: the caller holds the lock on the connection's `Wire`, which keeps the socket open.
+        let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+        let (options, limit) = (SockRef::from(&socket), STALL_LIMIT + pause);
+        if (options.tcp_user_timeout()).is_ok_and(|it| it.is_some_and(|it| it < limit)) {
+            // If this fails, the usual limit stays.
+            _ = options.set_tcp_user_timeout(Some(limit));
+        }
     }
 
     /// Goes by the option that is set last.
@@ -286,8 +298,10 @@ pub(crate) mod kernel {
 
 /// On other systems, only TCP keepalives and HTTP/2 pings find a dead peer.
 #[cfg(not(target_os = "linux"))]
-mod kernel {
-    use super::{SockRef, TcpStream, io};
+pub(crate) mod kernel {
+    use super::{Duration, SockRef, TcpStream, io};
+
+    pub fn allow_pause(_: std::os::fd::RawFd, _: Duration) {}
 
     pub fn bound_backlog(_: &SockRef<'_>, _: bool) -> io::Result<()> {
         Ok(())

@@ -32,7 +32,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
-use super::transfers::{Client, OpenTransfer, Transfer};
+use super::transfers::{Client, OpenTransfer};
 use super::{Call, HttpApi, delimited};
 use crate::timing::{MIN_SILENT_LIFETIME, RETRY_AFTER};
 
@@ -467,7 +467,7 @@ impl HttpApi {
             }
         };
         self.metrics.passed_on.inc();
-        Ok(self.pass_back(answer, read.call.transfer.clone(), arrived, under_way))
+        Ok(self.pass_back(answer, &read, arrived, under_way))
     }
 
     /// The answer ends cleanly only if the full cache's did, since only that knows whether the
@@ -476,7 +476,7 @@ impl HttpApi {
     fn pass_back(
         self: &Arc<Self>,
         (response, channel): Answer,
-        transfer: Arc<Transfer>,
+        read: &WideRead<'_>,
         arrived: Instant,
         under_way: DropGuard,
     ) -> Response<Body> {
@@ -488,6 +488,7 @@ impl HttpApi {
         for own in [LOAD, DATE, CONTENT_LENGTH] {
             head.headers.remove(own);
         }
+        let transfer = &read.call.transfer;
         let connection = transfer.connection.clone();
         let chunks = async_stream::stream! {
             let _in_use = (channel, under_way);
@@ -502,7 +503,10 @@ impl HttpApi {
         };
         transfer.set_class(Class::Bulk);
         let mut response = Response::new(encoding::body(
-            OpenTransfer::new(self, &transfer),
+            match read.is_watch {
+                true => OpenTransfer::of_relayed_watch(self, transfer),
+                false => OpenTransfer::new(self, transfer),
+            },
             false,
             Box::pin(chunks),
         ));

@@ -68,6 +68,8 @@ pub struct Transfer {
 struct Standing {
     /// What its next chunks count as.
     class: Class,
+    /// How long it may be left unread.
+    stall_limit: Ticks,
     /// Whether it is a watch past its initial state, which holds nothing but its next chunk.
     only_follows: bool,
     /// When the connection last took a chunk, if it has not asked for the next one since.
@@ -81,6 +83,7 @@ impl Transfer {
     pub fn new(client: Client, connection: Connection) -> Arc<Self> {
         let standing = Mutex::new(Standing {
             class: Class::Small,
+            stall_limit: Ticks::MAX,
             only_follows: false,
             blocked_since: NOT_BLOCKED,
             replaced_before_snapshot: u64::MAX,
@@ -113,7 +116,8 @@ pub struct Transfers {
     now: AtomicU64,
     /// The memory of all the versions that writes have replaced.
     replaced_bytes: Counter,
-    stall_limit: Ticks,
+    list_stall_limit: Ticks,
+    watch_stall_limit: Ticks,
     max_watches: usize,
 }
 
@@ -132,11 +136,17 @@ pub struct OpenTransfer {
 
 impl Transfers {
     pub fn new(settings: &Settings, replaced_bytes: Counter) -> Self {
+        let ticks = |timeout: std::time::Duration| timeout.div_duration_f64(TICK) as Ticks;
         Self {
             open: Mutex::default(),
             now: AtomicU64::new(0),
             replaced_bytes,
-            stall_limit: settings.stall_timeout.div_duration_f64(TICK) as Ticks,
+            list_stall_limit: ticks(settings.stall_timeout),
+            watch_stall_limit: ticks(
+                settings
+                    .watch_stall_timeout
+                    .unwrap_or(settings.stall_timeout),
+            ),
             max_watches: settings.max_watches,
         }
     }
@@ -187,11 +197,14 @@ impl Transfers {
                     || standing.replaced_before_snapshot < lowest_allowed);
             // Its client may be busy with the connection's other streams. It goes on when it is read.
             let may_pause = standing.only_follows && connection.is_multiplexed();
+            let stall_timeout = TICK * standing.stall_limit as u32;
             if must_give_way {
                 dropped.inc();
                 connection.abort_answer();
-            } else if blocked > self.stall_limit && !may_pause {
-                connection.abort_answer_if_stalled(TICK * self.stall_limit as u32, dropped);
+            } else if blocked > standing.stall_limit && !may_pause {
+                connection.abort_answer_if_stalled(stall_timeout, dropped);
+            } else if blocked >= EVICT_AFTER && !connection.is_multiplexed() {
+                connection.allow_pause(stall_timeout);
             }
         }
     }
@@ -199,13 +212,21 @@ impl Transfers {
 
 impl OpenTransfer {
     pub fn new(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Self {
+        transfer.standing.lock().stall_limit = api.transfers.list_stall_limit;
         Self::add(api, transfer, &mut api.transfers.open.lock())
     }
 
     /// `None` if the cache or the client has too many watches.
     pub fn of_watch(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Option<Self> {
+        transfer.standing.lock().stall_limit = api.transfers.watch_stall_limit;
         let open = &mut *api.transfers.open.lock();
         (api.transfers.has_room(open, transfer.client)).then(|| Self::add(api, transfer, open))
+    }
+
+    /// For a watch that had room when the edge passed it on.
+    pub fn of_relayed_watch(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Self {
+        transfer.standing.lock().stall_limit = api.transfers.watch_stall_limit;
+        Self::add(api, transfer, &mut api.transfers.open.lock())
     }
 
     fn add(api: &Arc<HttpApi>, transfer: &Arc<Transfer>, open: &mut Open) -> Self {
@@ -260,6 +281,33 @@ mod tests {
 
     use super::*;
     use crate::http::encoding::{self, Piece};
+
+    #[tokio::test]
+    async fn an_unread_watch_is_kept_far_longer_than_a_list_unless_the_flags_say_otherwise() {
+        let seconds_kept = |flags: &[&str], is_watch: bool| {
+            let arguments = ["cache", "--upstream", "http://127.0.0.1:1"];
+            let settings = Settings::parse_from(arguments.iter().chain(flags));
+            let catalog = Catalog::new("/registry/", "").unwrap();
+            let (cache, _) =
+                crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
+            let (api, peer) = (cache.http(), Peer::detached(Caller::new("slow", [])));
+            let transfer = Transfer::new(Client::of(&peer, ""), peer.connection);
+            let open = match is_watch {
+                true => OpenTransfer::of_watch(api, &transfer).unwrap(),
+                false => OpenTransfer::new(api, &transfer),
+            };
+            assert!(open.poll_send(1).is_ready());
+            let dropped = Counter::default();
+            (1..1000).find(|second| {
+                (api.transfers).tick(seconds(*second), 0, &api.scheduler, &dropped);
+                dropped.get() > 0
+            })
+        };
+        assert_eq!(seconds_kept(&[], false), Some(31));
+        assert_eq!(seconds_kept(&[], true), Some(601));
+        assert_eq!(seconds_kept(&["--stall-timeout=3s"], true), Some(4));
+        assert_eq!(seconds_kept(&["--watch-stall-timeout=5s"], true), Some(6));
+    }
 
     #[tokio::test]
     async fn a_slow_reader_of_the_largest_object_is_not_taken_for_a_stalled_one() {
