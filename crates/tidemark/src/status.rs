@@ -318,9 +318,13 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
 
 async fn cache_row(security: &Security, url: &str) -> Row {
     let report = async {
-        anyhow::Ok(serde_json::from_str::<Report>(
-            &fetch(security, url, "/tidemark/status").await?.1,
-        )?)
+        let (status, page) = fetch(security, url, "/tidemark/status").await?;
+        if !status.is_success() {
+            let refusal: serde_json::Value = serde_json::from_str(&page).unwrap_or_default();
+            let why = refusal["message"].as_str().map(|it| format!(": {it}"));
+            anyhow::bail!("{status}{}", why.unwrap_or_default());
+        }
+        Ok(serde_json::from_str::<Report>(&page)?)
     };
     match tokio::join!(report, health(security, url)) {
         (Err(error), _) => unreachable_row([url.to_owned()], &error),

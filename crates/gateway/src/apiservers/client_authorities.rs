@@ -193,13 +193,13 @@ impl ClientAuthorities {
     }
 
     /// The same for the cache's own pages, which are needed most when kube-apiserver cannot be used.
-    /// While there is no word from it, `--ca` decides, but not for the clients of a front proxy.
+    /// Until its authorities have first been read, `--ca` decides, but not for the clients of a front proxy.
     pub async fn credential_for_monitoring(
         &self,
         peer: &Peer,
         headers: &HeaderMap,
     ) -> Result<Credential, Refusal> {
-        if (self.current_standing()).is_some_and(|it| it.untried.is_empty()) {
+        if self.published.borrow().is_ok() {
             return self.credential(peer, headers).await;
         }
         let certificate = match self.judge_by_file(peer) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_gateway::Gateway;
 
 use crate::apiserver::PODS;
-use crate::world::{OtherAuthority, World, eventually, get, source, until_it_goes_to};
+use crate::world::{OtherAuthority, World, eventually, get, metrics, source, until_it_goes_to};
 
 fn bundle(world: &World, others: &[&OtherAuthority]) -> String {
     let own = std::fs::read_to_string(world.directory.path().join("ca.crt")).unwrap();
@@ -103,6 +103,25 @@ async fn a_namesake_with_no_probe_is_refused_with_the_command_that_ends_that() {
     world.install_probe(old);
     until_it_goes_to(&gateway, &old.client, PODS, "memory").await;
     assert_eq!(gateway.report().untried_authorities, None);
+}
+
+#[tokio::test]
+async fn while_a_key_is_untried_the_metrics_refuse_whomever_the_other_paths_do() {
+    let [kept, dropped, untried] = &["kubernetes"; 3].map(World::other_authority);
+    let of_etcd = &World::other_authority("etcd-ca");
+    let world = trusting(1, &[kept, dropped, untried]);
+    write_copy(&world, &[kept, dropped, untried, of_etcd]);
+    world.install_probe(kept);
+    world.install_probe(dropped);
+    drop_at(&world, 0, &dropped.pem);
+    let gateway = start(&world);
+    let mut statuses = Vec::new();
+    for authority in [kept, dropped, untried, of_etcd] {
+        let of_pods = get(&gateway, &authority.client, PODS, &[]).await.status();
+        let of_metrics = metrics(&gateway, &authority.client, &[]).await;
+        statuses.push((of_pods.as_u16(), of_metrics));
+    }
+    assert_eq!(statuses, [200, 401, 429, 401].map(|it| (it, it)));
 }
 
 /// That is the first step of a rotation, which goes node by node.
