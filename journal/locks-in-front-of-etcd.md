@@ -26,7 +26,7 @@ The first cache of a chain does this, and also adds the write to [Go's takeover]
 | Pass the call on, and keep the cancellation from etcd | A caller that has left gets the lock |
 | Run it at the cache, with no marks | Safe. But the key of a crashed cache, or of a write whose answer was lost, could not be given up by cancelling a retry. etcd allows that |
 | With marks that are swept, as on our store | A client at etcd takes a key over without writing it. A sweep would then free a held lock, where etcd does not |
-| **With marks that nobody sweeps** | Chosen. A key is deleted only when a call on its lease ends, as at etcd, and a retry deletes it only while it is not first |
+| **With marks that nobody sweeps** | Chosen. A key is deleted only when a call on its lease ends, as at etcd, and [only while it is not first](bugs/cancelled_lock_frees_direct_holder.md) |
 | Run it at the cache in front of our store too | It would delete `cut_off.rs` and the passing on of waiting calls. But a member notices a crashed cache at once. Without that, each of its waiters would hold its line up for 3 to 6 s. Not built |
 
 ## Numbers
@@ -47,5 +47,5 @@ Of 1,601 grants none overlapped, each holder's key was there, and each answer's 
 
 - A free lock takes two round trips to etcd instead of one. A call that has waited takes one more write, and a second key while it waits.
 - The waiters of a cache that crashes keep their places until they call again or their leases end. One that stops in order first gives them up.
-- A call at etcd itself, or through a cache of 0.5.0, still has etcd's faults, and can harm calls on the same lease.
+- A call at etcd itself, or through a cache of 0.5.0, still has etcd's faults, and [can harm calls on the same lease](bugs/direct_lock_call_frees_holder.md).
 - If the outcome of the first write stays unknown after three attempts, and the lock was free, its key can stay. That holds at etcd too.

@@ -100,6 +100,16 @@ func (l etcdLine) await(wanted ...clientv3.LeaseID) {
 	harness.Eventually(l.T, func() error { return l.check(wanted...) })
 }
 
+func (l etcdLine) awaitNoMarks() {
+	harness.Eventually(l.T, func() error {
+		marks, err := l.direct.Get(l.ctx, "tidemark_waiting_", clientv3.WithPrefix())
+		if err == nil && marks.Count > 0 {
+			return fmt.Errorf("marks are left: %v", marks.Kvs)
+		}
+		return err
+	})
+}
+
 // letItArrive is long enough for a call, or its cancellation, to reach etcd.
 func letItArrive() { time.Sleep(500 * time.Millisecond) }
 
@@ -146,6 +156,60 @@ func TestACancelledCallInFrontOfEtcdLeavesTheKeyOfAHolder(t *testing.T) {
 	})
 }
 
+// A call at etcd itself takes the lease's key over without writing it.
+func TestACancelledCallInFrontOfEtcdLeavesTheKeyOfAHolderAtEtcdItself(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, call lineCall) {
+		member := harness.StartEtcd(t, 1)[0]
+		line := newEtcdLine(t, member)
+		cache := harness.StartCache(t, member.Endpoint)
+		client := harness.PlainEtcdClient(t, cache.Etcd)
+		holder, lease := line.hold(), line.grant()
+		_, cancel := line.begin(call, client, lease)
+		line.await(holder, lease)
+		letItArrive()
+		cache.Signal(syscall.SIGSTOP)
+		letItArrive()
+		cancel()
+		line.release(holder)
+		require.NoError(t, call(line.ctx, line.direct, lease))
+		cache.Signal(syscall.SIGCONT)
+		line.awaitNoMarks()
+		assert.NoError(t, line.check(lease))
+	})
+}
+
+// etcd deletes the lease's key when its own call is cancelled, whichever of the two came first.
+func TestACallInFrontOfEtcdIsNotGrantedOnAKeyThatEtcdHasDeleted(t *testing.T) {
+	forLockAndCampaign(t, func(t *testing.T, call lineCall) {
+		member := harness.StartEtcd(t, 1)[0]
+		line := newEtcdLine(t, member)
+		client := harness.PlainEtcdClient(t, harness.StartCache(t, member.Endpoint).Etcd)
+		holder, lease, next := line.hold(), line.grant(), line.grant()
+
+		outcome, _ := line.begin(call, client, lease)
+		line.await(holder, lease)
+		_, cancel := line.begin(call, line.direct, lease)
+		letItArrive()
+		cancel()
+		require.ErrorContains(t, <-outcome, "session is expired")
+
+		_, cancel = line.begin(call, line.direct, lease)
+		line.await(holder, lease)
+		outcome, _ = line.begin(call, client, lease)
+		nextOutcome, _ := line.begin(call, client, next)
+		line.await(holder, lease, next)
+		letItArrive()
+		cancel()
+		line.await(holder, next, lease)
+		line.release(holder)
+		require.NoError(t, <-nextOutcome)
+		letItArrive()
+		require.Empty(t, outcome)
+		line.release(next)
+		assert.NoError(t, <-outcome)
+	})
+}
+
 // etcd itself leaves the key of a call that is cancelled while it writes that key.
 func TestACallInFrontOfEtcdLeavesNoKeyWheneverItIsCancelled(t *testing.T) {
 	forLockAndCampaign(t, func(t *testing.T, call lineCall) {
@@ -162,13 +226,7 @@ func TestACallInFrontOfEtcdLeavesNoKeyWheneverItIsCancelled(t *testing.T) {
 		// The last call's write may still be on its way.
 		letItArrive()
 		line.await(holder)
-		harness.Eventually(t, func() error {
-			marks, err := line.direct.Get(line.ctx, "tidemark_waiting_", clientv3.WithPrefix())
-			if err == nil && marks.Count > 0 {
-				return fmt.Errorf("marks are left: %v", marks.Kvs)
-			}
-			return err
-		})
+		line.awaitNoMarks()
 	})
 }
 

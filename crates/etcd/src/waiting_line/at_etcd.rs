@@ -139,7 +139,7 @@ async fn first_event(channel: Channel, keys: Vec<Bytes>, after: i64) -> Result<(
 impl<B: Backend> LineStore for AtEtcd<B> {
     /// Each attempt ends by itself, so this is only a last resort.
     const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
-    const MARKS_ARE_SWEPT: bool = false;
+    const SEES_EVERY_TAKEOVER: bool = false;
 
     async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status> {
         let granting = self.call.ask_upstream(&*self.upstream, GRANT, request);

@@ -35,7 +35,7 @@ impl<B> AtMember<B> {
 impl<B: Backend> LineStore for AtMember<B> {
     /// As for any write.
     const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
-    const MARKS_ARE_SWEPT: bool = true;
+    const SEES_EVERY_TAKEOVER: bool = true;
 
     async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status> {
         Ok(self.store.lease_grant(request).await?.id)

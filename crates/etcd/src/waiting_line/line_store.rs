@@ -46,8 +46,9 @@ pub struct Committed {
 pub trait LineStore: Send + Sync + 'static {
     /// After so long without its key in line, the caller hears of a timeout.
     const JOIN_TIMEOUT: Duration;
-    /// Whether a mark names its key. Only such a one is ever swept, wherever the data is moved.
-    const MARKS_ARE_SWEPT: bool;
+    /// Whether every caller that takes over a key writes it. One at etcd itself does not, so there any
+    /// key that is first may be a holder's.
+    const SEES_EVERY_TAKEOVER: bool;
 
     /// Returns the new lease's id.
     async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status>;

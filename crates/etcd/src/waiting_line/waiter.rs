@@ -4,7 +4,8 @@
 //! on different servers, so they agree through the key alone. The call that created it deletes it
 //! only if nobody has written it since. Any other call writes it just before it reports success, and
 //! deletes it only while it has its [mark](super::marks) and is not first. A client that
-//! [takes it over](super::takeover) writes it too. So a key that a caller relies on is never deleted.
+//! [takes it over](super::takeover) writes it too. A caller at etcd itself does not, so in front of
+//! etcd no call deletes a key that is first. So a holder's key is never deleted.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -14,13 +15,14 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
+use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest, TxnRequest};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::line_store::{Keys, LineStore, Position};
+use super::line_store::{Keys, LineStore, Position, Revisions};
 use super::marks::mark_of;
 use super::{
     Place, branch, created_at, delete, expired, key_suffix, may_have_been_committed, put,
@@ -167,7 +169,8 @@ impl<S: LineStore> Waiter<S> {
                 range_end: line.end.clone().unwrap_or_default(),
                 ..created_at(line.start.clone(), Revision(0))
             };
-            let value = S::MARKS_ARE_SWEPT.then(|| own.clone());
+            // Only a mark that names its key is ever swept, wherever the data is moved.
+            let value = S::SEES_EVERY_TAKEOVER.then(|| own.clone());
             let put = put(mark, value.unwrap_or_default(), self.lease);
             Request::RequestTxn(branch([line_is_empty], self.unmarking(), [put]))
         });
@@ -274,22 +277,36 @@ impl<S: LineStore> Waiter<S> {
     /// The transaction that deletes the key unless a caller may rely on it. `None` if it is sure to stay.
     async fn leaving(&self, joined: Joined) -> Option<TxnRequest> {
         let Keys { own, mark, .. } = &self.keys;
-        let deleting = [delete(own.clone())].into_iter().chain(self.unmarking());
         if joined.is_creator {
             let own_mark = mark.clone().map(|mark| written_at(mark, joined.revision));
             let tidying =
                 own_mark.map(|it| Request::RequestTxn(branch([it], self.unmarking(), [])));
             return Some(branch(
                 [written_at(own.clone(), joined.revision)],
-                deleting,
+                self.deleting(joined.revision),
                 tidying,
             ));
         }
         let position = self.position(joined, false).await;
-        let written = position.own?.written;
-        // A client at etcd itself may have taken over a marked key, and hold the lock.
+        let Revisions { created, written } = position.own?;
         let is_unused = position.mark?.written == written && position.ahead.is_some();
         let unchanged = [own.clone(), mark.clone()?].map(|key| written_at(key, written));
-        (is_unused && written <= joined.revision).then(|| branch(unchanged, deleting, []))
+        (is_unused && written <= joined.revision)
+            .then(|| branch(unchanged, self.deleting(created), []))
+    }
+
+    /// Deletes the mark, and the key that was `created` then, unless a caller at etcd may hold the lock by it.
+    fn deleting(&self, created: Revision) -> impl Iterator<Item = Request> {
+        let Keys { line, own, .. } = &self.keys;
+        let mut deletion = delete(own.clone());
+        if !S::SEES_EVERY_TAKEOVER {
+            let is_first = Compare {
+                range_end: line.end.clone().unwrap_or_default(),
+                result: CompareResult::Greater.into(),
+                ..created_at(line.start.clone(), created - 1)
+            };
+            deletion = Request::RequestTxn(branch([is_first], [], [deletion]));
+        }
+        [deletion].into_iter().chain(self.unmarking())
     }
 }
