@@ -23,14 +23,21 @@ Nothing in the request tells that client from one that has the whole revision. S
 kube-apiserver writes one key at a time, and gives a lease only to events. But an operator's `etcdctl del --prefix` puts several events of any kind in one revision,
 and any kind can be passed on: as a table, on a WebSocket, or for a caller who impersonates.
 
-Counting all of them would be wrong. A watch cache serves no watch from before its own first list, so R−1 fails if R is that list's revision. A custom kind's watch cache starts at its first read,
+Counting all of them would cost needless relists. A watch cache serves no watch from before its own first list, so R−1 fails if R is that list's revision. A custom kind's watch cache starts at its first read,
 so in a quiet cluster the first `kubectl get -w` would fail.
 
-| Kind | Counted |
+So there is one exception: the kind is known to lie in the cache's store, and the mirror knows that R changed one key at most. It knows the revision of each list that it has passed on lately.
+A kind lies there if the cache has located it, or holds its CRD. Events are never located.
+
+At first, aggregated kinds and those in another etcd were not counted, because the cache cannot move their stores on. That [left the wrong answer](bugs/uncounted_resume_in_other_store.md).
+
+| Option for those | Outcome |
 |---|---|
-| Events | Always |
-| Any other in the cache's store | Unless the mirror knows that R changed one key at most. It knows the revision of each list that it has passed on lately |
-| Aggregated, or known to lie in another etcd | Never. The cache could not move that store on, and an aggregated server's revisions need not be numbers in one sequence |
+| **Count, and answer 410 until the store's next write** | Chosen. It costs lists, and never an event |
+| Watch from R if the server refuses R−1 | Not built. A server that crashes inside R and restarts is exactly the one that refuses |
+| Compare exact lists at R−1 and R if it refuses | Not built. It would spare the relists after a restart, for two lists at each resume |
+
+A resource version that is no number is passed on as it is. If a server sends an object from before R, it has ignored the revision, and the cache drops nothing more.
 
 ## No loop of relists
 

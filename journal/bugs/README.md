@@ -68,11 +68,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Wrong answer
 
 - [The old history is served while the founder's disk is missing](founders_disk_is_missing.md) (**open**)
+- [A Lock call that is cancelled at etcd itself frees a lock that a cache has granted on the same lease](direct_lock_call_frees_holder.md) (**open**)
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
 - [A passed-on watch resumed past the rest of a revision](passed_on_resume_skips_rest_of_revision.md)
 - [Behind HAProxy in `mode http`, a write that was passed on to kube-apiserver could take effect twice](proxy_refusal_repeats_passed_on_write.md)
 - [In front of etcd, a cancelled Lock call could give a lock two holders](cancelled_lock_at_etcd_frees_holder.md)
+- [A Lock call that was cancelled at a cache freed a lock that etcd itself had granted](cancelled_lock_frees_direct_holder.md)
+- [A passed-on watch of a kind in another store resumed past the rest of a revision](uncounted_resume_in_other_store.md)
 - [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md)
 - [A proxy's error page reached etcd's clients as a gRPC answer](proxy_page_passed_as_grpc.md)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
@@ -207,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stalled audit log let a stranger take the cache's memory](stalled_audit_log_takes_memory.md)
 - [Passed-on watches used up the descriptors, and the cache then aborted](relayed_watches_use_up_files.md)
 - [Callers without credentials got the metrics through a front proxy](front_proxy_opens_metrics.md)
+- [While an authority was untried, certificates that the API refused got the metrics](untried_authority_opens_metrics.md)
 - [The front proxy's authority hid that a client authority had been dropped](namesake_proxy_authority_hides_drop.md)
 - [A stopped kube-apiserver kept a dropped authority trusted](stopped_apiserver_keeps_dropped_authority.md)
 - [An error told a node the name of another node's pod](node_is_told_of_others_object.md)

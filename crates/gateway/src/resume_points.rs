@@ -51,7 +51,8 @@ impl ResumePoints {
         let lists = watch.is_none_or(|watch| watch.begins_with_state)
             && request.method == Method::GET
             && continue_token(request).is_none();
-        if lists && self.counted_kind(request).is_some() {
+        let may_be_in_store = |kind| self.routes.shares_revisions(&kind) != Some(false);
+        if lists && kind_of(request).is_some_and(may_be_in_store) {
             self.memory.leave_split_revision().await;
         }
     }
@@ -62,9 +63,11 @@ impl ResumePoints {
         let revision = option(request, "resourceVersion").filter(|it| !it.starts_with('+'))?;
         // Nothing is written at revision 1, and a watch from 0 would begin with the state.
         let revision = revision.parse().ok().filter(|revision| *revision > 1)?;
-        let kind = self.counted_kind(request)?;
-        // The cache cannot tell whether events lie in its store, since it never follows them.
-        if !is_events(&kind) && self.memory.is_single_change(revision) {
+        let kind = kind_of(request)?;
+        // A server refuses the revision before its own first list, so a needless count can cost a relist.
+        if self.routes.shares_revisions(&kind) == Some(true)
+            && self.memory.is_single_change(revision)
+        {
             return None;
         }
         let this = self.clone();
@@ -73,16 +76,6 @@ impl ResumePoints {
             async move { this.expire(&kind, revision, content_type).await }.boxed()
         });
         Some(Resume { revision, expire })
-    }
-
-    /// The kind of a list or a watch, unless the cache could not get its store past a revision.
-    fn counted_kind(&self, request: &Parts) -> Option<Attributes> {
-        let (list, ()) = Request::get(list_of(&request.uri).0)
-            .body(())
-            .ok()?
-            .into_parts();
-        let kind = Attributes::of(&list).filter(|it| it.verb == Verb::List)?;
-        (is_events(&kind) || self.routes.may_be_in_store(&kind)).then_some(kind)
     }
 
     async fn expire(&self, kind: &Attributes, revision: i64, content_type: &str) -> Bytes {
@@ -125,6 +118,12 @@ impl ResumePoints {
         ensure!(answer.status.is_success(), answer.complaint());
         Ok(())
     }
+}
+
+/// The kind of a list or a watch.
+fn kind_of(request: &Parts) -> Option<Attributes> {
+    let list = Request::get(list_of(&request.uri).0).body(()).ok()?;
+    Attributes::of(&list.into_parts().0).filter(|it| it.verb == Verb::List)
 }
 
 fn is_events(kind: &Attributes) -> bool {

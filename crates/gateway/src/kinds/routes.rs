@@ -296,10 +296,18 @@ impl Routes {
             && (!entry.is_custom || written().flatten().is_some_and(|it| it <= revision))
     }
 
-    /// Whether a read's kind is known, and not known to take its revisions from another store.
-    pub fn may_be_in_store(&self, read: &Attributes) -> bool {
-        (self.entry(&read.kind()))
-            .is_some_and(|it| !matches!(it.borrow().reason, Reason::Aggregated | Reason::Elsewhere))
+    /// Whether a read's kind takes its revisions from the cache's store, if that is known.
+    pub fn shares_revisions(&self, read: &Attributes) -> Option<bool> {
+        let found = self.entry(&read.kind()).and_then(|entry| {
+            let entry = entry.borrow();
+            match entry.reason {
+                Reason::Aggregated | Reason::Elsewhere => Some(false),
+                _ => (entry.located_at > 0).then_some(true),
+            }
+        });
+        // `--etcd-servers-overrides` cannot move a custom kind away from its definition.
+        let definition = || self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
+        found.or_else(|| definition().flatten().map(|_| true))
     }
 
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {

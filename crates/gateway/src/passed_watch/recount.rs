@@ -67,13 +67,15 @@ impl Recount {
         let Some(revision) = revision_of(event) else {
             return Verdict::Expire;
         };
-        self.is_over = revision > self.revision;
+        // An aggregated server may ignore the revision that it is given, and then skips nothing.
+        let is_replayed = revision < self.revision && !is("BOOKMARK");
+        self.is_over = revision > self.revision || is_replayed;
         let is_counted = revision == self.revision && !is("BOOKMARK");
         if is_counted && std::mem::replace(&mut self.has_counted_one, true) {
             return Verdict::Expire;
         }
         // An earlier bookmark would take the client back to before an event that it has.
-        if is_counted || revision < self.revision {
+        if is_counted || revision < self.revision && !is_replayed {
             let columns = || Some(event[columns_of(event)?].to_vec());
             self.columns = self.columns.take().or_else(columns);
             return Verdict::Drop;

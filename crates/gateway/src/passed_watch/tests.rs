@@ -257,7 +257,7 @@ async fn resumed(framing: Framing, stream: Vec<u8>) -> Vec<u8> {
 #[tokio::test]
 async fn a_resume_drops_one_event_of_its_revision_and_fails_at_a_second() {
     type Story<'a> = &'a [(&'a str, u8)];
-    let stories: [(Story, Story); 6] = [
+    let stories: [(Story, Story); 7] = [
         (&[("ADDED", 6)], &[("ADDED", 6)]),
         (
             &[("DELETED", 5), ("DELETED", 6), ("DELETED", 6)],
@@ -276,6 +276,10 @@ async fn a_resume_drops_one_event_of_its_revision_and_fails_at_a_second() {
             &[("BOOKMARK", 5), ("ERROR", 0)],
         ),
         (&[("ERROR", 9)], &[("ERROR", 9)]),
+        (
+            &[("ADDED", 3), ("ADDED", 5), ("ADDED", 5)],
+            &[("ADDED", 3), ("ADDED", 5), ("ADDED", 5)],
+        ),
     ];
     for content_type in [JSON, PROTOBUF, CBOR] {
         let plain = Framing::of_event(&change(content_type, "ADDED", 1));

@@ -150,6 +150,8 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
+        // A resume that is counted.
+        PODS if request.uri.to_string().contains("&watch=1&") => return silent_watch(),
         EVENTS if request.uri.to_string().contains("watch=1") => return expiry(&script.lock()),
         "/api/v1/watch/events" => return expiry(&script.lock()),
         // The cache measures how long this lasts.

@@ -2,6 +2,7 @@
 
 use http_body_util::BodyExt;
 
+use crate::apiserver::PODS;
 use crate::memory::{REVISION, SPLIT_REVISION};
 use crate::world::{World, get};
 
@@ -12,13 +13,15 @@ const AS_BOB: [(&str, &str); 1] = [("impersonate-user", "bob")];
 async fn only_a_resume_that_may_stand_on_several_events_starts_a_revision_earlier() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    // The first read has the cache find the kind in its store.
+    get(&gateway, &ann, PODS, &[]).await;
     for (path, revision, is_counted) in [
         ("/api/v1/events", 7, true),
         ("/apis/events.k8s.io/v1/watch/namespaces/a/events", 7, true),
         ("/api/v1/events", 1, false),
         ("/api/v1/pods", 7, false),
         ("/api/v1/pods", SPLIT_REVISION, true),
-        ("/apis/metrics.k8s.io/v1/pods", SPLIT_REVISION, false),
+        ("/apis/metrics.k8s.io/v1/nodes", 7, true),
     ] {
         let query = format!("watch=1&resourceVersion={revision}");
         get(&gateway, &ann, &format!("{path}?{query}"), &AS_BOB).await;
@@ -27,6 +30,31 @@ async fn only_a_resume_that_may_stand_on_several_events_starts_a_revision_earlie
             false => format!("{path}?{query}"),
         };
         assert_eq!(world.seen(&expected).len(), 1, "{expected}");
+    }
+}
+
+/// Revision 7 changed one key in the cache's store, which says nothing about any other.
+#[tokio::test]
+async fn every_resume_is_counted_unless_its_kind_is_known_to_lie_in_the_caches_store() {
+    for reason in ["aggregated", "elsewhere", "unused"] {
+        let world = World::new(1);
+        if reason == "aggregated" {
+            let service = serde_json::json!({"metadata": {"name": "v1."}, "spec": {"service": {}}});
+            world.script.lock().api_services.push(service);
+        }
+        world.script.lock().revision_offset = 1;
+        let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+        if reason != "unused" {
+            get(&gateway, &ann, PODS, &[]).await;
+            assert_eq!(world.memory.0.lock().advances, 0, "{reason}");
+            assert_eq!(gateway.report().kinds[0].reason, reason);
+        }
+        for (revision, added) in [("7", "resourceVersion=6&"), ("opaque", "")] {
+            let query = format!("watch=1&resourceVersion={revision}");
+            get(&gateway, &ann, &format!("{PODS}?{query}"), &AS_BOB).await;
+            let passed_on = world.seen(&format!("{PODS}?{added}{query}"));
+            assert_eq!(passed_on.len(), 1, "{reason} {revision}");
+        }
     }
 }
 
@@ -54,7 +82,7 @@ async fn only_the_first_page_of_a_list_waits_for_a_revision_that_can_be_watched(
         ("/api/v1/pods?watch=1", 1),
         ("/api/v1/events?continue=5", 0),
         ("/api/v1/namespaces/a/events/b", 0),
-        ("/apis/metrics.k8s.io/v1/pods", 0),
+        ("/apis/just-defined.example/v1/things", 1),
     ] {
         get(&gateway, &ann, uri, &AS_BOB).await;
         let counted = std::mem::take(&mut world.memory.0.lock().advances);
