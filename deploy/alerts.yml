@@ -134,6 +134,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses an authority's clients until `tidemark certs --probe` has run"}
+      - alert: TidemarkMissingRight
+        expr: tidemark_gateway_missing_right == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} may not write its event until rights.yaml is applied again"}
       - alert: TidemarkKindPassedOn
         expr: tidemark_gateway_kind{reason=~"checking|elsewhere|unlistable|unrecorded"} == 1
         for: 10m

@@ -26,6 +26,18 @@ tests:
           - exp_labels: {severity: page, instance: rotating}
             exp_annotations: {summary: "rotating refuses an authority's clients until `tidemark certs --probe` has run"}
 
+  - name: MissingRight outwaits a kube-apiserver that is starting
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_gateway_missing_right{instance="old"}', values: "1x3"}
+      - {series: 'tidemark_gateway_missing_right{instance="starting"}', values: "0 0 1 0"}
+    alert_rule_test:
+      - alertname: TidemarkMissingRight
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: old}
+            exp_annotations: {summary: "old may not write its event until rights.yaml is applied again"}
+
   - name: MemberPaused fires at once, and ends with the pause
     interval: 1m
     input_series:

@@ -52,7 +52,7 @@ In a quiet cluster the new list has revision R again. The first fix failed 4 of 
 The last two also run if kube-apiserver itself fails the watch from R−1.
 
 The plan was a flag with the address of the events' etcd, to write the advance key there. Without that flag the default would have been a loop, until kube-apiserver's compactor
-next writes, within 5 min. The event needs no address and no second client. It costs one narrow right, and watchers of `kube-system` see it. If the right is missing, the cache logs that.
+next writes, within 5 min. The event needs no address and no second client. It costs one narrow right, and watchers of `kube-system` see it. If the right is missing, `tidemark status` says so.
 
 To spare the first watch in another etcd too, each list would need two more counts of all events. That was not built: a cluster that gives events their own etcd is seldom quiet.
 

@@ -99,7 +99,13 @@ impl Collector for Exporter {
                 .set(is_usable.into());
         }
         let untried = ConstGauge::new(i64::from(report.untried_authorities.is_some()));
-        let all: [(&str, &str, &dyn EncodeMetric); 8] = [
+        let missing_right = ConstGauge::new(i64::from(report.missing_right.is_some()));
+        let all: [(&str, &str, &dyn EncodeMetric); 9] = [
+            (
+                "missing_right",
+                "Whether kube-apiserver forbids the event that lets watches of events resume.",
+                &missing_right,
+            ),
             (
                 "untried_authority",
                 "Whether an authority's clients are refused, because the cache has not tried it.",

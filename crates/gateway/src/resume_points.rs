@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
 use http::request::Parts;
-use http::{Method, Request};
+use http::{Method, Request, StatusCode};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::{Attributes, Verb, continue_token, option};
@@ -25,8 +26,12 @@ use crate::visit::Visit;
 /// The only object that the cache may write. deploy/kubernetes/rights.yaml names it.
 const MARKER: &str = "tidemark-resume-point";
 const MARKER_NAMESPACE: &str = "kube-system";
+const MISSING_RIGHT: &str = "the cache may not write the event kube-system/tidemark-resume-point, so \
+    watches of events can keep getting 410; run `kubectl apply -f deploy/kubernetes/rights.yaml`";
 /// How long a "too old" is held back.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Between attempts to write an event that kube-apiserver has forbidden.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct ResumePoints {
     memory: SharedMemory,
@@ -34,6 +39,8 @@ pub struct ResumePoints {
     routes: Arc<Routes>,
     /// By the path of a kind's list, and the revision to get past.
     attempts: Rounds<(String, i64), ()>,
+    /// The revision whose event kube-apiserver has forbidden, until it takes one.
+    forbidden: Mutex<Option<i64>>,
 }
 
 impl ResumePoints {
@@ -43,6 +50,7 @@ impl ResumePoints {
             servers,
             routes,
             attempts: Rounds::default(),
+            forbidden: Mutex::default(),
         }
     }
 
@@ -84,7 +92,7 @@ impl ResumePoints {
         let attempt = |()| async {
             if let Err(why) = self.get_past(&list, is_events(kind), revision).await {
                 let resource = kind.resource();
-                tracing::warn!(%why, resource, revision, "cannot get past a revision that watches cannot resume from, so their clients list again until the next write; apply deploy/kubernetes/rights.yaml");
+                tracing::warn!(%why, resource, revision, "cannot get past a revision that watches cannot resume from, so their clients list again until the next write");
             }
         };
         let question = (list.clone(), revision);
@@ -103,8 +111,12 @@ impl ResumePoints {
         if !is_events || current != Some(&revision.to_string()) {
             return Ok(());
         }
-        // Events have an etcd of their own, in which only an event makes a revision. If another cache
-        // has just written the same one, kube-apiserver writes nothing.
+        // Events have an etcd of their own, in which only an event makes a revision.
+        self.write_marker(revision).await
+    }
+
+    /// If another cache has just written the same event, kube-apiserver writes nothing.
+    async fn write_marker(&self, revision: i64) -> anyhow::Result<()> {
         let event = json!({
             "metadata": {"name": MARKER, "namespace": MARKER_NAMESPACE},
             "involvedObject": {"apiVersion": "v1", "kind": "Namespace", "name": MARKER_NAMESPACE, "namespace": MARKER_NAMESPACE},
@@ -115,8 +127,29 @@ impl ResumePoints {
         });
         let path = format!("/api/v1/namespaces/{MARKER_NAMESPACE}/events/{MARKER}");
         let answer = (self.servers.ask(Query::write(Method::PUT, &path, &event))).await?;
+        if answer.status == StatusCode::FORBIDDEN {
+            *self.forbidden.lock() = Some(revision);
+            bail!("{}: {MISSING_RIGHT}", answer.complaint());
+        }
         ensure!(answer.status.is_success(), answer.complaint());
+        *self.forbidden.lock() = None;
         Ok(())
+    }
+
+    /// Says that kube-apiserver forbids the event, and what ends that.
+    pub fn problem(&self) -> Option<String> {
+        self.forbidden.lock().map(|_| MISSING_RIGHT.to_owned())
+    }
+
+    /// Ends the [problem](Self::problem) once the right is granted, even if no client asks again.
+    pub async fn keep_retrying(self: Arc<Self>) {
+        loop {
+            sleep(RETRY_INTERVAL).await;
+            let forbidden = *self.forbidden.lock();
+            if let Some(revision) = forbidden {
+                _ = timeout(PATIENCE, self.write_marker(revision)).await;
+            }
+        }
     }
 }
 

@@ -39,7 +39,11 @@ pub fn problems(caches: &[(String, Report)]) -> Vec<String> {
         let kinds = by_reason(kinds).into_iter();
         let kinds =
             kinds.map(|(why, kinds)| format!("{url} passes on {}: {why}", kinds.join(", ")));
-        let refusals = [&report.refused_flag, &report.untried_authorities];
+        let refusals = [
+            &report.refused_flag,
+            &report.untried_authorities,
+            &report.missing_right,
+        ];
         let refusals = (refusals.into_iter().flatten()).map(|why| format!("{url}: {why}"));
         Vec::from_iter(servers.chain(refusals).chain(kinds))
     };

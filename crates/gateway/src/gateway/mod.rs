@@ -72,6 +72,9 @@ pub struct Report {
     /// Which authorities' clients get 429, because the cache has no probe for them.
     #[serde(default)]
     pub untried_authorities: Option<String>,
+    /// Which write kube-apiserver forbids the cache, and what ends that.
+    #[serde(default)]
+    pub missing_right: Option<String>,
 }
 
 /// In the extensions of a watch that memory answers. Once it is cancelled the watch must end, at
@@ -120,6 +123,8 @@ impl Gateway {
         let watch_timeouts = Arc::<WatchTimeouts>::default();
         upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));
         let resume_points = ResumePoints::new(memory.clone(), servers.clone(), routes.clone());
+        let resume_points = Arc::new(resume_points);
+        upkeep.spawn(resume_points.clone().keep_retrying());
         Ok(Arc::new(Self {
             metrics,
             memory,
@@ -127,7 +132,7 @@ impl Gateway {
             authorities,
             routes,
             rights: rights.into(),
-            resume_points: resume_points.into(),
+            resume_points,
             watch_timeouts,
             fallback: Fallback::default(),
             cancellations: Cancellations::default(),
@@ -150,6 +155,7 @@ impl Gateway {
             kinds: self.routes.report(),
             refused_flag: self.rights.authorizers.refusal(),
             untried_authorities: self.authorities.problem(),
+            missing_right: self.resume_points.problem(),
         }
     }
 

@@ -47,6 +47,7 @@ pub struct Script {
     pub revision_offset: i64,
     /// Each watch of events gets two deletions at this revision.
     pub events_expired_at: Option<i64>,
+    pub forbids_the_marker: bool,
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
@@ -256,6 +257,8 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         "apiservices" => (200, json!({"items": script.api_services})),
         "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
         "events" => (200, page(&[], REVISION, request)),
+        "tidemark-resume-point" if script.forbids_the_marker => (403, json!({})),
+        "tidemark-resume-point" => (201, json!({})),
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),
         "extension-apiserver-authentication" => {
             let data = json!({

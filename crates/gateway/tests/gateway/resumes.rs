@@ -4,7 +4,7 @@ use http_body_util::BodyExt;
 
 use crate::apiserver::PODS;
 use crate::memory::{REVISION, SPLIT_REVISION};
-use crate::world::{World, get};
+use crate::world::{World, eventually, get};
 
 const MARKER: &str = "/api/v1/namespaces/kube-system/events/tidemark-resume-point";
 const AS_BOB: [(&str, &str); 1] = [("impersonate-user", "bob")];
@@ -71,6 +71,22 @@ async fn the_store_of_events_is_past_a_revision_before_a_client_hears_that_it_is
         assert_eq!(world.memory.0.lock().advances, 1);
         assert_eq!(world.seen(MARKER).len(), markers);
     }
+}
+
+#[tokio::test]
+async fn a_forbidden_event_is_reported_until_the_right_is_granted() {
+    let world = World::new(1);
+    world.script.lock().events_expired_at = Some(REVISION);
+    world.script.lock().forbids_the_marker = true;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let uri = format!("/api/v1/events?watch=1&resourceVersion={REVISION}");
+    let events = get(&gateway, &ann, &uri, &[]).await.into_body().collect();
+    assert_eq!(events.await.unwrap().to_bytes(), "too old\n");
+    let problem = || gateway.report().missing_right;
+    assert!(problem().unwrap().contains("rights.yaml"));
+
+    world.script.lock().forbids_the_marker = false;
+    eventually("it has written the event", || problem().is_none()).await;
 }
 
 #[tokio::test]
