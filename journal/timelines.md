@@ -25,7 +25,7 @@ A *position* is an identity, a timeline and a revision.
 5. Every call that it passes on names its position, and so do its own writes and its reads of single records. A serializable read names only the identity.
 6. It uses or relays an answer only if the header names its newest timeline, which then grows, or an earlier one at a revision within it. An answer with an unknown timeline waits for a probe, which is sent at once. If it is withheld, the outcome of its write is unknown.
 7. Only a probe adds timelines. One that adds none is judged by rule 6, since later answers may have overtaken it. Otherwise its list must reach the cache's position *as that is when the answer is taken*, in one step under the lock of rule 6. And its revision must be no lower than the position was when the probe was sent.
-8. A member that fails rule 7 has diverged. It proves nothing, and the cache alerts. If its list only begins too late to tell, the cache asks another. If that list is full, it counts as a vote for another history, and the cache starts over once most members say so.
+8. A member that fails rule 7 has diverged. It proves nothing, and the cache alerts. If its list only begins too late to tell, the cache reports it and asks another. If that list is full, it counts as a vote for another history, and the cache starts over once most members say so.
 
 A cache answers the caches behind it by rules 3 and 4, from its own list.
 
@@ -54,6 +54,7 @@ A probe moves the position only to a history that contains it. An answer of the 
 
 **The step from 0.5.0.** The command is written as a trim to revision 0 with one more field, which 0.5.0 applies as a trim that frees nothing. So it needs no agreement on versions, and a member that is down does not hold it back.
 A member that applied it under 0.5.0 lacks that timeline, and a leader of 0.5.0 begins none. Rule 2 covers both: a list may be short, but is never wrong. For that reason the list is not in the digest that members compare.
+A snapshot from 0.5.0 empties the list. If that happens to all upgraded members, a cache that was upgraded too early [refuses them until it is restarted](bugs/old_snapshot_strands_cache.md).
 Caches of 0.5.0 go on by runs, which members still name. Without the cluster's uptime they may compare their state, but nobody lists again. A new cache that finds members of 0.5.0 goes by runs too, until it is restarted.
 A call that names a position also names a run that no server has, so that 0.5.0 refuses it.
 

@@ -233,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache whose etcd user was limited to its own prefix could not write its record](limited_user_cannot_claim_prefix.md)
 - [In an empty store, one list under a mistyped prefix stops the right caches](mistyped_prefix_stops_right_caches.md) (**open**)
 - [The reads that waited for a starting cache counted twice](waiting_reads_count_twice.md)
+- [Snapshots from a member of 0.5.0 left a cache refusing reads, with no advice](old_snapshot_strands_cache.md)
 - [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
 - [In front of etcd, a cancelled Lock call left its key](cancelled_lock_leaves_key.md)

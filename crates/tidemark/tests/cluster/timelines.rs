@@ -237,6 +237,34 @@ async fn a_cache_that_is_older_than_the_list_of_timelines_copies_again() {
     assert!(cache.log().contains("starting over"), "{}", cache.log());
 }
 
+/// A snapshot from a member of 0.5.0 leaves such a list, and so does an older disk of that release.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_refuses_a_list_of_timelines_that_begins_too_late_and_names_the_remedy() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].patient_etcd();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        edit_probe(&store.channel, request, |answer| {
+            answer.timelines = Vec::from_iter(answer.timelines.pop());
+        })
+    })
+    .await;
+    cluster.ready().await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    store.etcd().put_pod("a", "n1").await;
+    assert_eq!(names_once_served(cache).await, ["a"]);
+    store.restart().await;
+    store.etcd().put_pod("b", "n1").await;
+    cache.etcd().try_get("/registry/a").await.unwrap_err();
+    until("the remedy", async || {
+        let status = cache.http().json("/tidemark/status").await;
+        status["refused"].to_string().contains("restart this cache")
+    })
+    .await;
+    assert_eq!(cache.metric("tidemark_cache_refused_members").await, 1.0);
+    cache.restart().await;
+    assert_eq!(names_once_served(cache).await, ["a", "b"]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upstream_of_a_release_before_0_5_is_refused_by_name() {
     let mut cluster = Cluster::start(1, 0).await;

@@ -14,7 +14,7 @@ use super::Members;
 use super::connection::{Connection, Run};
 use super::member::{Answer, Listed, Member};
 use super::roster::Roster;
-use super::trust::NoTimelines;
+use super::trust::MissingTimelines;
 use super::vote::{Election, Lineage, Predecessors, Vote};
 use crate::Era;
 use crate::barrier::Probe;
@@ -176,7 +176,7 @@ impl Members {
         };
         let reply = reply.await;
         let refusal = reply.as_ref().err();
-        let refusal = refusal.filter(|it| it.is::<Unsuitable>() || it.is::<NoTimelines>());
+        let refusal = refusal.filter(|it| it.is::<Unsuitable>() || it.is::<MissingTimelines>());
         *member.refusal.lock() = refusal.map(ToString::to_string);
         let was_failing = member.is_failing.swap(reply.is_err(), Relaxed);
         match &reply {

@@ -51,10 +51,16 @@ pub struct Candidate {
 
 /// A server that cannot show that it continues the mirror's timelines.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "{0} names no timelines, since it is of 0.5.0, or is a cache that was started in front of 0.5.0; upgrade or restart it"
-)]
-pub struct NoTimelines(String);
+pub enum MissingTimelines {
+    #[error(
+        "{0} names no timelines, since it is of 0.5.0, or is a cache that was started in front of 0.5.0; upgrade or restart it"
+    )]
+    All(String),
+    #[error(
+        "{0} cannot show that it continues this cache's history, since its data has come from 0.5.0; if no member can, finish their upgrade and restart this cache, and its clients too if the store was set back"
+    )]
+    Earlier(String),
+}
 
 /// What the runs that were trusted before say now.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,7 +161,7 @@ impl Members {
             "the history was replaced meanwhile"
         );
         let Some(timelines) = timelines else {
-            bail!(NoTimelines(connection.url.clone()));
+            bail!(MissingTimelines::All(connection.url.clone()));
         };
         // A member that lags cannot answer a probe, so a lower revision is no lag.
         if answer.revision < probe.known {
@@ -168,9 +174,7 @@ impl Members {
             Err(Mismatch::Unknown) => {
                 // A balancer may lead the next connection to a member with a longer list.
                 member.disconnect();
-                bail!(
-                    "its timelines begin after this cache's, as on a member that has just been upgraded"
-                )
+                bail!(MissingTimelines::Earlier(connection.url.clone()))
             }
         }
     }
