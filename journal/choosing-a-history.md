@@ -102,6 +102,10 @@ test's operator did not run the overrule that the members asked for. It does now
 A review of the rule by another model found two gaps before the code landed. A member that is overruled while it refills would have vouched for all of an earlier log. And a member of a kept history would have
 joined a later overrule of the discarded one, which inherits its record. Rules 3 and 5 now exclude both.
 
+**Suspected, and not found:** that two choices between two probes leave a cache on the lost history. Members send all their verdicts in each answer, so a cache needs to have seen none of the earlier ones.
+Two tests in `resolving.rs` freeze caches across both commands: a choice and its reversal, both ways and with a cache on each side, and two choices among three histories. Every cache followed the last choice that concerned its history.
+If every member that heard the first of those two is lost, the kept history has no verdict on the cache's. That is the case of two overrules with no choice: the cache refuses consistent reads, and names the `resolve` that moves it.
+
 ## Options
 
 | Option | Why not |

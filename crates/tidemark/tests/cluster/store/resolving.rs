@@ -55,15 +55,7 @@ fn has_set_data_aside(store: &Node) -> bool {
 async fn write_on_both_sides(cluster: &Cluster) {
     let (founder, other) = (&cluster.stores[0], &cluster.stores[1]);
     founder.etcd().put("/both", "").await;
-    cluster.separate(founder, &cluster.stores, Link::Cut);
-    let overrule = [
-        "overrule",
-        "--accept-data-loss",
-        "--endpoints",
-        &founder.url,
-    ];
-    until("the overrule", async || tidemark(overrule).await.succeeded).await;
-    founder.etcd().put("/new", "").await;
+    found_history(cluster, founder, "/new").await;
     other.etcd().put_eventually("/old", "").await;
 }
 
@@ -329,4 +321,92 @@ async fn a_swapped_choice_goes_past_the_skip_of_the_first_although_only_a_laggar
 #[tokio::test]
 async fn a_swapped_choice_goes_past_the_skip_of_a_first_that_nobody_remembers() {
     swap_the_choice_without_its_members(false, false).await;
+}
+
+/// Cuts `founder` off from the other members, overrules it, and has it confirm `key`.
+async fn found_history(cluster: &Cluster, founder: &Node, key: &str) -> String {
+    cluster.separate(founder, &cluster.stores, Link::Cut);
+    let overrule = [
+        "overrule",
+        "--accept-data-loss",
+        "--endpoints",
+        &founder.url,
+    ];
+    until("the overrule", async || tidemark(overrule).await.succeeded).await;
+    founder.etcd().put(key, "").await;
+    history_of(founder).await
+}
+
+async fn until_served(cache: &Node, key: &str) {
+    until(key, async || {
+        matches!(cache.etcd().try_get(key).await, Ok(Some(_)))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn caches_that_miss_a_choice_and_its_reversal_follow_the_last() {
+    const KEYS: [&str; 2] = ["/registry/new", "/registry/old"];
+    for (first, last) in [(0, 1), (1, 0)] {
+        let cluster = Cluster::start(3, 2).await;
+        let sides = [&cluster.stores[..1], &cluster.stores[1..]];
+        cluster.separate(&cluster.caches[1], sides[0], Link::Cut);
+        let new = found_history(&cluster, &sides[0][0], KEYS[0]).await;
+        sides[1][0].etcd().put_eventually(KEYS[1], "").await;
+        let ids = [new, history_of(&sides[1][0]).await];
+        for (cache, key) in cluster.caches.iter().zip(KEYS) {
+            until_served(cache, key).await;
+            cache.pause();
+        }
+        // They get no order to join, and so keep their data.
+        sides[last].iter().for_each(Node::pause);
+        resolve(&sides[first][0], &ids[first], &ids[last])
+            .await
+            .success();
+        sides[last].iter().for_each(Node::resume);
+        cluster.heal();
+        resolve(&sides[last][0], &ids[last], &ids[first])
+            .await
+            .success();
+        for cache in &cluster.caches {
+            cache.resume();
+            let lost = cache.etcd().try_get(KEYS[first]).await;
+            assert!(!matches!(lost, Ok(Some(_))), "{lost:?}");
+            until_served(cache, KEYS[last]).await;
+            assert_eq!(cache.etcd().get(KEYS[first]).await, None);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_cache_that_misses_two_choices_among_three_histories_follows_or_names_the_command() {
+    for has_last_heard_first_choice in [true, false] {
+        let cluster = Cluster::start(3, 1).await;
+        let ([a, b, c], cache) = (&cluster.stores[..], &cluster.caches[0]) else {
+            unreachable!()
+        };
+        let held = found_history(&cluster, a, "/registry/a").await;
+        until_served(cache, "/registry/a").await;
+        cache.pause();
+        let between = found_history(&cluster, b, "/registry/b").await;
+        let last = found_history(&cluster, c, "/registry/c").await;
+        a.kill();
+        c.pause();
+        resolve(b, &between, &held).await.success();
+        c.resume();
+        match has_last_heard_first_choice {
+            true => cluster.heal(),
+            false => b.kill(),
+        }
+        resolve(c, &last, &between).await.success();
+        cache.resume();
+        if !has_last_heard_first_choice {
+            let command = format!("--keep {last} --discard {held}");
+            until("the advice", async || cache.log().contains(&command)).await;
+            cache.etcd().try_get("/registry/a").await.unwrap_err();
+            resolve(c, &last, &held).await.success();
+        }
+        until_served(cache, "/registry/c").await;
+        assert_eq!(cache.etcd().get("/registry/a").await, None);
+    }
 }
