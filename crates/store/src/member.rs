@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::Status;
 
 use crate::replica::Reply;
+use crate::values::ValueGate;
 
 /// Under the one second that a Kubernetes probe waits by default, so that it sees the reason.
 const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
@@ -31,6 +32,7 @@ pub(crate) struct Member {
     pub has_quorum: watch::Sender<bool>,
     /// The history whose events the index by owner follows.
     pub indexed: watch::Sender<Option<Origin<()>>>,
+    pub gate: ValueGate,
 }
 
 impl Member {
@@ -41,6 +43,7 @@ impl Member {
             published,
             has_quorum: watch::Sender::new(false),
             indexed: watch::Sender::new(None),
+            gate: ValueGate::default(),
         }
     }
 

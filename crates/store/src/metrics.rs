@@ -32,7 +32,7 @@ pub(crate) fn register(registry: &mut Registry, Service(requests): &Service) {
     registry.register(
         "refused_for_damage",
         "Writes refused because a value was no object of its collection",
-        requests.gate.refused.clone(),
+        requests.member.gate.refused.clone(),
     );
     registry.register(
         "wrong_states",

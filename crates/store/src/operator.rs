@@ -16,8 +16,8 @@ use tidemark_proto::etcdserverpb::{ResponseHeader, SnapshotResponse};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::operator_server::Operator;
 use tidemark_proto::tidemark::v1::{
-    CopyHistoryRequest, DescribeHistoryRequest, HistoryDescription, OverruleRequest,
-    OverruleResponse, ResolveRequest, ResolveResponse,
+    CopyHistoryRequest, DescribeHistoryRequest, HistoryDescription, ListWarningsRequest,
+    ListWarningsResponse, OverruleRequest, OverruleResponse, ResolveRequest, ResolveResponse,
 };
 use tonic::{Request, Response, Status};
 
@@ -99,6 +99,15 @@ fn latest_keys(state: &Snapshot, count: usize) -> Vec<KeyValue> {
 #[async_trait]
 impl Operator for Member {
     type CopyHistoryStream = BoxStream<'static, Result<SnapshotResponse, Status>>;
+
+    async fn list_warnings(
+        &self,
+        request: Request<ListWarningsRequest>,
+    ) -> Result<Response<ListWarningsResponse>, Status> {
+        operator_of(&request)?;
+        let warnings = Vec::from_iter(self.gate.warning());
+        Ok(Response::new(ListWarningsResponse { warnings }))
+    }
 
     async fn describe_history(
         &self,

@@ -38,7 +38,6 @@ use crate::expiry::Countdowns;
 use crate::member::Member;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
-use crate::values::ValueGate;
 use crate::{alarm, backup, wrong_state};
 
 /// Caches read the members once a second. The removal of a voter waits this long, since those that
@@ -58,7 +57,6 @@ pub(crate) struct Service(pub Arc<Requests>);
 pub(crate) struct Requests {
     pub member: Arc<Member>,
     pub admission: Admission,
-    pub gate: ValueGate,
     pub write_seconds: Histogram,
     pub wrong_states: Counter,
     countdowns: Mutex<Countdowns>,
@@ -81,7 +79,6 @@ impl Service {
     ) -> Self {
         Self(Arc::new(Requests {
             admission: Admission::new(member.published.clone(), quota_bytes),
-            gate: ValueGate::default(),
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             wrong_states: Counter::default(),
@@ -537,7 +534,7 @@ impl Requests {
         let started = Instant::now();
         let _under_way = self.proposals.token();
         let _waiting = self.admit(|it| it.admit_txn(&request)).await?;
-        let outcome = (self.gate.propose(&self.member, patience, request)).await?;
+        let outcome = (self.member.gate.propose(&self.member, patience, request)).await?;
         let took = started.elapsed();
         self.admission.note_success(took);
         self.write_seconds.observe(took.as_secs_f64());

@@ -13,7 +13,10 @@ use tidemark_net::{Security, parse_endpoint};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::{Member, MemberListRequest, StatusRequest, StatusResponse};
+use tidemark_proto::tidemark::v1::ListWarningsRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tokio::time::timeout;
+use tonic::transport::Channel;
 
 use crate::endpoints::{ANSWER_TIMEOUT, DEFAULT_ENDPOINT, Endpoints, explain, fetch};
 use crate::gateway_status;
@@ -171,6 +174,7 @@ impl Row {
 struct Answer {
     status: StatusResponse,
     members: Vec<Member>,
+    warnings: Vec<String>,
     health: Health,
 }
 
@@ -263,20 +267,34 @@ async fn ask(security: &Security, url: &str) -> anyhow::Result<Answer> {
         let status = MaintenanceClient::new(channel.clone())
             .status(StatusRequest {})
             .await?;
-        let listed = ClusterClient::new(channel)
+        let listed = ClusterClient::new(channel.clone())
             .member_list(MemberListRequest {
                 linearizable: false,
             })
             .await?;
         Ok((status.into_inner(), listed.into_inner().members))
     };
-    let (answer, health) = tokio::join!(timeout(ANSWER_TIMEOUT, asking), health(security, url));
+    let (answer, warnings, health) = tokio::join!(
+        timeout(ANSWER_TIMEOUT, asking),
+        list_warnings(channel.clone()),
+        health(security, url)
+    );
     let (status, members) = answer.ok().context("no answer")?.map_err(explain)?;
     Ok(Answer {
         status,
         members,
+        warnings,
         health,
     })
+}
+
+/// Only an administrator gets any, and none from etcd or 0.5.0.
+async fn list_warnings(channel: Channel) -> Vec<String> {
+    let mut client = OperatorClient::new(channel);
+    match timeout(ANSWER_TIMEOUT, client.list_warnings(ListWarningsRequest {})).await {
+        Ok(Ok(answer)) => answer.into_inner().warnings,
+        _ => Vec::new(),
+    }
 }
 
 fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) -> Row {
@@ -285,9 +303,21 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
         .iter()
         .find(|member| Some(member.id) == id || member.peer_ur_ls.contains(&url));
     let name = member.map_or("-", |member| &member.name).to_owned();
-    let Answer { status, health, .. } = match answer {
+    let Answer {
+        status,
+        health,
+        mut warnings,
+        ..
+    } = match answer {
         Ok(answer) => answer,
-        Err(error) => return unreachable_row([name, url], &error),
+        Err(error) => {
+            let advice = "if it has exited, the last line of its log says why, as when its \
+                          --members names only itself or it needs --allow-lone";
+            return Row {
+                warnings: vec![advice.to_owned()],
+                ..unreachable_row([name, url], &error)
+            };
+        }
     };
     let role = match status.is_learner {
         true => "learner",
@@ -304,11 +334,10 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
         revision.to_string(),
         data.to_string(),
     ];
-    let mut warnings = status.errors;
     // Its other errors are in its state already.
-    warnings.retain(|error| {
+    warnings.extend(status.errors.into_iter().filter(|error| {
         *error == tidemark_kv::Error::ReadOnly.to_string() || error.starts_with("tidemark: ")
-    });
+    }));
     Row {
         cells,
         health,

@@ -26,12 +26,16 @@ use crate::member::Member;
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A writer that fails in a loop must not fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// `tidemark status` shows a refusal for as long as the alert `DamagedWrites` fires.
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_mins(10);
+const REMEDY: &str = "mend its writer, or the collection with `tidemark collections apply`";
 
 #[derive(Default)]
 pub(crate) struct ValueGate {
     collections: Collections,
     pub refused: Counter,
     warned_at: Mutex<Option<Instant>>,
+    last_refusal: Mutex<Option<(Instant, String)>>,
 }
 
 impl ValueGate {
@@ -84,14 +88,24 @@ impl ValueGate {
         }
     }
 
+    /// Names the last value that this member refused, if that was recent.
+    pub fn warning(&self) -> Option<String> {
+        let (at, refusal) = self.last_refusal.lock().clone()?;
+        let seconds = at.elapsed().as_secs();
+        // The key is a client's, so it is escaped for the operator's terminal.
+        (at.elapsed() < REFUSAL_SHOWN_FOR)
+            .then(|| format!("it last refused a write {seconds} s ago: {refusal:?}; {REMEDY}"))
+    }
+
     fn refusal(&self, damage: &Damage) -> Status {
         self.refused.inc();
+        *self.last_refusal.lock() = Some((Instant::now(), damage.to_string()));
         let mut warned_at = self.warned_at.lock();
         if warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
             *warned_at = Some(Instant::now());
             tracing::warn!(
                 refusal = ?damage.to_string(),
-                "refused a write; mend its writer, or the collection with `tidemark collections apply`"
+                "refused a write; {REMEDY}"
             );
         }
         Status::invalid_argument(damage.to_string())

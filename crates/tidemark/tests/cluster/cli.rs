@@ -184,6 +184,7 @@ async fn status_shows_the_leader_the_watchers_and_what_is_down() {
         row(&output.stdout, &follower.name)[6].starts_with("unreachable"),
         "{output:?}"
     );
+    assert!(output.stdout.contains("last line of its log"), "{output:?}");
     assert!(output.failure().contains("not ready"));
 }
 

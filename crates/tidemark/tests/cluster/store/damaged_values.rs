@@ -105,6 +105,12 @@ async fn a_damaged_value_is_refused_on_every_way_in_and_changes_nothing() {
     let counted = "tidemark_store_refused_for_damage_total";
     assert!(cluster.stores[0].metric(counted).await >= 16.0);
     assert!(cluster.stores[0].log().contains("refused a write"));
+    let status = cluster.cli(&["status"]).await.success();
+    let problem = status.lines().next().unwrap();
+    assert!(
+        problem.starts_with("PROBLEM  store-1") && problem.contains("/registry/pods/a "),
+        "{status}"
+    );
     store.put("/registry/podsx/default/a", "no object").await;
 }
 
