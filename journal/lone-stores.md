@@ -1,8 +1,7 @@
 # A lone store never grows, and a cluster never shrinks to one
 
 **Result.** No member of a cluster ever has the disk or the flags of a lone store. `tidemark import` moves a lone store into a cluster, and `tidemark restore` makes a lone store of a cluster.
-A lone store starts on an empty disk, or on one of an earlier release, only with `--allow-lone`.
-That closes [the last way to lose writes without an overrule](bugs/former_sole_voter_serves_alone.md), and a lone store's restart no longer waits 2.8 s. It supersedes the unprovable case in [recovery.md](recovery.md#changing-members).
+That closes [the last way to lose writes without an overrule](bugs/former_sole_voter_serves_alone.md), except [for stores that had grown before](bugs/first_flags_revive_grown_store.md), and a lone store's restart no longer waits 2.8 s. It supersedes the unprovable case in [recovery.md](recovery.md#changing-members).
 
 ## The problem
 
@@ -27,9 +26,8 @@ A store is *lone* if only one of its members votes or is joining.
 2. No removal makes a cluster lone, or takes its voters from two to one.
 3. A member whose disk shows a cluster refuses flags that name only itself. So the operator mends them while the disk is good.
 4. A member whose disk is a lone store's does not serve if its flags name others.
-5. Flags that name only the member itself also need `--allow-lone`, unless the disk has served as a lone store, or was restored as one, under 0.6.0 or later.
 
-A process serves without hearing anybody only if it has such a disk, or that flag. By rule 1 no cluster comes of such a disk. No command line from the time when stores could grow has the flag, since those releases refuse it.
+A process serves without hearing anybody only if its flags name only itself, and its disk is empty or a lone store's. By rule 1 no cluster comes of such a disk, and by rule 3 no member of one has run with such flags.
 Shrinking alone would be harmless, since the result could never grow. Rule 2 keeps an operator from ending up there by removing dead members.
 
 ## The hard cases
@@ -40,7 +38,7 @@ Shrinking alone would be harmless, since the result could never grow. Rule 2 kee
 | It waits, and the operator removes the others | Each removal excuses one. Excusing all would let it lead before the last removal is refused, so the same rule judges the excuse. The prototype got stuck here. The ways out are an empty member of that name, an overrule, or a restore as a lone store |
 | All that its old disk lists come back, none having seen a later voter | It can fork, if its flags are old too. Those are old disks of most of the members that it lists, which no rule covers. With current flags it also waits for the newcomers |
 | A cluster that grew from one under 0.5.0 | The upgrade refuses its first flags. With mended flags, its first disk does not serve (rule 4), and refills once a peer reaches it |
-| The same, with the flags from before the upgrade put back too | It exits (rule 5). An operator who then gives the flag by mistake gets what 0.5.0 gave: it waits to be dialled, and a fork is never merged. That code stays for this, and for forks that 0.5.0 has made |
+| The same, with the flags from before the upgrade put back too | Nothing can know. It gets what 0.5.0 gave: it waits to be dialled, and a fork is never merged. So that code stays, and the changelog says to destroy such copies |
 | A cluster that shrank to one under 0.5.0 | It is a lone store |
 | A lone store with a learner, from 0.5.0 | It runs with the flags that it has. The learner can be removed, and not promoted |
 | A leader of 0.5.0 during the upgrade | It can still shrink the cluster, which is then a lone store |
@@ -49,22 +47,6 @@ Shrinking alone would be harmless, since the result could never grow. Rule 2 kee
 So a lone store waits until it has once served under this release, and then notes on its disk that no cluster can have come of it.
 
 The tests of forks need disks that only 0.5.0 can make. Rebuilding them from restores with one seed would have lost the cases in which a fork grows. So `Config::resizes_freely` turns the rules off, for tests alone. They use it to grow the store, and the member that meets the fault starts with the rules on, unless it has to grow or shrink too.
-
-## The flag
-
-Rules 1 to 4 came first, and left a loss for stores that had grown under 0.5.0. We took it for impossible to end, because the faulty start looks like a lawful one. That only shows that one of the two must change, and the lawful one can.
-
-| Option | Verdict |
-| --- | --- |
-| Tell operators to destroy old flags and disks | What we had. Both of the script's cases with paused members lost a write |
-| Ask only on a disk of an earlier release | An empty disk still loses writes, and it is the likelier fault: a machine is rebuilt from its first image |
-| Ask only beyond loopback | It spares most test scripts, but guesses from an address. Members on one machine, or behind tunnels, still lose writes |
-| A command that marks the directory | The command line from `tidemark up` must start a node again after its directory was emptied |
-| A flag at every start | Nothing is gained once the disk is marked, and an operator could not take it out to guard against a missing volume |
-| Refuse the flag beside several members | One variable could then not serve a script that starts both kinds. Rule 3 holds with the flag too |
-| **A flag, until the disk is marked** | Chosen |
-
-The cost is one flag for each lone store that `up`, `restore` or `import` did not make, and the refusal names it. Clusters change nothing, and all of them gain: a member that loses its disk and its `--members` together no longer founds a stray.
 
 ## The move
 

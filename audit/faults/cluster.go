@@ -79,9 +79,6 @@ func (c *cluster) addStores(ctx context.Context, binary string, s Scenario) {
 	for _, n := range c.stores {
 		n.argv = append([]string{binary, "store", "--source-address", n.ip, "--name", n.name, "--listen", n.ip + etcdPort,
 			"--data-dir", n.data, "--members", strings.Join(members, ",")}, s.StoreFlags...)
-		if s.Members == 1 {
-			n.argv = append(n.argv, "--allow-lone")
-		}
 	}
 }
 

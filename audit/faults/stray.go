@@ -15,7 +15,7 @@ func strayMember(l *lane) {
 	// Some caches know only the first member, and are right to believe whatever it says.
 	n := l.shuffled(l.stores[1:])[0]
 	stray := &node{name: n.name + "-stray", data: n.data + "-stray", log: n.log, url: "http://" + n.ip + strayPort, client: n.client}
-	stray.argv = []string{n.argv[0], "store", "--allow-lone", "--listen", n.ip + strayPort, "--data-dir", stray.data}
+	stray.argv = []string{n.argv[0], "store", "--listen", n.ip + strayPort, "--data-dir", stray.data}
 	l.Println("replace", n, "with a stray")
 	end(syscall.SIGKILL, n)
 	stray.start()

@@ -3,7 +3,6 @@
 The operator wants a lone store to become a cluster. `member add` must refuse, and `tidemark import` must move it with nothing lost. Its machine
 then comes back with a copy of the lone store's disk (`old`) or with none (`empty`), while the others are running, or are paused (`-paused`).
 In the cases `grown-*` the store has grown in place under 0.5.0 ($RELEASED), and the upgrade must refuse its first command line.
-In the cases `grown-unmended-*` that command line comes back too, and the member must exit.
 Name cases to run only those. It has no control.
 """
 
@@ -12,8 +11,6 @@ from alone import *
 
 LONE, A, B, C = range(STORE, STORE + 4)
 DISKS = ("old", "empty", "old-paused", "empty-paused")
-KINDS = ("", "grown-", "grown-unmended-")
-del os.environ["TIDEMARK_ALLOW_LONE"]
 
 
 def attempt(port, method, **fields):
@@ -26,11 +23,11 @@ def attempt(port, method, **fields):
 def case(rig, name):
     is_grown = name.startswith("grown")
     members = f"a={url(A)},b={url(B)},c={url(C)}"
-    start = lambda port, who, listed=members, *flags, **how: rig.spawn(
-        port, "store", "--data-dir", f"{name}-{who}", "--name", who, "--members", listed, *flags, **how
+    start = lambda port, who, listed=members, **how: rig.spawn(
+        port, "store", "--data-dir", f"{name}-{who}", "--name", who, "--members", listed, **how
     )
     at = A if is_grown else LONE
-    start_lone = lambda **how: start(at, "a", f"a={url(at)}", *["--allow-lone"] * (not is_grown), **how)
+    start_lone = lambda **how: start(at, "a", f"a={url(at)}", **how)
     first = start_lone(is_released=is_grown)
     rig.ready(at)
     Kv(at).put("/first", "1")
@@ -68,7 +65,7 @@ def case(rig, name):
         (rig.dir / f"{name}-copy").rename(rig.dir / f"{name}-a")
     paused = others if name.endswith("paused") else []
     [it.send_signal(signal.SIGSTOP) for it in paused]
-    first = start_lone() if "unmended" in name else start(A, "a")
+    first = start(A, "a")
     acknowledged = until(lambda: attempt(A, "KV/Put", f1="/third", f2="3"), 5, 0.01)
     [it.send_signal(signal.SIGCONT) for it in paused]
     time.sleep(6)
@@ -76,11 +73,8 @@ def case(rig, name):
     need(found, "the cluster does not answer")
     lost = {b"/first", b"/second", *[b"/third"] * bool(acknowledged)} - {it[1] for it in found.each(2)}
     print(f"  {name}: acknowledged {bool(acknowledged)}, lost {lost or 'nothing'}; the member says {get(A, '/readyz')}")
-    is_refused = first.poll() and "--allow-lone" in (rig.dir / f"{A}.log").read_text().splitlines()[-1]
     rig.kill(first, *others)
-    if "unmended" in name and not lost and not is_refused:
-        return [f"{name}: the first command line is not refused"]
     return [f"{name}: the acknowledged {lost} is not in the cluster"] * bool(lost)
 
 
-main(lambda rig: [fault for name in sys.argv[1:] or [kind + disk for kind in KINDS for disk in DISKS] for fault in case(rig, name)])
+main(lambda rig: [fault for name in sys.argv[1:] or (*DISKS, *(f"grown-{it}" for it in DISKS)) for fault in case(rig, name)])

@@ -96,10 +96,7 @@ async fn answers(calls: &[Call<'_>], frame_bytes: usize) -> Vec<Answer> {
         quota_bytes: 1 << 20,
     };
     let (routes, run) = assemble(
-        Config {
-            allows_lone: true,
-            ..Config::new("a", members, 1)
-        },
+        Config::new("a", members, 1),
         limits,
         Arc::new(MemoryDisk::default()),
         Dialer::from_fn(|url| panic!("a lone member dialled {url}")),

@@ -60,7 +60,6 @@ async fn run(disk: &MemoryDisk, count: u8) -> Result<Vec<Bytes>, Fatal> {
     let members = [("a".into(), "http://127.0.0.1:1".into())].into();
     let config = Config {
         snapshot_log_bytes: 4096,
-        allows_lone: true,
         ..Config::new("a", members, count.into())
     };
     let recorder = Recorder::default();

@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md) (**open**)
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
 - [Behind a proxy that deals calls out, a cache confirmed a stray member's write](dealing_proxy_confirms_stray_member.md)
 - [A proxy held writes for a stray etcd, and the cache confirmed them](proxy_delivers_write_to_stray_etcd.md)

@@ -103,10 +103,7 @@ async fn main() {
     for (name, listener) in listeners {
         let disk = Arc::new(Directory::open(directory.path().join(name)).unwrap());
         let (node, runner) = Node::new(
-            Config {
-                allows_lone: true,
-                ..Config::new(name, members.clone(), rand::random())
-            },
+            Config::new(name, members.clone(), rand::random()),
             Nothing,
             disk,
             Dialer::default(),

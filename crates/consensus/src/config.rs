@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 
 use crate::Fatal;
-use crate::wire::{Identity, Membership};
+use crate::wire::Membership;
 
 /// The election timeout, in ticks.
 pub(crate) const ELECTION_TICKS: u64 = 14;
@@ -53,9 +53,6 @@ pub struct Config {
     /// The protocol number that this member gives as its own. See
     /// [`Status::lowest_version`](crate::Status::lowest_version).
     pub version: u32,
-    /// The operator's word that a member whose `members` names only itself belongs to no cluster.
-    /// A disk that is known to be a lone store's does not need it.
-    pub allows_lone: bool,
     /// Lets a lone store grow and a cluster shrink to one, as releases before 0.6.0 did. That can
     /// lose writes, so no flag sets it. Tests turn it on to make the disks that those releases have
     /// left behind. See journal/lone-stores.md.
@@ -77,7 +74,6 @@ impl Config {
             first_command: None,
             term_command: None,
             version: tidemark_proto::PROTOCOL,
-            allows_lone: false,
             resizes_freely: false,
         }
     }
@@ -95,25 +91,6 @@ impl Config {
     /// The size at which the log goes on in a new file.
     pub(crate) fn segment_bytes(&self) -> u64 {
         self.snapshot_log_bytes / 4
-    }
-
-    /// Refuses to run alone on a disk that may be an emptied or old one of a cluster's member.
-    /// `stored` is `None` for an empty disk.
-    pub(crate) fn check_for_disk(&self, stored: Option<&Identity>) -> Result<(), Fatal> {
-        if let Some(membership) = stored.and_then(|it| it.membership.as_ref()) {
-            self.check_for(membership)?;
-        }
-        if self.members.len() > 1 || self.allows_lone || stored.is_some_and(|it| it.is_known_lone) {
-            return Ok(());
-        }
-        let doubt = match stored {
-            None => "is empty, as it would be if a member of a cluster had lost its disk",
-            Some(_) => "may be an old copy of a store that grew into a cluster before 0.6.0",
-        };
-        Err(Fatal::Config(format!(
-            "--members names no other member, and the data directory {doubt}; to run a lone store, \
-             start it once with --allow-lone; if it belongs to a cluster, list all members in --members"
-        )))
     }
 
     /// Refuses the flags of a lone store to a member of a cluster. With them it would found a store

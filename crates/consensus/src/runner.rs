@@ -69,7 +69,6 @@ pub async fn found_after<E: From<Fatal>>(
         id,
         name: config.name.clone(),
         membership,
-        is_known_lone: config.members.len() == 1 && !config.resizes_freely,
         ..Identity::default()
     };
     let finished = storage::finish_founding(disk, &identity).await;
@@ -260,7 +259,6 @@ async fn open<R: Send + 'static>(
     *shared.membership.lock() = stored
         .as_ref()
         .and_then(|identity| identity.membership.clone());
-    shared.config.check_for_disk(stored.as_ref())?;
     let is_new = stored.is_none();
     let identity = match stored {
         Some(identity) => identity,
@@ -271,6 +269,9 @@ async fn open<R: Send + 'static>(
         return Err(Fatal::Config(format!(
             "the data directory belongs to member {owner}, not to {name}"
         )));
+    }
+    if let Some(membership) = &identity.membership {
+        shared.config.check_for(membership)?;
     }
     // A load can take a minute, and the writes that are passed on meanwhile must name their history.
     let history = identity.membership.as_ref().map_or(0, |its| its.history);

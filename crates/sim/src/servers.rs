@@ -72,10 +72,7 @@ pub struct Signs {
 /// The settings of the member on `host`. `members` are those on its command line.
 pub fn member_config(scenario: &Scenario, host: Host, members: Range<Host>, seed: u64) -> Config {
     let members = members.map(|host| (scenario.name(host), url(host, ETCD_PORT)));
-    Config {
-        allows_lone: true,
-        ..Config::new(scenario.name(host), members.collect(), seed)
-    }
+    Config::new(scenario.name(host), members.collect(), seed)
 }
 
 impl Boot {

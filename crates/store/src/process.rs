@@ -24,9 +24,6 @@ pub(crate) const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 pub struct Options {
     #[command(flatten)]
     member: MemberOptions,
-    /// Run with no other member. Needed once, for an empty data directory or one from before 0.6.0. Never give it to a member of a cluster
-    #[arg(long)]
-    allow_lone: bool,
     /// Address for clients, other members, /metrics, /livez and /readyz
     #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
     listen: String,
@@ -138,7 +135,6 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     listener.limits = &tidemark_net::Limits::STORE;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
     let mut config = options.member.config(own_url)?;
-    config.allows_lone = options.allow_lone;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
     config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
     config.commit_delay = options.commit_delay.unwrap_or(config.commit_delay);

@@ -29,10 +29,7 @@ async fn start_member() -> Channel {
     let url = format!("http://{}", listener.local_addr());
     let (dialer, never) = (Security::default().dialer(), CancellationToken::new());
     let channel = dialer.channel(&url).unwrap();
-    let config = Config {
-        allows_lone: true,
-        ..Config::new("a", [("a".into(), url)].into(), 1)
-    };
+    let config = Config::new("a", [("a".into(), url)].into(), 1);
     let limits = Limits {
         history_age: Duration::from_secs(3600),
         history_bytes: Some(1 << 30),

@@ -34,10 +34,7 @@ const LIMITS: Limits = Limits {
 
 fn config(seed: u64) -> Config {
     let members = [("only".to_owned(), "http://127.0.0.1:1".to_owned())];
-    Config {
-        allows_lone: true,
-        ..Config::new("only", members.into(), seed)
-    }
+    Config::new("only", members.into(), seed)
 }
 
 struct Member {

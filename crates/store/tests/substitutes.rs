@@ -34,10 +34,7 @@ fn listen() -> (Listener, String) {
 /// The settings of the first of `members`.
 fn config(members: &[(&str, &str)], seed: u64) -> Config {
     let listed = members.iter().map(|&(name, url)| (name.into(), url.into()));
-    Config {
-        allows_lone: true,
-        ..Config::new(members[0].0, listed.collect(), seed)
-    }
+    Config::new(members[0].0, listed.collect(), seed)
 }
 
 struct Member {

@@ -49,7 +49,7 @@ pub enum Command {
     Cache(Box<tidemark_cache::Options>),
     /// Run one member of the replicated store
     #[command(
-        after_help = "Examples:\n  tidemark store --allow-lone --data-dir /tmp/store\n  tidemark store --name a --listen 10.0.0.1:7400 --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400 \\\n      --ca ca.crt --cert a.crt --key a.key"
+        after_help = "Examples:\n  tidemark store --data-dir /tmp/store\n  tidemark store --name a --listen 10.0.0.1:7400 --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400 \\\n      --ca ca.crt --cert a.crt --key a.key"
     )]
     Store(tidemark_store::Options),
     /// Show the members, the leader, and each cache's lag, window and watchers

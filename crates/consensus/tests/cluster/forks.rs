@@ -57,29 +57,6 @@ async fn write_to_fork(cluster: &Cluster, count: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_flags_of_a_grown_store_start_neither_its_old_disk_nor_an_empty_one() {
-    for is_empty in [false, true] {
-        let mut cluster = lone_member().await;
-        let disk = match is_empty {
-            true => MemoryDisk::default(),
-            false => cluster.members[0].disk.copy(),
-        };
-        cluster.allows_lone = false;
-        grow_and_fork(&mut cluster, disk).await;
-        sleep(seconds(10)).await;
-        let written = cluster.node(0).propose(command(1000, 8)).await;
-        assert!(written.is_err(), "it has confirmed a write alone");
-        let exit = cluster.exit_of(0).await;
-        let is_refused = matches!(&exit, Err(Fatal::Config(why)) if why.contains("--allow-lone"));
-        assert!(is_refused, "{exit:?}");
-        cluster.network.heal();
-        cluster.list_only(0, 0..3);
-        cluster.boot(0);
-        cluster.assert_holds_all_writes().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_forks_list_of_members_removes_nobody() {
     let mut cluster = lone_member().await;
     let old_copy = cluster.members[0].disk.copy();

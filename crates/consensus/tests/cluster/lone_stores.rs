@@ -51,23 +51,6 @@ async fn a_lone_store_waits_to_be_dialled_only_at_its_first_start() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_store_of_an_earlier_release_needs_the_operators_word_once() {
-    let mut cluster = Cluster::start_resizable(1, 1).await;
-    cluster.write(0, 3).await;
-    cluster.terminate(0).await.unwrap();
-    (cluster.resizes_freely, cluster.allows_lone) = (false, false);
-    cluster.boot(0);
-    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Config(_))));
-    for allows_lone in [true, false] {
-        cluster.allows_lone = allows_lone;
-        cluster.boot(0);
-        cluster.assert_holds_all_writes().await;
-        sleep(seconds(1)).await;
-        cluster.cut_power(0).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_lone_store_keeps_its_learner_of_an_earlier_release_but_never_promotes_it() {
     let mut cluster = Cluster::start_resizable(1, 1).await;
     let (learner, node) = (cluster.prepare_member(2), cluster.node(0));

@@ -68,7 +68,6 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
     let first_revision = options.first_revision.first_revision;
     let mut store_flags = options.store_arg.clone();
     store_flags.extend(first_revision.map(|revision| format!("--first-revision={revision}")));
-    store_flags.extend((stores.len() == 1).then(|| "--allow-lone".to_owned()));
     for (name, address) in &stores {
         let data_dir = options.data_dir.join(name);
         let arguments = [

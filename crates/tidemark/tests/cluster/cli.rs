@@ -104,7 +104,7 @@ async fn a_server_takes_its_settings_from_the_file_and_logs_json() {
     let store = &cluster.stores[0];
     let file = cluster.path().join("tidemark.toml");
     let settings = format!(
-        "log-format = 'json'\n[store]\nname = 'only'\nallow-lone = true\nlisten = '{}'\ndata_dir = {:?}\nmembers = {{ only = '{}' }}",
+        "log-format = 'json'\n[store]\nname = 'only'\nlisten = '{}'\ndata_dir = {:?}\nmembers = {{ only = '{}' }}",
         store.url.trim_start_matches("http://"),
         store.data_dir,
         store.url

@@ -39,7 +39,6 @@ pub async fn split_off(cluster: &Cluster) {
         let mut arguments = store.arguments.lock();
         let members = arguments.iter().position(|it| it == "--members").unwrap();
         arguments[members + 1] = format!("{}={}", store.name, store.proxied_url);
-        arguments.push("--allow-lone".to_owned());
     }
     store.start();
     store.ready().await;

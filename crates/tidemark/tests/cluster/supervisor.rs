@@ -102,10 +102,7 @@ async fn a_store_serves_on_an_inherited_socket() {
     let address = socket.local_addr().unwrap().to_string();
     let directory = tempfile::tempdir().unwrap();
     let data = format!("--data-dir={}", directory.path().join("data").display());
-    let mut command = activated(
-        &socket,
-        &["store", "--allow-lone", &data, "--listen", &address],
-    );
+    let mut command = activated(&socket, &["store", &data, "--listen", &address]);
     let _store = Process::spawn(&mut command, &directory.path().join("log"));
     let http = Http::new(&Security::default(), &format!("http://{address}"));
     until("readiness", async || {
@@ -119,10 +116,7 @@ async fn an_inherited_socket_that_nothing_would_serve_is_refused_by_address() {
     let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let directory = tempfile::tempdir().unwrap();
     let data = format!("--data-dir={}", directory.path().display());
-    let command = activated(
-        &socket,
-        &["store", "--allow-lone", &data, "--listen=127.0.0.1:0"],
-    );
+    let command = activated(&socket, &["store", &data, "--listen=127.0.0.1:0"]);
     let error = Output::of(command).await.failure();
     let address = socket.local_addr().unwrap();
     assert!(
@@ -137,12 +131,9 @@ async fn an_inherited_socket_beyond_loopback_needs_tls() {
     let listen = format!("--listen=127.0.0.1:{}", socket.local_addr().unwrap().port());
     let directory = tempfile::tempdir().unwrap();
     let data = format!("--data-dir={}", directory.path().display());
-    let error = Output::of(activated(
-        &socket,
-        &["store", "--allow-lone", &data, &listen],
-    ))
-    .await
-    .failure();
+    let error = Output::of(activated(&socket, &["store", &data, &listen]))
+        .await
+        .failure();
     assert!(error.contains("without TLS"), "{error}");
 }
 

@@ -36,8 +36,6 @@ pub struct Cluster {
     pub members: Vec<Member>,
     /// Whether members that start from now on may grow from one or shrink to one, as 0.5.0 could.
     pub resizes_freely: bool,
-    /// On unless a test clears it, so that forks meet an operator who gives the flag by mistake.
-    pub allows_lone: bool,
     next_value: u64,
     began: Instant,
 }
@@ -98,7 +96,6 @@ impl Cluster {
             random,
             members: Vec::new(),
             resizes_freely: false,
-            allows_lone: true,
             next_value: 0,
             began: Instant::now(),
         };
@@ -216,7 +213,6 @@ impl Cluster {
         );
         Config {
             snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
-            allows_lone: self.allows_lone,
             resizes_freely: self.resizes_freely,
             version: self.members[member].version,
             started_at: UNIX_EPOCH + self.began.elapsed() + self.members[member].clock_lead,

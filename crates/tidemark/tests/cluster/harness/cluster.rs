@@ -97,9 +97,10 @@ impl Builder {
             .map(|store| format!("{}={}", store.name, store.proxied_url))
             .collect();
         for store in &cluster.stores {
-            let mut arguments = store.arguments.lock();
-            arguments.extend((self.stores == 1).then(|| "--allow-lone".to_owned()));
-            arguments.extend(["--members".to_owned(), members.join(",")]);
+            store
+                .arguments
+                .lock()
+                .extend(["--members".to_owned(), members.join(",")]);
         }
         for index in 0..self.caches {
             let mut upstream: Vec<_> = cluster

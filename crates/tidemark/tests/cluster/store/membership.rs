@@ -352,7 +352,6 @@ async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
     other.kill();
     new.wipe();
     *new.arguments.lock().last_mut().unwrap() = format!("{}={}", new.name, new.proxied_url);
-    new.arguments.lock().push("--allow-lone".to_owned());
     new.start();
     new.ready().await;
     let list = cache.http().get(PODS).await;
