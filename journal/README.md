@@ -37,6 +37,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [prefix-check](prefix-check.md) | Telling a mistyped prefix from an empty one |
 | [definitions-in-the-feed](definitions-in-the-feed.md) | One record of collections under the prefix, in place of leases between caches |
 | [wide-reads](wide-reads.md) | What an edge does with a controller |
+| [relay-window](relay-window.md) | How far a full cache may get ahead of an edge's client |
 | [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
 | [trust](trust.md) | Trusting members and contents, and not addresses and connections |
 | [restores-of-etcd](restores-of-etcd.md) | Noticing a restore of etcd by its Raft index, and refusing reused revisions |

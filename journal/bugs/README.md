@@ -229,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Outage or memory
 
 - [A cache stayed slow after its link had recovered](pace_never_recovers.md)
+- [A distant edge could not serve a controller](remote_edge_starves_controller.md)
 - [A Python watcher that worked steadily was dropped as stalled](steady_python_watcher_is_dropped.md)
 - [Behind a balancer over etcd, a chained cache served no resume](balanced_etcd_strands_chained_cache.md)
 - [A cache whose etcd user was limited to its own prefix could not write its record](limited_user_cannot_claim_prefix.md)

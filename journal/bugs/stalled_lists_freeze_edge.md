@@ -13,5 +13,6 @@ Status: fixed.
 **Test.** `edges::wide_lists_that_nobody_reads_take_little_of_an_edge` failed without the fix: the edge grew by 560 MiB. The script is `bugs/scripts/stalled_lists_freeze_edge.py`.
 
 **Cost.** A passed-on answer moves at most 192 KiB in each round trip, where it moved 8 MiB. By arithmetic that is 190 MB/s at 1 ms, and 4 MB/s at 50 ms. Controllers behind edges [load their state in 10 s, where it took 6](../cost-of-fixes.md).
+An edge has since got [a window that follows the path](../relay-window.md).
 
 **Tried and failed.** Nothing.

@@ -169,10 +169,10 @@ impl Service for HttpRoutes {
         let Some(api) = self.reads.as_ref().filter(is_read).cloned() else {
             return self.router.respond(request);
         };
-        let (request, body) = request.into_parts();
+        let (mut request, body) = request.into_parts();
         Box::pin(async move {
+            HttpApi::listen_to_edge(&mut request, body);
             let peer = request.extensions.get().expect("the server adds it");
-            HttpApi::heed_stopping_edge(peer, &request, body);
             Ok(api.respond(peer, &request).await)
         })
     }

@@ -45,6 +45,11 @@ impl Windows {
         stream_bytes: 192 << 10,
         connection_bytes: u32::MAX >> 1,
     };
+    /// For streams whose reader limits the server by other means, to at most half of this.
+    const UNHINDERED: Self = Self {
+        stream_bytes: 32 << 20,
+        ..Self::RELAYED
+    };
 }
 
 /// Makes gRPC channels. The default dials plain TCP.
@@ -120,10 +125,10 @@ impl Dialer {
         (self.0)(url, ConnectRule::Any, Windows::OWN)
     }
 
-    /// The same for answers that are passed back to clients. Each holds little while its client does
-    /// not read, and stops no other.
+    /// The same with windows so wide that they never limit an answer. The caller must tell the server how
+    /// much it may send.
     pub fn relay_channel(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Any, Windows::RELAYED)
+        (self.0)(url, ConnectRule::Any, Windows::UNHINDERED)
     }
 
     /// Like [`Dialer::channel`], but it fails for good once its connection breaks. So all its answers come
@@ -133,7 +138,8 @@ impl Dialer {
         (self.0)(url, rule, Windows::OWN)
     }
 
-    /// Like [`Dialer::relay_channel`], but each connection must first pass `check`. A call that waits for
+    /// A channel for answers that are passed back to clients. Each holds little while its client does not
+    /// read, and stops no other. Each connection must first pass `check`. A call that waits for
     /// one that does not fails as if the server were down.
     pub fn checked_channel<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
         &self,

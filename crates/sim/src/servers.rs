@@ -148,7 +148,8 @@ impl Boot {
         let etcd_side =
             cache.etcd_routes(Vec::new(), &mut Registry::default(), self.shutdown.clone());
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
-            let (request, _) = request.into_parts();
+            let (mut request, body) = request.into_parts();
+            tidemark_cache::HttpApi::listen_to_edge(&mut request, body);
             cache
                 .http()
                 .respond(

@@ -4,8 +4,8 @@
 //! itself. Instead it tells a full cache how busy the next best one is, and a busier one declines
 //! at once and says how busy it is.
 //!
-//! Only the full cache knows where a watch can end cleanly. So the edge keeps a watch's request open, and
-//! when it stops, it writes to that request's body. The full cache then ends the connection's watches.
+//! Only the full cache knows where a watch can end cleanly. So when the edge stops, it says so in the
+//! body of each watch's request, which [`relay`] keeps open. The full cache then ends the connection's watches.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use axum::body::Body;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_kube::{Read, Status, Verb};
 use tidemark_net::{Caller, Class, Dialer, Peer, State};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::transport::Channel;
@@ -33,7 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
 use super::transfers::{Client, OpenTransfer};
-use super::{Call, HttpApi, delimited};
+use super::{Call, HttpApi, relay};
 use crate::timing::{MIN_SILENT_LIFETIME, RETRY_AFTER};
 
 /// Names the edge's client, in base64. It can only narrow the rights that the edge's certificate gives. A
@@ -47,8 +48,10 @@ const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
 /// A hash of the keys that the edge takes the read for, and has judged its client's rights by. A cache
 /// that takes it for other keys answers 409.
 const KEYS: HeaderName = HeaderName::from_static("tidemark-keys");
-/// In a request, that the edge wants a watch's chunks [`delimited`]. In an answer, that they are.
+/// In a request, that the edge wants the chunks as [`relay`] frames them. In an answer, that they are.
 const DELIMITED: HeaderName = HeaderName::from_static("tidemark-delimited");
+/// As the value of that header, that the edge sets a [`relay::Limit`] too.
+const LIMITED: &str = "limited";
 /// A large answer may take long to begin. So an edge that waits for one asks this often whether the
 /// cache is ready, and turns to another if that takes longer than the timeout.
 const READINESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,6 +71,7 @@ pub struct FullCaches {
     caches: Vec<FullCache>,
     /// What this edge sends as [`EDGE`].
     name: HeaderValue,
+    budget: relay::Budget,
 }
 
 struct FullCache {
@@ -90,6 +94,8 @@ pub struct WideRead<'a> {
     keys: HeaderValue,
     /// Cancelled once the read is over. A request whose body is open would keep its stream alive.
     ended: CancellationToken,
+    /// How much of the answer the full cache may have sent.
+    limit: watch::Sender<u64>,
 }
 
 /// Why one full cache gave no answer to pass back.
@@ -123,6 +129,7 @@ impl FullCaches {
         Ok(Self {
             caches: urls.iter().map(cache).collect::<Result<_, _>>()?,
             name: name.into(),
+            budget: relay::Budget::default(),
         })
     }
 
@@ -273,20 +280,26 @@ impl<'a> WideRead<'a> {
             is_watch: matches!(call.read.verb, Verb::Watch { .. }),
             keys: keys_of(&call.read),
             ended: CancellationToken::new(),
+            limit: watch::Sender::new(relay::FIRST_WINDOW_BYTES),
         }
     }
 
     fn upstream_body(&self) -> tonic::body::Body {
-        if !self.is_watch {
-            return tonic::body::Body::empty();
-        }
-        let (connection, ended) = (self.peer.connection.clone(), self.ended.clone());
-        tonic::body::Body::new(Body::from_stream(async_stream::stream! {
-            let dismissal = connection.reaches(State::Dismissed);
-            if ended.run_until_cancelled(dismissal).await.is_some() {
-                yield Ok::<_, Infallible>(Bytes::from_static(b"stopping"));
+        let (connection, mut limit) = (self.peer.connection.clone(), self.limit.subscribe());
+        let stopping = stream::once(async move {
+            connection.reaches(State::Dismissed).await;
+            *relay::STOPPING
+        });
+        let limits = async_stream::stream! {
+            while limit.changed().await.is_ok() {
+                let word = limit.borrow_and_update().to_be_bytes();
+                yield word;
             }
-        }))
+        };
+        let words = stream::select(stopping.take(self.is_watch.into()), limits)
+            .take_until(self.ended.clone().cancelled_owned())
+            .map(|word| Ok::<_, Infallible>(Bytes::copy_from_slice(&word)));
+        tonic::body::Body::new(Body::from_stream(words))
     }
 
     /// It is built anew, so that nothing else that the client sent speaks with the edge's rights.
@@ -316,9 +329,7 @@ impl<'a> WideRead<'a> {
         headers.insert(ON_BEHALF_OF, name);
         headers.insert(EDGE, edge.clone());
         headers.insert(KEYS, self.keys.clone());
-        if self.is_watch {
-            headers.insert(DELIMITED, HeaderValue::from_static("true"));
-        }
+        headers.insert(DELIMITED, HeaderValue::from_static(LIMITED));
         headers.extend(limit.map(|limit| (LOAD, limit.into())));
         request
     }
@@ -336,6 +347,7 @@ pub struct PassedOn {
     is_own: bool,
     keys: Option<HeaderValue>,
     wants_delimited: bool,
+    byte_limit: Option<relay::Limit>,
 }
 
 /// How many [`PassedOn`]s there are.
@@ -355,6 +367,7 @@ impl PassedOn {
             limit: load_in(&request.headers),
             keys: request.headers.get(KEYS).cloned(),
             wants_delimited: request.headers.contains_key(DELIMITED),
+            byte_limit: request.extensions.get().cloned(),
             is_own: request.headers.get(EDGE) == Some(&api.full_caches.name),
         })
     }
@@ -397,9 +410,10 @@ impl PassedOn {
         let load = self.others + usize::from(is_served);
         response.headers_mut().insert(LOAD, load.into());
         if self.wants_delimited {
-            (response.headers_mut()).insert(DELIMITED, HeaderValue::from_static("true"));
+            let how = self.byte_limit.as_ref().map_or("true", |_| LIMITED);
+            (response.headers_mut()).insert(DELIMITED, HeaderValue::from_static(how));
             response.headers_mut().remove(CONTENT_LENGTH);
-            response = response.map(delimited::delimit);
+            response = response.map(|body| relay::send(body, self.byte_limit.clone()));
         }
         response.map(|body| Body::from_stream(body.into_data_stream().inspect(move |_| _ = &self)))
     }
@@ -412,16 +426,20 @@ impl Drop for PassedOn {
 }
 
 impl HttpApi {
-    /// If `request` is an edge's, dismisses its connection once that edge says that it is stopping.
-    pub(crate) fn heed_stopping_edge(peer: &Peer, request: &Parts, body: Body) {
-        if peer.caller.may_read() && request.headers.contains_key(ON_BEHALF_OF) {
-            let connection = peer.connection.clone();
-            tokio::spawn(async move {
-                let first = body.into_data_stream().next().await;
-                if first.is_some_and(|first| first.is_ok_and(|bytes| !bytes.is_empty())) {
-                    connection.dismiss();
-                }
-            });
+    /// If `request` is an edge's, follows what the edge writes to its `body`.
+    pub fn listen_to_edge(request: &mut Parts, body: Body) {
+        if request.headers.contains_key(ON_BEHALF_OF)
+            && let Some(peer) = request.extensions.get::<Peer>()
+            && peer.caller.may_read()
+        {
+            let limit = relay::Limit::follow(body, peer.connection.clone());
+            if request
+                .headers
+                .get(DELIMITED)
+                .is_some_and(|it| it == LIMITED)
+            {
+                request.extensions.insert(limit);
+            }
         }
     }
 
@@ -482,8 +500,21 @@ impl HttpApi {
     ) -> Response<Body> {
         let (mut head, body) = response.into_parts();
         let body = match head.headers.remove(DELIMITED) {
-            Some(_) => delimited::chunks(Body::new(body)),
-            None => Body::new(body),
+            Some(how) => {
+                let window = relay::Window::new(
+                    self.full_caches.budget.clone(),
+                    read.peer.connection.clone(),
+                    self.metrics.stalled_dropped.clone(),
+                    Instant::now(),
+                );
+                // A full cache of 0.5.0 takes any word for "stopping".
+                let limit = (how == LIMITED).then(|| read.limit.clone());
+                relay::receive(Body::new(body), window, limit.unwrap_or_default()).left_stream()
+            }
+            None => (Body::new(body)
+                .into_data_stream()
+                .map_err(std::io::Error::other))
+            .right_stream(),
         };
         for own in [LOAD, DATE, CONTENT_LENGTH] {
             head.headers.remove(own);
@@ -492,7 +523,7 @@ impl HttpApi {
         let connection = transfer.connection.clone();
         let chunks = async_stream::stream! {
             let _in_use = (channel, under_way);
-            for await chunk in body.into_data_stream() {
+            for await chunk in body {
                 let Ok(chunk) = chunk else {
                     sleep_until(arrived + MIN_SILENT_LIFETIME).await;
                     connection.abort();

@@ -3,7 +3,6 @@
 mod blocks;
 mod call;
 mod definitions;
-mod delimited;
 mod encoding;
 pub(crate) mod error_event;
 mod full_caches;
@@ -12,6 +11,7 @@ mod objects;
 mod pages;
 mod prepare;
 mod readers;
+mod relay;
 mod resume_point;
 mod rights;
 mod source;
