@@ -53,13 +53,14 @@ A running cache also remembers its own last mark, and the highest revision that 
 | On starting, no note, and a higher lead | **Unexplained:** etcd was restored, and nothing says when or how |
 
 A restore is **proper** if the new lead is above every revision that the note or the cache knows of, and at least 900,000,000 above a revision that the backup
-is known to be near: that of a note which caches kept renewing, or else the highest that this cache saw. Another cache's sound note proves the second half.
+is known to be near: that of a note which caches kept renewing, or else the highest that this cache saw. And etcd must [show no write](bugs/earlier_bump_covers_later_restore.md) in the 900,000,000 revisions below its new log.
+Another cache's sound note proves all but the first of these.
 
 | Verdict | A watch from a revision, a later page, or a read at a revision | Everything else |
 | --- | --- | --- |
 | Trusted | Served. A cache that has started over still refuses what is older than its new window | Served |
 | Reused | "Too old", in the client's format, also if it would be passed on. Open watches end | Served |
-| Unexplained, or a new connection has had no reading yet | "Try again", so that nobody lists again | Served. An unexplained cache fails `/readyz` |
+| Unexplained, or a new connection has had no reading yet | "Try again", so that nobody lists again. It first [waits 3 s](bugs/election_refuses_resume.md) for a missing reading | Served. An unexplained cache fails `/readyz` |
 
 `tidemark accept-restore` writes a sound note with one more acceptance. It says that no client holds a revision of a lost history any more.
 
@@ -101,12 +102,32 @@ anything that it has seen, and records that for the others.
 - **All of etcd's disks are rolled back,** or `--force-new-cluster` runs on a member that lagged. That is the state of a lawful etcd that was stopped at that moment.
 - One backup is restored twice with the same bump. That is a rollback to the moment after the first restore. Two backups with one bump collide in the same way, so the manual now takes the bump from the date. A bump below the number of lost revisions is alike: the same
   backup and flags would be right had less been lost.
-- No cache renews the note for 900,000,000 revisions, and a backup from then is restored with no bump. A proper restore of an older backup looks the same.
-- A backup is taken after a proper restore but before any cache has renewed the note, and is restored with no bump. The old note then makes that pass for the proper restore.
+- A backup is taken after a proper restore but before any cache has renewed the note, and is restored with no bump, and [its last writes no longer show](bugs/later_cache_resumes_across_rolled_back_etcd.md) below the new log.
 - No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
 
 Writes are not refused, so a precondition from the lost history can match a reused revision. The manual has the writers stopped first.
 A cache that cannot reach etcd [serves nothing from a revision](bugs/cut_off_cache_serves_lost_history.md), and what it passes on is kube-apiserver's own answer.
+
+## Reads of any age
+
+In front of etcd, `resourceVersion=0` and serializable reads wait for a probe too. A cut-off cache [used to answer them](bugs/cut_off_cache_lists_lost_history.md) from a lost history,
+and it cannot tell that from an ordinary outage.
+
+| Rule | Verdict |
+| --- | --- |
+| Every read waits for a probe | Chosen. It is one line on each port, and needs no clock |
+| Refuse them after 3 s without proof, and have `accept-restore` wait that long | It costs the same in an outage, and a suspended machine's clock would decide an answer |
+| At the acceptance, go on refusing the reused revisions | Only the cut-off cache may know how far the lost history came, and a running etcd cannot be bumped |
+| Answer with a revision that no watch can resume from | Such an answer promises its true revision, and each object carries one too |
+| Have every cache confirm the acceptance | Nobody has a list of the caches, and a dead one would block it |
+
+| Where | Cost while etcd is up | Cost while it is down |
+| --- | --- | --- |
+| In front of kube-apiserver | One shared probe, which the watch after a list waits for anyway | Those reads were already [passed on](standing-in.md). In the first 3 s they now wait |
+| On its own in front of etcd | The same | They get 429 or `Unavailable`. Such a cache is unready and serves no watch, but a starting informer used to get its list there. Running informers keep what they have |
+| In front of Tidemark's store | None | None, since its histories share no revision |
+
+The added time was not measured.
 
 ## What the refusal costs
 

@@ -1,10 +1,15 @@
 package suite
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -71,6 +76,58 @@ func TestACacheThatStartsAfterARestoreOfEtcdRefusesRevisionsUntilTheOperatorActs
 			cure(t, etcd)
 			awaitResume(t, cache, store, `"next"`)
 			awaitResume(t, chained, store, `"next"`)
+		})
+	}
+}
+
+// The second backup holds the note from before the bump, by which its restore looks bumped too.
+func TestAnEarlierBumpDoesNotCoverALaterRestoreOfEtcd(t *testing.T) {
+	t.Parallel()
+	for name, it := range map[string]struct {
+		compacts bool
+		flags    []string
+		answer   string
+	}{
+		"no bump":            {false, nil, `accept-restore.*"code":410|"code":410.*accept-restore`},
+		"no bump, compacted": {true, nil, `accept-restore.*"code":410|"code":410.*accept-restore`},
+		"a bump":             {false, properRestore, `"next"`},
+		"a bump, compacted":  {true, properRestore, `"next"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd := harness.StartEtcd(t, 1)[0]
+			client, cache := harness.PlainEtcdClient(t, etcd.Endpoint), harness.StartCache(t, etcd.Endpoint)
+			store := podWriter{t, client}
+			// The key that tells then lies beyond the first page.
+			for batch := range 12 {
+				var puts []clientv3.Op
+				for n := range 100 {
+					puts = append(puts, clientv3.OpPut(fmt.Sprint("/early/", batch, "/", n), ""))
+				}
+				_, err := client.Txn(harness.Context(t)).Then(puts...).Commit()
+				require.NoError(t, err)
+			}
+			cache.Crash()
+			restoreEtcd(t, etcd, backUp(t, etcd), properRestore...)
+			// One more than the next log has entries without a revision. With fewer, a lawful run looks the same.
+			store.put("default/kept", "node-1", "one")
+			if it.compacts {
+				store.put("default/kept", "node-1", "two")
+			}
+			backup := backUp(t, etcd)
+			cache.Launch().Await()
+			lostAt := store.put("default/lost", "node-1", "one")
+			cache.Crash()
+			restoreEtcd(t, etcd, backup, it.flags...)
+			newest := store.put("default/new", "node-1", "one")
+			for newest < lostAt+3 {
+				newest = store.put("default/new", "node-1", "one")
+			}
+			if it.compacts {
+				_, err := client.Compact(harness.Context(t), newest)
+				require.NoError(t, err)
+			}
+			awaitResume(t, cache.Launch().Await(), store, it.answer)
 		})
 	}
 }
@@ -142,4 +199,54 @@ func TestRestartsOfEtcdsMembersUnderWritesPassForNoRestore(t *testing.T) {
 		listed(t, it)
 		assert.NotContains(t, it.Log(), "accept-restore")
 	}
+}
+
+// onNote is a writer that calls itself when it sees the key of the note on restores.
+type onNote func()
+
+func (call onNote) Write(sent []byte) (int, error) {
+	if bytes.Contains(sent, []byte("tidemark_etcd_history")) {
+		call()
+	}
+	return len(sent), nil
+}
+
+// Some stock informers give up at a 429.
+func TestAResumeWaitsOutAnElectionThatFailsTheCheckForRestores(t *testing.T) {
+	t.Parallel()
+	members := harness.StartEtcd(t, 3)
+	client := harness.PlainEtcdClient(t, members[0].Endpoint)
+	held := podWriter{t, client}.put("default/held", "node-1", "one")
+	podWriter{t, client}.put("default/next", "node-1", "one")
+	leader := slices.IndexFunc(members, func(it *harness.Server) bool {
+		status, err := client.Status(harness.Context(t), it.Endpoint)
+		require.NoError(t, err)
+		return status.Leader == status.Header.MemberId
+	})
+	// The cache reaches a follower, and the leader dies just as the cache begins its check.
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer proxy.Close()
+	killLeader := onNote(sync.OnceFunc(func() { members[leader].Crash() }))
+	go func() {
+		for {
+			from, err := proxy.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer from.Close()
+				if to, err := net.Dial("tcp", members[(leader+1)%3].Address()); err == nil {
+					defer to.Close()
+					go func() { _, _ = io.Copy(from, to) }()
+					_, _ = io.Copy(io.MultiWriter(killLeader, to), from)
+				}
+			}()
+		}
+	}()
+
+	cache := harness.NewCache(t, "http://"+proxy.Addr().String()).Launch()
+	cache.AwaitOutput("yet to check whether etcd was restored")
+	_, answer := fetch(t, http.DefaultClient, "GET", fmt.Sprint(cache.HTTP, "/api/v1/pods?watch=1&timeoutSeconds=1&resourceVersion=", held), "")
+	assert.Contains(t, answer, `"next"`)
 }

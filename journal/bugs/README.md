@@ -191,6 +191,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer kept the old IP families of a very old headless service](new_ip_families_are_missed.md)
 - [A serializable read outside the prefix missed a write that the cache had acknowledged](passed_on_read_misses_own_write.md)
 - [A cache that was cut off during a restore of etcd served the lost history](cut_off_cache_serves_lost_history.md)
+- [A cache that was cut off during a restore of etcd listed the lost history](cut_off_cache_lists_lost_history.md)
+- [The bump of one restore of etcd passed for that of the next](earlier_bump_covers_later_restore.md)
+- [Any writer could change the note on restores and the record of defaults](writer_changes_caches_records.md)
 - [After a change of collections, an edge's slice missed events for good](outdated_read_spoils_slice.md)
 
 ## Security
@@ -492,6 +495,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failed renewal had already replaced the key](certs_loses_working_key.md)
 - [`member remove ""` removed a member that had not started](empty_name_removes_member.md)
 - [The manual did not say that a learner's successor votes if a server of 0.4.0 answers](old_members_replace_learner_with_voter.md) (no bug in the program)
+- [An election of etcd made a cache refuse resumes](election_refuses_resume.md)
+- [`tidemark status` named no cure after all disks had gone back](status_names_no_cure_for_rollback.md)
 
 ## Tests
 

@@ -15,4 +15,4 @@ It was sent the lost history's events after that number. Exact lists and watches
 
 **Cost.** In front of etcd, a resume or a later page waits as a consistent read does, and gets 429 while etcd has no quorum. Open watches go on. The added time was not measured.
 
-**What remains.** Such a cache still answers `resourceVersion=0` from the lost history. No cache resumes from that list until the operator accepts the restore, so the manual has such caches stopped first.
+**What remained.** Such a cache [still answered `resourceVersion=0`](cut_off_cache_lists_lost_history.md) from the lost history.

@@ -19,6 +19,10 @@ A new cache has nothing else. It has to serve the first resume, or every restart
 The same holds wherever the new state could have come about lawfully: after `--force-new-cluster` on a member that lagged, after two restores whose bumps lead to the same revisions, and after a bump
 that is smaller than the number of lost revisions. A running cache that has seen any of the lost writes does notice, and records it for all.
 
+It also holds for a backup that was taken *w* writes after a proper restore, before any cache had renewed the note, and is then restored without a bump. Let the new log have *k* entries that made no revision, beyond its opening ones.
+If *k* ≥ *w*, the first restore's own log could have taken the same writes and *k* − *w* such entries, and would show the same keys, note, compaction, revision and index. If *k* < *w* but those writes have left no trace,
+so would the first backup with a bump that is larger by *w*. Otherwise [caches notice](earlier_bump_covers_later_restore.md). They allow for three opening entries, as in an etcd of one member.
+
 **Test.** `bugs/scripts/later_cache_resumes_across_rolled_back_etcd.py`, which is expected to fail. With `CONTROL=1` the cache keeps running, and refuses the resume.
 
 **Tried and failed.** Nothing was built. A file with the cache's last mark would help only a cache that restarts on the same disk, and only if that was not rolled back too.

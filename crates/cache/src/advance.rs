@@ -8,7 +8,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kube::own_keys;
-use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_mirror::{Mirror, Need, View};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
@@ -17,7 +16,6 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::HttpApi;
-use crate::gateway::DEFAULTS_KEY_PREFIX;
 use crate::timing::{ADVANCE_GRACE, ADVANCE_TIMEOUT};
 
 /// It has no slash, so it lies in no collection, whatever the prefix is.
@@ -100,9 +98,7 @@ impl HttpApi {
 
     /// Whether caches write `key` by themselves. It then holds none of the users' data.
     pub fn is_own_key(key: &[u8]) -> bool {
-        let is_of_defaults =
-            key.starts_with(DEFAULTS_KEY_PREFIX.as_bytes()) && !key.contains(&b'/');
-        *key == *KEY || *key == *NOTE_KEY || own_keys::is_own(key) || is_of_defaults
+        *key == *KEY || own_keys::is_own(key)
     }
 }
 

@@ -123,6 +123,10 @@ impl Backend for EtcdSide {
         }
     }
 
+    async fn wait_for_restore_check(&self) {
+        self.cache.mirror.checked_restore_verdict().await;
+    }
+
     /// Calls reach a restored etcd as soon as the cache has noticed. The verdict comes a moment later,
     /// and the new era only with the cache's new window.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {

@@ -87,6 +87,9 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Waits for a short time, if that check would fail only because it has yet to be made.
+    async fn wait_for_restore_check(&self) {}
+
     /// Waits until that check and [`Backend::first_revision`] cover the server that calls go to.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
         Ok(())

@@ -141,7 +141,7 @@ impl<B: Backend> Call<B> {
         Ok(())
     }
 
-    /// Refuses unless the caller may do this to the records of collections.
+    /// Refuses unless the caller may do this to Tidemark's own keys.
     pub fn authorize_records(&self, writes: &RecordWrites) -> Result<(), Status> {
         let state = || {
             Some(self.front.view())

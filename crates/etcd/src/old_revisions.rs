@@ -26,6 +26,13 @@ impl Origin {
         !self.is_cache && backend.store_kind().is_etcd()
     }
 
+    /// Call between the barrier and the check of `revision`, which a mere election of etcd could fail otherwise.
+    pub async fn wait_for_verdict(self, backend: &impl Backend, revision: i64) {
+        if revision > 0 && self.needs_barrier(backend) {
+            backend.wait_for_restore_check().await;
+        }
+    }
+
     /// Checks a read at `revision`, once it has its view. Zero or less names no revision.
     pub fn check(self, backend: &impl Backend, revision: i64) -> Result<(), Error> {
         if self.is_cache || revision <= 0 {
@@ -47,6 +54,7 @@ impl Origin {
         if revision > 0 {
             backend.ready_to_pass_on_revisions().await?;
         }
+        self.wait_for_verdict(backend, revision).await;
         Ok(self.check(backend, revision)?)
     }
 }

@@ -131,7 +131,7 @@ pub trait Memory: Send + Sync + 'static {
     fn restores(&self) -> u64;
 
     /// Why no revision that a client names can be served, as of the latest probe of the store.
-    fn doubt_about_revisions(&self) -> Option<Doubt>;
+    async fn doubt_about_revisions(&self) -> Option<Doubt>;
 
     /// The store's revision before which a client may hold the objects of another prefix. It fails,
     /// with the reason, while the prefix is refused.

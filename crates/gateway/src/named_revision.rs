@@ -29,7 +29,7 @@ pub async fn require_trusted_revision(
             "it may have been served under another prefix",
         ));
     }
-    match memory.doubt_about_revisions() {
+    match memory.doubt_about_revisions().await {
         None => Ok(()),
         Some(doubt) if doubt.are_reused => Err(Refusal::Expired(doubt.why)),
         Some(doubt) => Err(Refusal::RetryLater(doubt.why.into())),

@@ -12,6 +12,13 @@ pub const OWN_NAME: &str = "tidemark%";
 pub const LISTINGS: &str = "tidemark_prefix:";
 /// Where the caches of 0.5.0 kept their definitions. The tenant follows.
 const DEFINITIONS_OF_0_5: &str = "tidemark_definitions1";
+/// Where the caches of 0.5.0 kept one name of kube-apiserver's defaults. The prefix follows.
+pub const DEFAULTS_OF_0_5: &str = "tidemark_defaults";
+/// The note by which caches judge a restore of etcd.
+pub const RESTORE_NOTE: &str = "tidemark_etcd_history";
+/// What the keys start with that have no slash, and so lie under no prefix.
+pub const OUTSIDE_PREFIXES: [&str; 4] =
+    [LISTINGS, DEFINITIONS_OF_0_5, DEFAULTS_OF_0_5, RESTORE_NOTE];
 /// In a record, this stands for the revision of the write that stores it, which its writer cannot know.
 pub const THIS_WRITE: i64 = i64::MAX;
 
@@ -58,10 +65,9 @@ pub fn definitions_key_of_0_5(tenant: &str) -> String {
 
 /// Whether `key` is one of those above, or another of Tidemark's own under a prefix.
 pub fn is_own(key: &[u8]) -> bool {
-    let starts_with = |text: &str| key.starts_with(text.as_bytes());
     match memchr::memrchr(b'/', key) {
         Some(slash) => key[slash + 1..].starts_with(OWN_NAME.as_bytes()),
-        None => starts_with(LISTINGS) || starts_with(DEFINITIONS_OF_0_5),
+        None => (OUTSIDE_PREFIXES.iter()).any(|it| key.starts_with(it.as_bytes())),
     }
 }
 

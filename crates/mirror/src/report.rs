@@ -38,7 +38,7 @@ pub struct Report {
     pub slice_bytes: usize,
     /// The members of upstream that serve a history which the cache does not follow.
     pub strays: Vec<String>,
-    /// For each of those whose history an overrule began, how the operator makes the cache follow it.
+    /// For each of those that has gone back, or whose history an overrule began, how the operator makes the cache follow it.
     #[serde(default)]
     pub choices: BTreeMap<String, String>,
     /// For each member of upstream that the cache refuses, why, and what to do.
@@ -101,7 +101,7 @@ impl Report {
             slices,
             slice_bytes,
             choices: (members.strays())
-                .filter_map(|it| Some((it.address(), it.choice.lock().clone()?)))
+                .filter_map(|it| Some((it.address(), it.cure()?)))
                 .collect(),
             strays: members.strays().map(|it| it.address()).collect(),
             refused: members.refusals(),

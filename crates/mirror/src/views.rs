@@ -71,6 +71,11 @@ impl Mirror {
         self.upstream.restores.verdict()
     }
 
+    /// The same, but it first waits for the check of a new connection, as long as a read waits for proof.
+    pub async fn checked_restore_verdict(&self) -> Verdict {
+        self.upstream.restores.checked_verdict().await
+    }
+
     /// Whether that verdict covers the server that calls are passed on to. The next probe's does.
     pub fn has_checked_upstream(&self) -> bool {
         self.upstream

@@ -236,8 +236,8 @@ impl Memory for GatewayMemory {
             .saturating_sub(tidemark_mirror::Era::FIRST.0)
     }
 
-    fn doubt_about_revisions(&self) -> Option<Doubt> {
-        let verdict = self.cache.mirror.restore_verdict();
+    async fn doubt_about_revisions(&self) -> Option<Doubt> {
+        let verdict = self.cache.mirror.checked_restore_verdict().await;
         verdict.explanation().map(|why| Doubt {
             why,
             are_reused: verdict == Verdict::Reused,

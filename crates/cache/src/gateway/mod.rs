@@ -16,7 +16,6 @@ use http::{Extensions, StatusCode};
 use tidemark_gateway::{Gateway, holding, is_long_running};
 use tidemark_net::{Peer, Security, Steering};
 
-pub use self::defaults::DEFAULTS_KEY_PREFIX;
 use self::memory::GatewayMemory;
 pub use self::memory::catalog;
 pub use self::outages::follow_outages;

@@ -6,6 +6,9 @@
 //! the cache does not know. Lists and bookmarks in turn avoid naming such a revision, and watches
 //! avoid resting at one.
 
+use std::convert::Infallible;
+
+use futures::FutureExt;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
 use tidemark_mirror::View;
@@ -66,8 +69,8 @@ impl HoldBack {
 }
 
 impl Call {
-    /// Call before fetching the view for a revision that a client names. That may come from a restored
-    /// etcd which this cache has not met yet, and only a later probe shows so.
+    /// Call before fetching a view of any age. etcd may have been restored, and only a later probe shows
+    /// so. Until then, a revision that a client names or is given may mean another state at other caches.
     pub async fn hear_of_restores(&self) -> Result<(), Status> {
         if !self.api.store.names_histories() {
             // The mirror's own, which need not wait for kube-apiserver. Boxed, because all reads
@@ -79,9 +82,20 @@ impl Call {
 
     /// Fails while a restore of etcd leaves in doubt which state a client's revision names. Ask after
     /// getting the view that is to be served.
-    pub fn require_trusted_revisions(&self) -> Result<(), Status> {
-        let verdict = self.api.store.restore_verdict();
+    pub async fn require_trusted_revisions(&self) -> Result<(), Status> {
+        let verdict = self.restore_verdict().await?;
         self.distrust(verdict).map_or(Ok(()), Err)
+    }
+
+    /// A mere election of etcd can delay the check of a new connection, so this waits for that.
+    pub async fn restore_verdict(&self) -> Result<Verdict, Status> {
+        match self.api.store.restore_verdict() {
+            Verdict::Unchecked => {
+                let checking = self.api.store.checked_restore_verdict();
+                self.hold(checking.map(Ok::<_, Infallible>)).await
+            }
+            verdict => Ok(verdict),
+        }
     }
 
     /// The refusal that `verdict` calls for, if any.

@@ -82,6 +82,9 @@ impl Call {
 
     /// The state that a get or a list is answered from.
     pub async fn state(&self, freshness: Freshness) -> Result<State, Status> {
+        if matches!(freshness, Freshness::Any | Freshness::NotOlderThan(_)) {
+            self.hear_of_restores().await?;
+        }
         let state = match freshness {
             Freshness::Consistent => self.latest_state(Age::Fresh).await?,
             Freshness::Any => self.latest_state(Age::Any).await?,

@@ -1,5 +1,6 @@
 //! All that the HTTP side asks about the store as a whole. Objects and changes come from a call's source.
 
+use futures::future::BoxFuture;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Keeper, Mirror};
 
@@ -9,6 +10,9 @@ pub trait Store: Send + Sync {
 
     /// Whether a client's revision may be one of a replaced history. Ask after getting a view.
     fn restore_verdict(&self) -> Verdict;
+
+    /// See [`Mirror::checked_restore_verdict`].
+    fn checked_restore_verdict(&self) -> BoxFuture<'_, Verdict>;
 
     /// Whether it takes a new identity for every new history, and so tells their revisions apart.
     fn names_histories(&self) -> bool;
@@ -27,6 +31,10 @@ impl Store for Mirror {
 
     fn restore_verdict(&self) -> Verdict {
         Mirror::restore_verdict(self)
+    }
+
+    fn checked_restore_verdict(&self) -> BoxFuture<'_, Verdict> {
+        Box::pin(Mirror::checked_restore_verdict(self))
     }
 
     fn names_histories(&self) -> bool {

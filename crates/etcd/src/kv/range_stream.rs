@@ -67,6 +67,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         .take(&call.peer, STREAM_BYTES)
         .await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
         drop((view, memory));
         return pass_on(&call, &*upstream, request).await;

@@ -56,6 +56,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return pass_on_range(&call, &*upstream, request, &keys).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
         drop(view);
         return call.pipe(&*upstream, request).await;
@@ -151,6 +152,7 @@ pub async fn txn<B: Backend>(
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
+    origin.wait_for_verdict(&*call.front.backend, oldest).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, oldest) {
         drop(view);
         return write::pass_on(call, &*upstream, request, &footprint).await;
@@ -274,8 +276,8 @@ async fn catch_up_with_client<B: Backend>(front: &Front<B>, named: Revision) -> 
         ((view.identity.0, front.backend.era()), view.revision())
     };
     let missing = front.acknowledged.missing_from(history, head);
-    // A restored etcd may have issued it again, and only a later probe would show that.
-    let may_be_reused = named > Revision(0) && front.backend.store_kind().is_etcd();
+    // A restored etcd may have issued the answer's revision again, and only a later probe would show that.
+    let may_be_reused = front.backend.store_kind().is_etcd();
     if missing.is_some() || may_be_reused || (named > head && front.is_cache()) {
         front.backend.barrier().await?;
         missing.inspect(|&write| front.acknowledged.settle(write));

@@ -92,6 +92,8 @@ impl<B: Backend> WatchStream<B> {
         if request.key.is_empty() {
             request.key = vec![0].into();
         }
+        let (origin, backend) = (Origin::of(&self.call), &*self.call.front.backend);
+        (origin.wait_for_verdict(backend, request.start_revision)).await;
         let keys = KeyRange::from_etcd(&request.key, &request.range_end);
         let (identity, head, compacted) = {
             let view = self.call.front.view();

@@ -165,7 +165,7 @@ impl Memory for FakeMemory {
         self.0.lock().was_restored.into()
     }
 
-    fn doubt_about_revisions(&self) -> Option<Doubt> {
+    async fn doubt_about_revisions(&self) -> Option<Doubt> {
         self.0.lock().doubt
     }
 

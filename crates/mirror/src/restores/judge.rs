@@ -4,12 +4,16 @@
 //! never rises. A restore keeps the revision and begins a new log. This is the decision alone, with no
 //! socket and no clock. journal/restores-of-etcd.md has the argument.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 /// The manual asks for a bump of 1,000,000,000. The rest is for the new log's entries that make no revision.
 const PROPER_BUMP: i64 = 900_000_000;
 /// The note is renewed this often, so that every backup holds one from near its own revision.
 const RENEWAL_REVISIONS: i64 = 100_000;
+/// A log makes no revision with its first entries: its first member, its first leader, and that member's address.
+const OPENING_ENTRIES: i64 = 3;
 
 /// Whether a revision that a client names can be taken for one of the present history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,9 +83,16 @@ pub struct Reading {
     pub revision: i64,
     /// The index in the status, with the revision of the last read.
     pub mark: Mark,
+    /// Whether a write was found in its [gap](Self::gap). It is looked for only if [`Judge::relies_on_gap`].
+    pub has_write_in_gap: bool,
 }
 
 impl Reading {
+    /// Revisions just below its log, which a proper restore has skipped.
+    pub fn gap(&self) -> RangeInclusive<i64> {
+        self.lead() - PROPER_BUMP + 1..=self.lead() + OPENING_ENTRIES
+    }
+
     /// At most the log's true lead, and so at most the revision that the log began with.
     fn lead(&self) -> i64 {
         self.revision - self.mark.raft_index
@@ -95,11 +106,10 @@ impl Reading {
             || (self.revision > mark.revision && self.lead() > mark.revision - mark.raft_index)
     }
 
-    /// Whether its log cannot have begun empty. Such a log is at revision 1 after three entries: its
-    /// first member, its first leader, and that member's address.
+    /// Whether its log cannot have begun empty. Such a log opens at revision 1.
     fn shows_any_restore(&self) -> bool {
         self.breaks(Mark {
-            raft_index: 3,
+            raft_index: OPENING_ENTRIES,
             revision: 1,
             ..self.mark
         })
@@ -159,6 +169,22 @@ impl Judge {
         });
     }
 
+    /// The verdict that `reading` would lead to.
+    pub fn verdict_after(&self, reading: &Reading) -> Verdict {
+        let mut trial = self.clone();
+        trial.judge(reading);
+        trial.verdict
+    }
+
+    /// Whether a write in the gap of `reading` would change that verdict.
+    pub fn relies_on_gap(&self, reading: &Reading) -> bool {
+        let with_write = Reading {
+            has_write_in_gap: true,
+            ..*reading
+        };
+        self.verdict_after(reading) != self.verdict_after(&with_write)
+    }
+
     /// Takes a reading that began after the last one had ended. Returns the note to write, if one is due.
     pub fn judge(&mut self, reading: &Reading) -> Option<Note> {
         let sound = reading.note.filter(|it| !reading.breaks(it.mark));
@@ -195,7 +221,9 @@ impl Judge {
             Some(note) if note.is_renewed => Some(note.mark.revision),
             _ => self.mark.map(|_| self.highest),
         };
-        let is_bumped = near_backup.is_some_and(|it| reading.lead() - it >= PROPER_BUMP);
+        // The note may be from before an earlier restore, whose bump proves nothing about this one.
+        let is_bumped =
+            near_backup.is_some_and(|it| it < *reading.gap().start()) && !reading.has_write_in_gap;
         let highest = self.highest.max(broken.map_or(0, |it| it.highest));
         // Whoever wrote a sound note has checked the bump.
         (is_bumped || sound.is_some()) && reading.lead() > highest

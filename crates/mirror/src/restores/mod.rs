@@ -1,5 +1,6 @@
 //! Keeps the verdict on restores of etcd up to date: takes readings, has them judged, and writes the note.
 
+mod bump;
 mod judge;
 mod note;
 #[cfg(test)]
@@ -14,13 +15,16 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::judge::{Judge, Mark, Note, Reading, Verdict};
+use self::note::NoteVersion;
 pub use self::note::{NOTE_KEY, accept_restore};
 use crate::barrier::Probe;
-use crate::timing::PROBE_TIMEOUT;
+use crate::timing::{PROBE_TIMEOUT, PROOF_TIMEOUT, duration_of};
 use crate::upstream::{Answer, Members, Server, ServerId, absent_key};
 
 /// How soon a cache hears of an acceptance, or of a restore that only another cache could notice.
 const READING_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause between readings while requests are waiting for one.
+const UNCHECKED_PAUSE: Duration = Duration::from_millis(50);
 /// Each refused write takes an entry of etcd's log, and a line of its own log.
 const REFUSED_WRITE_PAUSE: Duration = Duration::from_secs(30);
 /// More than etcd has members. A connection that is forgotten is only read once more.
@@ -47,9 +51,30 @@ struct State {
     next_write: Option<Instant>,
 }
 
+struct TakenReading {
+    reading: Reading,
+    version: NoteVersion,
+    /// The [`State::round`] in which it began.
+    round: u64,
+}
+
 impl Restores {
     pub fn verdict(&self) -> Verdict {
         *self.verdict.borrow()
+    }
+
+    /// The verdict, once a new connection has been checked. It waits as long as a read does for proof.
+    pub async fn checked_verdict(&self) -> Verdict {
+        if self.verdict() == Verdict::Unchecked {
+            // Boxed, because few requests get here and all would pay for its size.
+            let is_checked = |it: &Verdict| *it != Verdict::Unchecked;
+            Box::pin(self.wait_for(is_checked, duration_of(PROOF_TIMEOUT))).await;
+        }
+        self.verdict()
+    }
+
+    async fn wait_for(&self, is_wanted: impl FnMut(&Verdict) -> bool, limit: Duration) {
+        _ = timeout(limit, self.verdict.subscribe().wait_for(is_wanted)).await;
     }
 
     /// Whether the verdict covers the server that calls are passed on to.
@@ -67,8 +92,12 @@ impl Restores {
             });
         }
         let server = members.believed_server().expect("one has just answered");
-        if self.change(|state| state.meet(&server, probe, answer)) {
-            self.read(members, &server).await;
+        if self.change(|state| state.meet(&server, probe, answer))
+            && let Some(taken) = self.read(members, &server).await
+            // That search would hold up the probes, so it is left to `keep_reading`.
+            && !self.relies_on_gap(&taken)
+        {
+            self.conclude(&server, taken).await;
         }
         self.change(|state| {
             state.unchecked = Some(server.id).filter(|id| !state.judged.contains(id));
@@ -80,18 +109,46 @@ impl Restores {
 
     pub async fn keep_reading(&self, members: &Members) -> Infallible {
         loop {
-            sleep(READING_INTERVAL).await;
+            self.wait_for(
+                |it| *it == Verdict::Unchecked,
+                READING_INTERVAL - UNCHECKED_PAUSE,
+            )
+            .await;
+            sleep(UNCHECKED_PAUSE).await;
             let is_met = |server: &Server| {
                 let state = self.state.lock();
                 state.unchecked == Some(server.id) || state.judged.contains(&server.id)
             };
-            if let Some(server) = members.believed_server().filter(is_met) {
-                self.read(members, &server).await;
+            let Some(server) = members.believed_server().filter(is_met) else {
+                continue;
+            };
+            let Some(mut taken) = self.read(members, &server).await else {
+                continue;
+            };
+            if self.relies_on_gap(&taken) {
+                match bump::finds_write_in_gap(server.channel(), &members.keys, &taken.reading)
+                    .await
+                {
+                    Ok(is_found) => taken.reading.has_write_in_gap = is_found,
+                    Err(why) => {
+                        tracing::warn!(
+                            "cannot check the bump of etcd's restore, and will try again; if it followed the manual, `tidemark accept-restore` ends the wait: {}",
+                            why.message()
+                        );
+                        sleep(READING_INTERVAL).await;
+                        continue;
+                    }
+                }
             }
+            self.conclude(&server, taken).await;
         }
     }
 
-    async fn read(&self, members: &Members, server: &Server) {
+    fn relies_on_gap(&self, taken: &TakenReading) -> bool {
+        self.state.lock().judge.relies_on_gap(&taken.reading)
+    }
+
+    async fn read(&self, members: &Members, server: &Server) -> Option<TakenReading> {
         let round = self.state.lock().round;
         let take = || note::read(server.channel(), absent_key(&members.keys), server.probe());
         let reading = async {
@@ -104,10 +161,23 @@ impl Restores {
             }
         };
         let reading = timeout(PROBE_TIMEOUT, reading).await;
-        let (reading, version) = match reading.unwrap_or_else(|late| Err(late.into())) {
-            Ok(found) => found,
-            Err(why) => return tracing::debug!("cannot check whether etcd was restored: {why}"),
-        };
+        let (reading, version) = (reading.unwrap_or_else(|late| Err(late.into())))
+            .inspect_err(|why| tracing::debug!("cannot check whether etcd was restored: {why}"))
+            .ok()?;
+        Some(TakenReading {
+            reading,
+            version,
+            round,
+        })
+    }
+
+    /// Has a reading judged, and writes the note if one is due.
+    async fn conclude(&self, server: &Server, taken: TakenReading) {
+        let TakenReading {
+            reading,
+            version,
+            round,
+        } = taken;
         let Some(note) = self.change(|state| state.take_reading(round, server.id, &reading)) else {
             return;
         };

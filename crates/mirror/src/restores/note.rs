@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use tidemark_kube::own_keys::RESTORE_NOTE;
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
@@ -16,7 +17,7 @@ use tonic::transport::Channel;
 use super::judge::{Mark, Note, Reading};
 
 /// Where the note lies. A restore concerns every prefix, so all caches of one etcd share it.
-pub const NOTE_KEY: Bytes = Bytes::from_static(b"tidemark_etcd_history");
+pub const NOTE_KEY: Bytes = Bytes::from_static(RESTORE_NOTE.as_bytes());
 
 /// When the note that a reading found was written, or zero.
 #[derive(Clone, Copy)]
@@ -56,6 +57,7 @@ pub async fn read(
             raft_index: status.raft_index.try_into()?,
             revision: last.revision,
         },
+        has_write_in_gap: false,
     };
     Ok((reading, NoteVersion(stored.map_or(0, |it| it.mod_revision))))
 }

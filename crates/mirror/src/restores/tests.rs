@@ -47,6 +47,7 @@ impl Etcd {
                 raft_index: self.raft_index,
                 revision: self.revision,
             },
+            has_write_in_gap: false,
         }
     }
 
@@ -124,6 +125,19 @@ fn only_a_bump_as_large_as_the_manuals_is_proper() {
             for turn in 0..4 {
                 assert_eq!(etcd.judged_by(&mut caches[turn % 2]), verdict, "{bump}");
             }
+        }
+    }
+}
+
+#[test]
+fn only_the_first_cache_that_trusts_a_bump_has_to_search_its_gap() {
+    let (backup, running) = backup_and_cache();
+    for cache in [running, Judge::default()] {
+        let mut bumped = backup.restored(BUMP);
+        assert!(cache.relies_on_gap(&bumped.reading()));
+        bumped.judged_by_new_cache();
+        for etcd in [backup, backup.restored(0), bumped] {
+            assert!(!cache.relies_on_gap(&etcd.reading()));
         }
     }
 }

@@ -121,7 +121,7 @@ pub fn absent_key(keys: &KeyRange) -> Bytes {
 
 /// Marks a request as this cache's own. A cache upstream then does not doubt which history its
 /// revision is from.
-fn own_request<T>(message: T) -> tonic::Request<T> {
+pub fn own_request<T>(message: T) -> tonic::Request<T> {
     let mut request = tonic::Request::new(message);
     let is_set = MetadataValue::from_static("true");
     request.metadata_mut().insert("tidemark-from-cache", is_set);

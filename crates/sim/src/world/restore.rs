@@ -32,7 +32,7 @@ impl Backup {
     }
 
     /// Whether a cache that starts after a restore of it can tell. It cannot if the backup is that of a new
-    /// etcd. Nor can it if the note is from before `log` began, since the last bump then passes for this one's.
+    /// etcd. Nor can it always if the note is from before `log` began, since the last bump may pass for this one's.
     fn shows_its_restore(&self, log: EtcdLog) -> anyhow::Result<bool> {
         let is_new = self.read()?.state().view.revision().0 == 1;
         Ok(!is_new

@@ -324,3 +324,40 @@ async fn without_the_grant_a_lease_neither_names_nor_deletes_a_secret() {
     }
     assert_eq!(administrator.get(SECRET).await.as_deref(), Some("hunter2"));
 }
+
+/// A forged or missing record would let watches resume across a restore of etcd, or across new defaults.
+#[tokio::test]
+async fn only_a_cache_changes_the_records_that_caches_keep() {
+    let cluster = cluster().await;
+    let keys = [
+        "tidemark_etcd_history",
+        "/registry/tidemark%defaults",
+        "/registry/tidemark%defaults-holder-1",
+        "tidemark_defaults_registry",
+    ];
+    let ranges = [
+        delete("tidemark_e", "tidemark_f"),
+        delete("/registry/t", "/registry/u"),
+        delete("/blue/tidemark%d/", "/blue/u"),
+    ];
+    let singles = keys.into_iter().flat_map(|key| [put(key), delete(key, "")]);
+    let writers = doors(&cluster, &Subject::client("w", &[Role::Writer]));
+    let caches = doors(
+        &cluster,
+        &Subject::client("c", &[Role::Writer, Role::Secrets]),
+    );
+    for txn in singles.chain(ranges).flat_map(hiding_places) {
+        for (writer, cache) in writers.iter().zip(&caches) {
+            cache.put(keys[0], "{}").await;
+            cache.put(keys[1], "{}").await;
+            cluster.caches[0].etcd().get(keys[1]).await.unwrap();
+            assert_denied(writer.kv().txn(txn.clone()).await);
+            cache.kv().txn(txn.clone()).await.unwrap();
+        }
+    }
+    for writer in writers {
+        assert_denied(writer.try_put(keys[0], "{}").await);
+        let [own, ..] = hiding_places(delete("tidemark_test/", "tidemark_test0"));
+        writer.kv().txn(own).await.unwrap();
+    }
+}

@@ -1,13 +1,18 @@
 //! An etcd that goes back to an earlier state uses revisions for the second time. Here it goes back to an
 //! older disk, which a running cache notices. compat/suite restores real etcd, which any cache notices.
 
-use std::ops::ControlFlow::Continue;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
+use http_body_util::{BodyExt, Full};
 use serde_json::Value;
+use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_proto::etcdserverpb::{RangeRequest, WatchCreateRequest};
+use tonic::body::Body;
 use tonic::{Code, Status};
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -146,9 +151,8 @@ async fn the_refusal_holds_at_a_cache_that_starts_later_and_at_one_behind_it() {
     accept_restore(&cluster).await;
 }
 
-/// Its client may have that revision from a restored etcd, through another cache.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cache_that_is_cut_off_serves_nothing_from_a_revision() {
+/// Cuts a cache off from its etcd, and returns the revision before that of the pod "lost".
+async fn cut_off() -> (Cluster, i64) {
     let mut cluster = Cluster::start(1, 0).await;
     let is_cut = Arc::new(AtomicBool::new(false));
     let link = is_cut.clone();
@@ -168,7 +172,37 @@ async fn a_cache_that_is_cut_off_serves_nothing_from_a_revision() {
     let revision = store.put_pod("a", "n1").await;
     cache.reached(store.put_pod("lost", "n1").await).await;
     is_cut.store(true, SeqCst);
+    (cluster, revision)
+}
 
+/// Its client could go on from that state at another cache, once a restore has been accepted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_is_cut_off_serves_no_state_of_any_age() {
+    let (cluster, _) = cut_off().await;
+    let cache = &cluster.caches[0];
+    let (http, etcd) = (cache.http(), cache.patient_client(&cache.etcd_url));
+    let read = RangeRequest {
+        key: pod_key("lost").into(),
+        serializable: true,
+        ..Default::default()
+    };
+    let (any, not_older, get, read) = tokio::join!(
+        http.get("/api/v1/pods?resourceVersion=0"),
+        http.get("/api/v1/pods?resourceVersion=1&resourceVersionMatch=NotOlderThan"),
+        http.get("/api/v1/namespaces/default/pods/lost?resourceVersion=0"),
+        etcd.try_range(read),
+    );
+    let codes = [any.status, not_older.status, get.status];
+    let refusal = read.err().map(|it| it.code());
+    assert_eq!(refusal, Some(Code::Unavailable), "{codes:?}");
+    assert_eq!(codes, [429; 3]);
+}
+
+/// Its client may have that revision from a restored etcd, through another cache.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_is_cut_off_serves_nothing_from_a_revision() {
+    let (cluster, revision) = cut_off().await;
+    let cache = &cluster.caches[0];
     let from = format!("{PODS}?resourceVersion={revision}");
     let watch = format!("{from}&watch=true&timeoutSeconds=1");
     let exact = format!("{from}&resourceVersionMatch=Exact");
@@ -197,4 +231,66 @@ async fn a_cache_that_is_cut_off_serves_nothing_from_a_revision() {
     assert_eq!([watch.status, exact.status], [429, 429]);
     assert_eq!(read.unwrap_err().code(), Code::Unavailable);
     assert_eq!(etcd_watch.unwrap_err().code(), Code::Unavailable);
+}
+
+/// An election fails the calls of that check, as this etcd does.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_from_a_revision_waits_for_the_check_of_a_new_connection() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let is_electing = Arc::new(AtomicBool::new(true));
+    let (fails, channel) = (is_electing.clone(), cluster.stores[0].etcd().channel);
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let path = request.uri().path();
+        if path.starts_with("/tidemark.") {
+            return refuse(Status::unimplemented(""));
+        }
+        if !path.ends_with("/Range") || !fails.load(SeqCst) {
+            return Continue(request);
+        }
+        let ((head, body), channel) = (request.into_parts(), channel.clone());
+        Break(Box::pin(async move {
+            let message = body.collect().await.unwrap_or_default().to_bytes();
+            if message.ends_with(&NOTE_KEY) {
+                return Status::unavailable("etcdserver: leader changed").into_http();
+            }
+            let request = http::Request::from_parts(head, Body::new(Full::new(message)));
+            channel.oneshot(request).await.unwrap()
+        }))
+    })
+    .await;
+    cluster.ready().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let revision = store.put_pod("a", "n1").await;
+    cache.reached(store.put_pod("b", "n1").await).await;
+    let from = format!("{PODS}?resourceVersion={revision}");
+    let watch = format!("{from}&watch=true&timeoutSeconds=1");
+    let exact = format!("{from}&resourceVersionMatch=Exact");
+    let (http, etcd) = (cache.http(), cache.patient_client(&cache.etcd_url));
+    let refusal = http.get(&exact).await;
+    assert!(refusal.status == 429 && refusal.text().contains("yet to check"));
+
+    let read = RangeRequest {
+        key: pod_key("a").into(),
+        revision,
+        ..Default::default()
+    };
+    let etcd_watch = async {
+        etcd.watch(&pod_key("b"), revision + 1)
+            .await
+            .events(1)
+            .await
+    };
+    let election = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        is_electing.store(false, SeqCst);
+    };
+    let (watch, exact, read, events, ()) = tokio::join!(
+        http.get(&watch),
+        http.get(&exact),
+        etcd.try_range(read),
+        etcd_watch,
+        election
+    );
+    assert_eq!([watch.status, exact.status], [200, 200]);
+    assert_eq!([read.unwrap().kvs.len(), events.len()], [1, 1]);
 }

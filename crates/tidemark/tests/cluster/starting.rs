@@ -218,6 +218,16 @@ async fn a_member_that_lost_writes_proves_nothing_even_once_it_has_passed_their_
             .log()
             .contains("is not the one that this cache has followed")
     );
+    let status = tidemark([
+        "status",
+        "--endpoints",
+        &store.url,
+        "--cache-urls",
+        &cache.url,
+    ])
+    .await;
+    let said = status.stdout + &status.stderr;
+    assert!(said.contains("restart the cache and its clients"), "{said}");
     store.restore_disk(&good);
     store.start();
     cluster.ready().await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_gateway::Recording;
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kube::own_keys::DEFAULTS_OF_0_5;
 use tidemark_mirror::{Mirror, Need, Snapshot};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use super::record::{DEFAULTS_KEY_PREFIX, Keys, Record};
+use super::record::{Keys, Record};
 use crate::refused_write::is_refused_write;
 
 /// Informers keep the old defaults for this long after the last cache with them has died. A cache
@@ -186,7 +187,7 @@ impl Holder {
             return Ok(Record::default());
         };
         // Its first write noted no change, unless clients may have come from another prefix.
-        let all = read(KeyRange::prefix(DEFAULTS_KEY_PREFIX.as_bytes())).await?;
+        let all = read(KeyRange::prefix(DEFAULTS_OF_0_5.as_bytes())).await?;
         let is_change =
             own.version > 1 || all.iter().any(|it| it.create_revision < own.mod_revision);
         let name = String::from_utf8_lossy(&own.value).into_owned();

@@ -20,7 +20,7 @@ use tidemark_mirror::{Mirror, Snapshot};
 use tokio::sync::watch;
 
 use self::holder::Holder;
-pub use self::record::{DEFAULTS_KEY_PREFIX, Keys};
+pub use self::record::Keys;
 
 pub struct HeldDefaults {
     mirror: Arc<Mirror>,

@@ -4,11 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidemark_history::{KeyRange, Revision};
-use tidemark_kube::own_keys::{OWN_NAME, THIS_WRITE, normal_prefix};
+use tidemark_kube::own_keys::{DEFAULTS_OF_0_5, OWN_NAME, THIS_WRITE, normal_prefix};
 use tidemark_mirror::Snapshot;
-
-/// Where the caches of 0.5.0 kept one name of defaults. The prefix follows.
-pub const DEFAULTS_KEY_PREFIX: &str = "tidemark_defaults";
 
 /// The keys of one prefix.
 pub struct Keys {
@@ -24,7 +21,7 @@ impl Keys {
         let flat = prefix.trim_end_matches('/').replace('/', "_");
         Self {
             holders: format!("{record}-holder-"),
-            record_of_0_5: format!("{DEFAULTS_KEY_PREFIX}{flat}"),
+            record_of_0_5: format!("{DEFAULTS_OF_0_5}{flat}"),
             record,
         }
     }

@@ -136,6 +136,14 @@ impl Member {
         *self.waiting.lock() = WaitingPool::default();
     }
 
+    /// What the operator does to make the mirror follow this stray, if it takes an operator.
+    pub fn cure(&self) -> Option<String> {
+        match self.has_diverged.load(Relaxed) {
+            true => Some("you restart the cache and its clients, which accepts that it has gone back and lost writes".to_owned()),
+            false => self.choice.lock().clone(),
+        }
+    }
+
     /// Whether its latest answer came from another history than the mirror's.
     pub fn is_stray(&self) -> bool {
         self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
