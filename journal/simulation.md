@@ -192,9 +192,9 @@ These failures were the simulation's own:
   [beyond any server](restores-of-etcd.md#what-no-server-can-tell), and the operator now takes a later backup.
 - **An operator who had not read the manual.** It bumped by less than 1,000,000,000, overruled a member whose log was not the longest, and never swapped the ids once the kept history had no member left.
 - **A relist in front of etcd.** A cache that loses all its connections and finds its revision compacted ends its watches with "too old". That is documented, so the checker allows it where etcd compacts.
-- **A watch that its own client starves** (seed 0 of the restores of etcd, which still fails). The simulated client drops a whole stream when one of its watches is compacted, where etcd's clients end only that watch.
-  The store keeps 16 KiB of history, so the first two watches expire in turn, each while the other lists. The third was asked for 18 times after the faults, and the client never read as far as its cancellation.
-  In a trial the client read on for 1 s, once the faults had ended. The third watch's cancellation had arrived in the same step as the first's, and the seed passed. The client is unchanged, since a new one changes what every seed does.
+- **A watch that its own client starves** (seed 0 of the restores of etcd). The simulated client dropped a whole stream when one of its watches was compacted, where etcd's clients end only that watch.
+  The store keeps 16 KiB of history, so the first two watches, which lie outside the prefix, expired in turn, each while the other listed. The third was asked for 18 times after the faults, and the client never read as far as its cancellation.
+  In a trial the client read on for 1 s, once the faults had ended. The third watch's cancellation had arrived in the same step as the first's, and the seed passed. The client now lists again and opens a new watch on the same stream, and that seed is among those that always run.
 
 ## An operator who lost time
 

@@ -85,6 +85,10 @@ fn the_promises_hold_in_front_of_etcd() {
 fn the_promises_hold_across_restores_of_etcd() {
     let test = "the_promises_hold_across_restores_of_etcd";
     check_seeds(test, Emphasis::EtcdRestores, ETCD_RESTORE_SEEDS);
+    // Here two watches that expired in turn once starved a third on their stream.
+    if seeds_from_environment().is_none() {
+        check_seeds(test, Emphasis::EtcdRestores, 0..1);
+    }
 }
 
 #[test]

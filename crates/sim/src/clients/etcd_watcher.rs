@@ -19,6 +19,7 @@ use crate::scenario::spread;
 
 /// The id of a response that is about every watch on its stream.
 const WHOLE_STREAM: i64 = -1;
+const MAX_WATCHES: i64 = 3;
 
 struct Watch {
     /// Each watch is judged as a client of its own.
@@ -33,7 +34,7 @@ struct Watch {
 
 impl Actor {
     pub(super) async fn watch_etcd(mut self) {
-        let mut watches: Vec<_> = (1..=self.random.random_range(1..=3))
+        let mut watches: Vec<_> = (1..=self.random.random_range(1..=MAX_WATCHES))
             .map(|id| Watch {
                 log: if id == 1 {
                     self.log.clone()
@@ -56,27 +57,14 @@ impl Actor {
 
     /// Lists if need be, then watches one server for a while.
     async fn follow_etcd(&mut self, watches: &mut [Watch]) -> Result<(), Setback> {
-        let (mut requests, outgoing) = mpsc::channel(4);
-        let mut send = |request| {
-            _ = requests.try_send(WatchRequest {
+        let (requests, outgoing) = mpsc::unbounded();
+        let send = |request| {
+            _ = requests.unbounded_send(WatchRequest {
                 request_union: Some(request),
             })
         };
         for watch in &mut *watches {
-            let position = match watch.position {
-                Some(position) => position,
-                None => {
-                    let demand = Demand::Fresh(self.log.start());
-                    let mut client = self.kv_client();
-                    let listing =
-                        self.range(&mut client, &watch.query, range_of(&watch.query), demand);
-                    let revision = listing.await?;
-                    watch.log.take_state_of(&self.log);
-                    revision
-                }
-            };
-            watch.log.server = self.log.server;
-            send(RequestUnion::CreateRequest(watch.open(position)));
+            send(self.open_watch(watch).await?);
         }
         let is_slow = self.random.random_bool(0.2);
         let window = is_slow.then(|| Window::new(SLOW_WINDOW_BYTES));
@@ -104,11 +92,36 @@ impl Actor {
                 if response.watch_id == watch.id
                     || response.watch_id == WHOLE_STREAM && watch.is_created
                 {
-                    watch.take(&response)?;
+                    match watch.take(&response) {
+                        // As with etcd's clients, the stream's other watches go on.
+                        Err(Setback::TooOld) => {
+                            self.suffer(&Setback::TooOld).await;
+                            watch.id += MAX_WATCHES;
+                            send(self.open_watch(watch).await?);
+                        }
+                        outcome => outcome?,
+                    }
                 }
             }
         }
         Ok(())
+    }
+
+    /// Lists if need be, and gives the request that creates `watch`.
+    async fn open_watch(&mut self, watch: &mut Watch) -> Result<RequestUnion, Setback> {
+        let position = match watch.position {
+            Some(position) => position,
+            None => {
+                let demand = Demand::Fresh(self.log.start());
+                let mut client = self.kv_client();
+                let listing = self.range(&mut client, &watch.query, range_of(&watch.query), demand);
+                let revision = listing.await?;
+                watch.log.take_state_of(&self.log);
+                revision
+            }
+        };
+        watch.log.server = self.log.server;
+        Ok(RequestUnion::CreateRequest(watch.open(position)))
     }
 }
 
@@ -131,6 +144,7 @@ impl Watch {
 
     fn take(&mut self, response: &WatchResponse) -> Result<(), Setback> {
         if response.compact_revision > 0 {
+            tracing::debug!(keys = self.query.start, after = self.position, "compacted");
             self.position = None;
             return Err(Setback::TooOld);
         }
