@@ -2,9 +2,9 @@
 //! its own rights to a caller.
 
 use tidemark_history::{KeyRange, Snapshot};
-use tidemark_kv::Error;
 use tidemark_kv::secrets::SECRETS;
-use tidemark_net::Caller;
+use tidemark_kv::{Error, directory_of};
+use tidemark_net::{Caller, Priority};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, DeleteRangeRequest, PutRequest, TxnRequest};
 
@@ -77,6 +77,25 @@ impl Footprint {
         let mut distinct = self.keys.chunk_by(|first, second| first == second);
         self.past_reads.is_empty()
             && distinct.all(|same| same[0].single_key().is_some_and(is_small))
+    }
+
+    /// Urgent if it names only one key, which is one of Kubernetes' leases: a heartbeat, or an election.
+    pub fn priority(&self) -> Priority {
+        let is_lease = |key| {
+            matches!(
+                directory_of(key),
+                b"/registry/leases/" | b"/registry/masterleases/"
+            )
+        };
+        match &self.keys[..] {
+            [first, rest @ ..]
+                if first.single_key().is_some_and(is_lease)
+                    && rest.iter().all(|it| it == first) =>
+            {
+                Priority::URGENT
+            }
+            _ => Priority::NORMAL,
+        }
     }
 
     pub fn authorize(&self, caller: &Caller) -> Result<(), Error> {

@@ -119,9 +119,8 @@ pub async fn defragment<B: Backend>(mut call: Call<B>) -> Reply {
 /// Hashes the live keys at a revision. Members agree on it; etcd's hash of the same keys differs.
 pub async fn hash<B: Backend>(mut call: Call<B>) -> Reply {
     let request: pb::HashKvRequest = admin_request(&mut call).await?;
-    let (front, peer) = (call.front.clone(), call.peer.clone());
+    let (front, _slot) = (call.front.clone(), call.admit_large_read(0).await?);
     call.delegate(request, async move |_, request| {
-        let _slot = front.large_reads.take(&peer, 1).await?;
         let view = kv::fresh_view(&front, true, request.revision).await?;
         // Rewinding can take as long as hashing, and Raft shares the threads that serve requests.
         threads::run_pooled(async move {
@@ -157,7 +156,7 @@ pub async fn snapshot<B: Backend>(mut call: Call<B>) -> Reply {
         Authority::Local(store) => store,
         Authority::Upstream(upstream) => return call.pipe(&*upstream, request).await,
     };
-    let slot = call.front.large_reads.take(&call.peer, 1).await?;
+    let slot = call.admit_large_read(0).await?;
     let pieces = store.snapshot().await?;
     let mut header = None;
     call.front.complete_header(&mut header);

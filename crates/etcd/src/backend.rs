@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
 use tidemark_kv::{Error, StoreKind, Timelines, TxnOutcome};
+use tidemark_net::{FlowId, Policy};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_slices::source::Cataloged;
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -160,6 +161,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// The operator's say in each call.
+    fn policy(&self) -> Option<&dyn Policy> {
+        None
+    }
+
     /// Who decides writes.
     fn authority(&self) -> Authority;
 }
@@ -206,9 +212,13 @@ pub trait Store: Send + Sync + 'static {
     fn history_id(&self) -> u64;
 
     /// Runs a transaction that may write. A Put or DeleteRange arrives as a transaction of one.
-    async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
+    async fn txn(&self, flow: FlowId, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
     /// The same, but once it may be in the log, it waits for minutes to learn the outcome.
-    async fn patient_txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status>;
+    async fn patient_txn(
+        &self,
+        flow: FlowId,
+        request: pb::TxnRequest,
+    ) -> Result<TxnOutcome, Status>;
     /// For a call that has something to write before this member stops.
     fn delay_stop(&self) -> StopDelay;
     async fn compact(
@@ -218,6 +228,7 @@ pub trait Store: Send + Sync + 'static {
 
     async fn lease_grant(
         &self,
+        flow: FlowId,
         request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status>;
     /// With `spares_secrets`, it is refused if the lease holds a secret when it would take effect.

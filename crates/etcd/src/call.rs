@@ -3,14 +3,20 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use http::header::USER_AGENT;
+use http::request::Parts;
 use http::{Request, Uri};
 use prost::Message;
 use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
-use tidemark_net::{Peer, not_serving, not_taken, threads};
+use tidemark_net::{
+    FlowId, Meter, Peer, Permit, Policy, Priority, Queue, RequestInfo, not_serving, not_taken,
+    threads,
+};
 use tidemark_proto::{etcdserverpb as pb, v3electionpb, v3lockpb};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tonic::Status;
 
 use crate::access::Footprint;
@@ -30,12 +36,17 @@ pub const UNMETERED_BYTES: usize = 32 << 10;
 /// A response up to this size is not counted at all, as its stream takes about as much.
 const TINY_BYTES: usize = 2 << 10;
 
+/// What a large read is charged at least, counted as bytes to send.
+const LARGE_READ_COST: usize = 2 << 20;
+
 /// An admitted call.
 pub struct Call<B> {
     pub front: Arc<Front<B>>,
     pub method: Arc<Method>,
     pub tally: Arc<Tally>,
     pub peer: Peer,
+    /// Whose share it counts against.
+    pub flow: FlowId,
     /// The URL by which the client reached this server.
     pub uri: Uri,
     pub route: Route,
@@ -66,6 +77,7 @@ impl<B: Backend> Call<B> {
             peer.connection.cancel_answer_at(deadline);
         }
         peer.caller.act_for(route.client);
+        let flow = classify(front.backend.policy(), &peer, &head, &method, &tally)?;
         let is_own = |run| run == front.backend.run_id();
         if route.run != 0 && !is_own(route.run) && !allowed_runs(&head.headers).any(is_own) {
             return Err(other_history());
@@ -79,13 +91,14 @@ impl<B: Backend> Call<B> {
         }
         let budget = front.request_budget.clone();
         let reader =
-            Some(RequestReader::new(body, grpc.announces_gzip, budget, peer.clone()).into());
+            Some(RequestReader::new(body, grpc.announces_gzip, budget, flow, peer.clone()).into());
         Ok(Self {
             front,
             method,
             tally,
             uri: head.uri,
             peer,
+            flow,
             route,
             accepts_zstd: grpc::accepts_zstd(&head.headers),
             may_wait_for_ever: false,
@@ -110,6 +123,31 @@ impl<B: Backend> Call<B> {
 
     fn lacks_position(&self) -> bool {
         (self.route.position).is_some_and(|it| !self.front.has_reached(it))
+    }
+
+    /// Waits for `seats` of one of the server's budgets.
+    pub async fn take(&self, budget: &Queue, seats: usize) -> Result<Permit, Error> {
+        self.wait_in(budget, self.flow, seats, 0).await
+    }
+
+    /// Waits for a slot among the large reads. `cost` counts as bytes to send.
+    pub async fn admit_large_read(&self, cost: usize) -> Result<Permit, Error> {
+        let flow = self.flow.or_priority(Priority::LOW);
+        self.wait_in(&self.front.large_reads, flow, 1, LARGE_READ_COST + cost)
+            .await
+    }
+
+    pub async fn wait_in(
+        &self,
+        queue: &Queue,
+        flow: FlowId,
+        seats: usize,
+        cost: usize,
+    ) -> Result<Permit, Error> {
+        let arrived = Instant::now();
+        let outcome = queue.admit(flow, seats, cost).await;
+        self.tally.meter().waited(arrived.elapsed());
+        outcome.or(Err(Error::TooManyRequests))
     }
 
     /// The requests of a streaming call.
@@ -255,11 +293,7 @@ impl<B: Backend> Call<B> {
         length: usize,
         frame: impl FnOnce() -> Result<Vec<u8>, Status> + Send + 'static,
     ) -> Reply {
-        let memory = self
-            .front
-            .response_budget
-            .wait_for(&self.peer, length)
-            .await;
+        let memory = self.front.response_budget.wait_for(self.flow, length).await;
         let (mut writer, response) = self.begin_response(bulk::CHUNK_BYTES);
         threads::pool().spawn(async move {
             let outcome = bulk::within_lifetime(async { writer.send(frame()?.into()).await }).await;
@@ -280,7 +314,7 @@ impl<B: Backend> Call<B> {
         {
             return Some(self.reply_framed(grpc::claimed(frame(), memory)));
         }
-        let memory = self.front.response_budget.try_take(&self.peer, length)?;
+        let memory = self.front.response_budget.try_admit(self.flow, length)?;
         let stall = self.front.stalls.watch_whole(self.peer.connection.clone());
         Some(self.reply_framed(grpc::claimed(frame(), (memory, stall))))
     }
@@ -288,7 +322,8 @@ impl<B: Backend> Call<B> {
     /// Answers with messages that are already framed.
     pub fn reply_framed(&self, messages: bytes::Bytes) -> Reply {
         self.method.sent_bytes.inc_by(messages.len() as u64);
-        self.tally.ends_with(tonic::Code::Ok);
+        self.tally.meter().sent(messages.len());
+        self.tally.ends_with(None);
         Ok(grpc::complete(messages))
     }
 
@@ -336,6 +371,46 @@ impl<B: Backend> Call<B> {
             Error::Stopped.into()
         }
     }
+}
+
+/// Finds a call's flow, and shows the call to the operator's policy, which may refuse it.
+fn classify(
+    policy: Option<&dyn Policy>,
+    peer: &Peer,
+    head: &Parts,
+    method: &Method,
+    tally: &Tally,
+) -> Result<FlowId, Error> {
+    let passed_on = peer.passed_on_flow(&head.headers);
+    let own = || {
+        let flow = peer.flow();
+        // A cache of 0.5.0 names only its client.
+        FlowId {
+            principal: peer.caller.acts_for().unwrap_or(flow.principal),
+            ..flow
+        }
+    };
+    let (user, user_agent) = (peer.caller.identity(), head.headers.get(USER_AGENT));
+    let request = RequestInfo {
+        peer,
+        user: user.name,
+        groups: user.groups,
+        user_agent: user_agent.and_then(|it| it.to_str().ok()).unwrap_or(""),
+        verb: method.path,
+        api_group: "",
+        resource: "",
+        head,
+        flow: passed_on.unwrap_or_else(own),
+        is_passed_on: passed_on.is_some(),
+    };
+    let (meter, refusal) = Meter::begin(policy, &request);
+    tally.set_meter(meter);
+    if let Some((why, _)) = refusal {
+        // etcd's clients know the error by its text, so only the account hears the reason.
+        tally.ends_with(Some(&Status::resource_exhausted(why)));
+        return Err(Error::TooManyRequests);
+    }
+    Ok(tally.meter().flow)
 }
 
 /// A response that begins with etcd's header.

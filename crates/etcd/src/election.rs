@@ -50,9 +50,10 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ProclaimRequest = call.request().await?;
     let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    let flow = call.flow;
     call.delegate(request, async move |store, request| {
         let put = waiting_line::put(leader.key, request.value, leader.lease);
-        let outcome = waiting_line::run(&*store, [still_leads], [put]).await?;
+        let outcome = waiting_line::run(&*store, flow, [still_leads], [put]).await?;
         match outcome.succeeded {
             true => Ok(ProclaimResponse {
                 header: header(outcome.revision),
@@ -66,9 +67,10 @@ pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
 pub async fn resign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ResignRequest = call.request().await?;
     let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    let flow = call.flow;
     call.delegate(request, async move |store, _| {
         let delete = waiting_line::delete(leader.key);
-        let outcome = waiting_line::run(&*store, [still_leads], [delete]).await?;
+        let outcome = waiting_line::run(&*store, flow, [still_leads], [delete]).await?;
         Ok(ResignResponse {
             header: header(outcome.revision),
         })

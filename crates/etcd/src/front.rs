@@ -1,18 +1,20 @@
 //! The state that all calls share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
 use tidemark_kv::Position;
+use tidemark_net::{Queue, QueueLimits};
 use tidemark_proto::etcdserverpb::ResponseHeader;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::acknowledged::Acknowledged;
 use crate::backend::{Authority, Backend};
-use crate::budget::Budget;
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
 use crate::upstream::Upstream;
@@ -43,6 +45,20 @@ const SLICE_STREAMS: usize = 4096;
 const SLICE_BUDGET_BYTES: usize = 4 << 30;
 /// Each holds about 4 KiB.
 const HEALTH_WATCHES: usize = 65_536;
+/// Fewer than the streams of the connection that they share, where they would wait first come, first served.
+const PASSED_ON_CALLS: usize = 8192;
+/// How long a call waits for its part of any of these before it is refused.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A fixed number of bytes or slots, of which one client may hold a quarter.
+pub fn budget(seats: usize) -> Queue {
+    let limits = QueueLimits {
+        per_principal: seats / 4,
+        standing_wait: PATIENCE,
+        ..QueueLimits::held_for_long(seats)
+    };
+    Queue::new(limits, PATIENCE..PATIENCE)
+}
 
 /// Names a history exactly: its id, and how often this process has seen it replaced. The id alone
 /// is not enough, because etcd keeps its id when it is restored.
@@ -55,18 +71,21 @@ pub struct Front<B> {
     pub shutdown: CancellationToken,
     pub metrics: Metrics,
     pub stalls: Arc<Stalls>,
-    pub request_budget: Arc<Budget>,
-    pub response_budget: Budget,
+    pub request_budget: Queue,
+    pub response_budget: Queue,
     pub small_responses: Arc<Semaphore>,
-    pub reading_writes: Budget,
-    pub watch_budget: Budget,
-    pub large_reads: Budget,
-    pub scans: Budget,
-    pub slice_streams: Budget,
-    pub slice_budget: Budget,
-    pub health_watches: Budget,
-    pub range_streams: Budget,
-    pub unsent_calls: Budget,
+    pub reading_writes: Queue,
+    pub watch_budget: Queue,
+    /// For reads that are more than a get, but are answered on the threads that serve requests.
+    pub small_reads: Queue,
+    pub large_reads: Queue,
+    pub passed_on_calls: Queue,
+    pub scans: Queue,
+    pub slice_streams: Queue,
+    pub slice_budget: Queue,
+    pub health_watches: Queue,
+    pub range_streams: Queue,
+    pub unsent_calls: Queue,
     pub acknowledged: Acknowledged,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
@@ -78,6 +97,13 @@ pub struct Front<B> {
 impl<B: Backend> Front<B> {
     pub fn new(backend: Arc<B>, registry: &mut Registry, shutdown: CancellationToken) -> Self {
         let (authority, metrics) = (backend.authority(), Metrics::register(registry));
+        let threads = QueueLimits {
+            seats: Handle::try_current()
+                .map_or(1, |it| it.metrics().num_workers())
+                .max(4),
+            standing_wait: PATIENCE,
+            ..QueueLimits::NONE
+        };
         Self {
             held: backend.keys(),
             authority,
@@ -85,18 +111,20 @@ impl<B: Backend> Front<B> {
             shutdown,
             stalls: Arc::new(Stalls::new(metrics.stalled_readers.clone())),
             metrics,
-            request_budget: Arc::new(Budget::new(REQUEST_BUDGET_BYTES)),
-            response_budget: Budget::new(RESPONSE_BUDGET_BYTES),
+            request_budget: budget(REQUEST_BUDGET_BYTES),
+            response_budget: budget(RESPONSE_BUDGET_BYTES),
             small_responses: Arc::new(Semaphore::new(SMALL_RESPONSES_BYTES)),
-            reading_writes: Budget::new(READING_WRITES),
-            watch_budget: Budget::new(WATCH_BUDGET_BYTES),
-            large_reads: Budget::new(LARGE_READS),
-            scans: Budget::new(SCANS),
-            slice_streams: Budget::new(SLICE_STREAMS),
-            slice_budget: Budget::new(SLICE_BUDGET_BYTES),
-            health_watches: Budget::new(HEALTH_WATCHES),
-            range_streams: Budget::new(RANGE_STREAM_BUDGET_BYTES),
-            unsent_calls: Budget::new(UNSENT_BUDGET_BYTES),
+            reading_writes: budget(READING_WRITES),
+            watch_budget: budget(WATCH_BUDGET_BYTES),
+            small_reads: Queue::new(threads, PATIENCE..PATIENCE),
+            passed_on_calls: budget(PASSED_ON_CALLS),
+            large_reads: budget(LARGE_READS),
+            scans: budget(SCANS),
+            slice_streams: budget(SLICE_STREAMS),
+            slice_budget: budget(SLICE_BUDGET_BYTES),
+            health_watches: budget(HEALTH_WATCHES),
+            range_streams: budget(RANGE_STREAM_BUDGET_BYTES),
+            unsent_calls: budget(UNSENT_BUDGET_BYTES),
             acknowledged: Acknowledged::default(),
             last_compaction: Mutex::default(),
         }

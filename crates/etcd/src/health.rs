@@ -49,7 +49,7 @@ pub async fn check<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn watch<B: Backend>(mut call: Call<B>) -> Reply {
     let request = read_request(&mut call).await?;
-    let slot = call.front.health_watches.take(&call.peer, 1).await?;
+    let slot = call.take(&call.front.health_watches, 1).await?;
     let (mut writer, response) = call.begin_response(MESSAGE_BYTES);
     tokio::spawn(async move {
         let outcome = tokio::select! {

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use tidemark_history::KeyRange;
 use tidemark_kv::secrets::SECRETS;
 use tidemark_kv::{Error, StoreKind};
+use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::{
     LeaseGrantRequest, LeaseKeepAliveRequest, LeaseKeepAliveResponse, LeaseLeasesRequest,
     LeaseRevokeRequest, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
@@ -16,7 +17,6 @@ use tonic::Status;
 
 use crate::access;
 use crate::backend::{Authority, Backend};
-use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{Reply, RequestReader, ResponseWriter};
 use crate::upstream::Upstream;
@@ -37,8 +37,9 @@ const MAX_RESENDS: usize = 7;
 pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseGrantRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
-    call.delegate(request, async |store, request| {
-        store.lease_grant(request).await
+    let flow = call.flow;
+    call.delegate(request, async move |store, request| {
+        store.lease_grant(flow, request).await
     })
     .await
 }
@@ -91,8 +92,8 @@ pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
 
 /// A list of keys or leases is held whole while it waits for memory. Counting it as a large read
 /// bounds how many can wait.
-async fn turn_to_list<B: Backend>(call: &Call<B>) -> Result<Claim, Error> {
-    call.front.large_reads.take(&call.peer, 1).await
+async fn turn_to_list<B: Backend>(call: &Call<B>) -> Result<Permit, Error> {
+    call.admit_large_read(0).await
 }
 
 pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {

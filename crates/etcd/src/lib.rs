@@ -8,7 +8,6 @@ mod access;
 mod acknowledged;
 mod admin;
 mod backend;
-mod budget;
 mod bulk;
 mod call;
 mod cut_off;

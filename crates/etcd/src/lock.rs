@@ -33,8 +33,10 @@ pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {
     access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::key(&request.key))?;
     call.authorize_records(&RecordWrites::of_key(&request.key))?;
-    call.delegate(request, async |store, request| {
-        let outcome = waiting_line::run(&*store, [], [waiting_line::delete(request.key)]).await?;
+    let flow = call.flow;
+    call.delegate(request, async move |store, request| {
+        let outcome =
+            waiting_line::run(&*store, flow, [], [waiting_line::delete(request.key)]).await?;
         Ok(UnlockResponse {
             header: header(outcome.revision),
         })

@@ -26,7 +26,7 @@ use crate::metrics::Kind;
 use crate::route::Route;
 use crate::upstream::{Expected, Guard, Lane, Target, Upstream};
 use crate::write_error::{WriteError, unreachable};
-use crate::{budget, bulk, cut_off};
+use crate::{bulk, cut_off};
 
 /// How long a request waits for a server if it cannot wait long: enough to try each member.
 const SHORT_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -152,7 +152,7 @@ impl<B: Backend> Call<B> {
 
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
     pub async fn pipe(&self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
-        let slot = self.front.large_reads.take(&self.peer, 1).await?;
+        let slot = self.admit_large_read(0).await?;
         let (writer, response) = self.begin_response(bulk::CHUNK_BYTES);
         self.pipe_into(writer, slot, upstream, request).await?;
         Ok(response)
@@ -232,7 +232,7 @@ impl<B: Backend> Call<B> {
                 Err(failure) => failure,
             };
             let bytes = BYTES_PER_WAITING_CALL + delivery.bytes();
-            memory = memory.or_else(|| self.front.unsent_calls.try_take(&self.peer, bytes));
+            memory = memory.or_else(|| self.front.unsent_calls.try_admit(self.flow, bytes));
             let wants_refusal = self.route.needs_leader && Error::NoLeader.is(failure.status());
             // Our members take a call that they send away out of its line, and allow for its retry.
             let was_sent_away = self.may_wait_for_ever && Error::Stopped.is(failure.status());
@@ -274,7 +274,8 @@ impl<B: Backend> Call<B> {
     fn onward_route(&self) -> Route {
         Route {
             hops: self.route.hops + 1,
-            client: Some(budget::client_number(&self.peer)),
+            client: Some(self.flow.principal),
+            flow: Some(self.flow),
             from_member: !self.front.is_cache(),
             history: match &self.front.authority {
                 Authority::Local(store) => store.history_id(),

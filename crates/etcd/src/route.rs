@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use tidemark_kv::Position;
-use tidemark_net::HOPS;
+use tidemark_net::{FlowId, HOPS, write_flow};
 use tokio::time::Instant;
 use tonic::Status;
 
@@ -45,6 +45,8 @@ pub struct Route {
     pub spares_secrets: bool,
     /// Whose share of the server's resources it counts against, if not the caller's own.
     pub client: Option<u64>,
+    /// The flow that the next server is told. This server's own is in its call.
+    pub flow: Option<FlowId>,
     /// How many servers have passed it on.
     pub hops: u32,
     /// When the client stops waiting.
@@ -77,6 +79,7 @@ impl Route {
             client: headers
                 .contains_key(CLIENT)
                 .then(|| number(headers, CLIENT)),
+            flow: None,
             hops,
             deadline: None,
         })
@@ -107,6 +110,9 @@ impl Route {
             self.client
                 .map(|client| (HeaderName::from_static(CLIENT), client.into())),
         );
+        if let Some(flow) = self.flow {
+            write_flow(headers, flow);
+        }
         if let Some(position) = self.position {
             let value = HeaderValue::try_from(position.to_string());
             headers.insert(POSITION, value.expect("it is plain text"));

@@ -1,5 +1,7 @@
 //! The table of gRPC methods.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -124,7 +126,7 @@ impl<B: Backend> Front<B> {
                 Ok(head) => head,
                 Err(malformed) => {
                     method.refusals.inc();
-                    tally.ends_with(malformed.1.code());
+                    tally.ends_with(Some(&malformed.1));
                     return malformed.into_http();
                 }
             };
@@ -132,11 +134,12 @@ impl<B: Backend> Front<B> {
                 let call =
                     Call::admit(front.clone(), method.clone(), tally.clone(), head, request)?;
                 call.check_position().await?;
-                handler(call).await
+                let mut reply = pin!(handler(call));
+                poll_fn(|cx| tally.meter().timed(|| reply.as_mut().poll(cx))).await
             };
             reply.await.unwrap_or_else(|status| {
                 method.refusals.inc();
-                tally.ends_with(status.code());
+                tally.ends_with(Some(&status));
                 shortened(status).into_http()
             })
         };

@@ -7,7 +7,8 @@ use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tidemark_kv::directory_of;
-use tonic::Code;
+use tidemark_net::{FlowId, Meter};
+use tonic::{Code, Status};
 
 /// Clients choose their keys, so any further resources are counted together as "other".
 const MAX_RESOURCES: usize = 512;
@@ -46,6 +47,7 @@ pub struct Tally {
     method: &'static str,
     resource: OnceLock<&'static str>,
     code: OnceLock<Code>,
+    meter: OnceLock<Meter>,
 }
 
 impl Tally {
@@ -55,17 +57,34 @@ impl Tally {
             method,
             resource: OnceLock::new(),
             code: OnceLock::new(),
+            meter: OnceLock::new(),
         }
     }
 
     /// Notes the first key that the call names, once the caller's rights have been checked.
     pub fn concerns(&self, key: &[u8]) {
-        self.resource
-            .get_or_init(|| resource_of(key).unwrap_or("other"));
+        self.resource.get_or_init(|| {
+            let resource = resource_of(key).unwrap_or("other");
+            self.meter().concerns(resource);
+            resource
+        });
     }
 
-    pub fn ends_with(&self, code: Code) {
-        _ = self.code.set(code);
+    /// Call once the caller is known.
+    pub fn set_meter(&self, meter: Meter) {
+        _ = self.meter.set(meter);
+    }
+
+    pub fn meter(&self) -> &Meter {
+        self.meter.get_or_init(|| FlowId::SERVER.into())
+    }
+
+    pub fn ends_with(&self, error: Option<&Status>) {
+        let code = error.map_or(Code::Ok, Status::code);
+        if self.code.set(code).is_ok() {
+            self.meter()
+                .answered(code as u16, error.map(Status::message));
+        }
     }
 }
 

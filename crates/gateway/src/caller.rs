@@ -11,7 +11,7 @@ use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidemark_net::{Chain, Subject};
+use tidemark_net::{Chain, FlowId, Identity, Priority, Subject};
 
 use crate::refusal::Refusal;
 use crate::rights::BoundObject;
@@ -71,8 +71,25 @@ impl Credential {
         }
     }
 
+    /// Under which its requests to kube-apiserver wait. kube-apiserver's flow control may hold those of
+    /// all service accounts of a namespace, so a token's kind is the namespace that it claims. A false
+    /// claim holds no seat for long, because kube-apiserver refuses a bad token before it queues anything.
+    pub fn flow(&self) -> FlowId {
+        let name = match self {
+            Self::Certified(user) => return user.identity().flow(),
+            Self::Bearer(token) => token,
+            Self::Anonymous => ANONYMOUS,
+        };
+        let namespace = self.claimed_namespace();
+        let claimed = Identity {
+            name,
+            groups: namespace.as_slice(),
+        };
+        claimed.flow().or_priority(Priority::UNVERIFIED)
+    }
+
     /// The namespace of the service account that a token says it is for. Nothing is verified.
-    pub fn claimed_namespace(&self) -> Option<String> {
+    fn claimed_namespace(&self) -> Option<String> {
         let Self::Bearer(token) = self else {
             return None;
         };
@@ -92,6 +109,13 @@ fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 }
 
 impl User {
+    pub fn identity(&self) -> Identity<'_> {
+        Identity {
+            name: &self.name,
+            groups: &self.groups,
+        }
+    }
+
     pub fn is_anonymous(&self) -> bool {
         self.name == ANONYMOUS
     }

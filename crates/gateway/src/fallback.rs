@@ -3,56 +3,58 @@
 use std::time::Duration;
 
 use http::request::Parts;
+use tidemark_net::{FlowId, Permit, Queue, QueueLimits};
 use tokio::time::{sleep, timeout};
 
 use crate::Memory;
 use crate::attributes::{Attributes, Verb, is_true, option};
 use crate::refusal::Refusal;
-use crate::turns::{Limits, Taker, Turn, Turns};
 
 /// How long an urgent read waits for the cache alone. A kubelet allows 1 s for a secret.
 pub const URGENT_PATIENCE: Duration = Duration::from_millis(500);
 /// For reads that cost kube-apiserver about as much as a review.
-const NARROW: Limits = Limits {
-    caller: 16,
-    same_groups: 32,
-    all: 256,
+const NARROW: QueueLimits = QueueLimits {
+    per_principal: 16,
+    per_kind: 32,
+    seats: 256,
+    ..QueueLimits::NONE
 };
 /// For the others. A storm of those is what the cache is there to keep from kube-apiserver.
-const WIDE: Limits = Limits {
-    caller: 4,
-    same_groups: 8,
-    all: 32,
+const WIDE: QueueLimits = QueueLimits {
+    per_principal: 4,
+    per_kind: 8,
+    seats: 32,
+    ..QueueLimits::NONE
 };
-/// The longest wait for a turn, at each of those limits.
+/// The longest wait for a turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(3);
 const REVISION_PATIENCE: Duration = Duration::from_secs(1);
 /// A watch looks this often whether memory could serve it. At random, so that a fleet is not in step.
 const RETURN_INTERVAL_MS: std::ops::Range<u64> = 2000..10_000;
 
 pub struct Fallback {
-    narrow: Turns,
-    wide: Turns,
+    narrow: Queue,
+    wide: Queue,
 }
 
 impl Default for Fallback {
     fn default() -> Self {
         Self {
-            narrow: Turns::new(NARROW),
-            wide: Turns::new(WIDE),
+            narrow: Queue::new(NARROW, TURN_PATIENCE..TURN_PATIENCE),
+            wide: Queue::new(WIDE, TURN_PATIENCE..TURN_PATIENCE),
         }
     }
 }
 
 impl Fallback {
     /// The right to pass one read on. Hold it until kube-apiserver has sent the objects.
-    pub async fn turn(&self, taker: Taker, read: &Attributes) -> Option<Turn> {
-        let turns = if read.is_wide() {
+    pub async fn turn(&self, flow: FlowId, read: &Attributes) -> Option<Permit> {
+        let queue = if read.is_wide() {
             &self.wide
         } else {
             &self.narrow
         };
-        turns.take(taker, TURN_PATIENCE).await
+        queue.admit(flow, 1, 0).await.ok()
     }
 }
 

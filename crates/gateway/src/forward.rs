@@ -12,9 +12,9 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use scopeguard::ScopeGuard;
+use tidemark_net::{FlowId, Queue, QueueLimits};
 use tidemark_net::{Peer, Upgrade};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::apiservers::{
@@ -24,7 +24,6 @@ use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
 use crate::passed_watch::{Guard, PassedWatch, Resume, state_check};
 use crate::refusal::Refusal;
-use crate::turns::{Limits, Taker, Turns};
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
 /// These describe one connection, and not the message.
@@ -70,27 +69,27 @@ pub struct Errand<'a> {
 
 /// Slows down a caller who keeps cancelling its requests. Each of those costs a part of a
 /// connection, and dialling new ones would hold up the other callers.
-pub struct Cancellations(Turns);
+pub struct Cancellations(Queue);
 
 impl Default for Cancellations {
     fn default() -> Self {
-        Self(Turns::new(Limits {
-            caller: CANCELLATIONS_PER_PAUSE,
-            same_groups: Semaphore::MAX_PERMITS,
-            all: Semaphore::MAX_PERMITS,
-        }))
+        let limits = QueueLimits {
+            per_principal: CANCELLATIONS_PER_PAUSE,
+            ..QueueLimits::NONE
+        };
+        Self(Queue::new(limits, MAX_PACING..MAX_PACING))
     }
 }
 
 impl Cancellations {
     /// Runs `sending` once the caller's earlier cancellations are paid for.
-    pub async fn pace<T>(&self, taker: Taker, sending: impl Future<Output = T>) -> T {
-        drop(self.0.take(taker, MAX_PACING).await);
-        let on_cancellation = scopeguard::guard(self.0.clone(), |turns| {
+    pub async fn pace<T>(&self, flow: FlowId, sending: impl Future<Output = T>) -> T {
+        drop(self.0.admit(flow, 1, 0).await);
+        let on_cancellation = scopeguard::guard(self.0.clone(), |queue| {
             // There is none while the process ends.
             if let Ok(runtime) = Handle::try_current() {
                 runtime.spawn(async move {
-                    let _turn = turns.take(taker, MAX_PACING).await;
+                    let _seat = queue.admit(flow, 1, 0).await;
                     sleep(CANCELLATION_PAUSE).await;
                 });
             }

@@ -29,7 +29,6 @@ mod rights;
 mod rounds;
 mod route;
 mod showing;
-mod turns;
 mod visit;
 mod watch_timeout;
 

@@ -7,7 +7,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use http::Response;
 use http::request::Parts;
-use tidemark_net::Peer;
+use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
 use crate::apiservers::JSON;
@@ -99,7 +99,7 @@ pub trait Memory: Send + Sync + 'static {
     async fn read(
         &self,
         peer: &Peer,
-        user: &str,
+        user: Identity<'_>,
         kind: &KindName,
         request: &Parts,
     ) -> Response<Body>;

@@ -2,10 +2,10 @@
 //!
 //! A [`FairQueue`] shares one resource of a server among its clients. A [`Shedder`] compares a cache
 //! with its peers, and says how many clients it should have. journal/fair-queue.md and
-//! journal/shedder.md give the reasons. The servers do not use them yet.
+//! journal/shedder.md give the reasons.
 
 mod fair;
 mod shed;
 
-pub use fair::{FairQueue, FlowId, Limits, Priority, Request, RetryAfter, Ticket};
+pub use fair::{FairQueue, FlowId, Limits, Priority, Request, RetryAfter, Running, Ticket};
 pub use shed::{Advice, Cause, Pressure, Report, Shedder};

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use proptest::prelude::*;
-use tidemark_load::{FairQueue, FlowId, Limits, Priority, Request, RetryAfter, Ticket};
+use tidemark_load::{FairQueue, FlowId, Limits, Priority, Request, RetryAfter, Running, Ticket};
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(10);
 const CORES: Limits = Limits {
     seats: 4,
-    spare_seats: 0,
     waiting: 100_000,
+    standing_wait: TIMEOUT,
+    ..Limits::NONE
 };
 
 fn flow(weight: u32, kind: u64, principal: u64) -> FlowId {
@@ -24,14 +25,6 @@ fn flow(weight: u32, kind: u64, principal: u64) -> FlowId {
         priority,
         kind,
         principal,
-    }
-}
-
-fn request(estimate: Duration) -> Request {
-    Request {
-        seats: 1.try_into().unwrap(),
-        estimated_cost: estimate.as_micros() as u64,
-        timeout: TIMEOUT,
     }
 }
 
@@ -86,9 +79,11 @@ struct Outcome {
 fn play(limits: Limits, groups: &[Group], seconds: u32) -> (Vec<Outcome>, usize) {
     let (origin, mut queue) = (Instant::now(), FairQueue::new(limits));
     let mut outcomes = vec![Outcome::default(); groups.len()];
-    // Each caller's next step. One with a ticket finishes then, and one without asks.
+    // Each caller's next step. One that is running finishes then, and any other asks.
     let mut agenda = BTreeMap::new();
-    let mut tickets = BTreeMap::<(usize, u64), (Ticket, Duration)>::new();
+    let mut running = BTreeMap::<(usize, u64), Running>::new();
+    // By when they time out.
+    let mut waiting = BTreeMap::<(Duration, (usize, u64)), (Ticket, FlowId)>::new();
     let (mut order, mut most_flows) = (0.., 0);
     for (number, group) in groups.iter().enumerate() {
         for caller in 0..group.callers {
@@ -98,15 +93,14 @@ fn play(limits: Limits, groups: &[Group], seconds: u32) -> (Vec<Outcome>, usize)
     let mut now = Duration::ZERO;
     while now < seconds * SECOND {
         let next_step = agenda.keys().next().map(|(at, _)| *at);
-        let deadline = queue.next_deadline().map(|at| at - origin);
+        let deadline = waiting.keys().next().map(|(at, _)| *at);
         now = next_step.into_iter().chain(deadline).min().unwrap();
         let mut again = Vec::new();
         if next_step == Some(now) {
             let ((_, serial), who @ (number, caller)) = agenda.pop_first().unwrap();
             let group = groups[number];
-            if let Some((ticket, _)) = tickets.remove(&who) {
-                queue.set_cost(&ticket, group.takes.as_micros() as u64);
-                queue.leave(ticket);
+            if let Some(running) = running.remove(&who) {
+                queue.finish(running, group.takes.as_micros() as u64);
                 outcomes[number].served += group.takes;
                 again.push((group.pause, who));
             } else {
@@ -116,8 +110,16 @@ fn play(limits: Limits, groups: &[Group], seconds: u32) -> (Vec<Outcome>, usize)
                     Identity::OfEachCaller => caller,
                     Identity::NewForEachRequest => serial,
                 };
-                match queue.arrive(flow, request(group.estimate), who, origin + now) {
-                    Ok(ticket) => _ = tickets.insert(who, (ticket, now)),
+                let request = Request {
+                    flow,
+                    seats: 1,
+                    cost: group.estimate.as_micros() as u64,
+                };
+                match queue.check_room(&flow, origin + now) {
+                    Ok(()) => {
+                        let ticket = queue.arrive(request, (who, now), origin + now);
+                        waiting.insert((now + TIMEOUT, who), (ticket, flow));
+                    }
                     Err(RetryAfter(pause)) => {
                         outcomes[number].refused_at_once.push(pause);
                         again.push((pause, who));
@@ -128,16 +130,18 @@ fn play(limits: Limits, groups: &[Group], seconds: u32) -> (Vec<Outcome>, usize)
                 most_flows = most_flows.max(queue.remembered_flows());
             }
         }
-        while let Some((who, verdict)) = queue.decide(origin + now) {
+        while let Some(((who, arrived), started)) = queue.start_next(origin + now, |_| true) {
             let outcome = &mut outcomes[who.0];
-            outcome.longest_wait = outcome.longest_wait.max(now - tickets[&who].1);
-            if let Err(RetryAfter(pause)) = verdict {
-                queue.leave(tickets.remove(&who).unwrap().0);
-                outcome.timed_out += 1;
-                again.push((pause, who));
-            } else {
-                again.push((groups[who.0].takes, who));
-            }
+            outcome.longest_wait = outcome.longest_wait.max(now - arrived);
+            waiting.remove(&(arrived + TIMEOUT, who));
+            running.insert(who, started);
+            again.push((groups[who.0].takes, who));
+        }
+        while let Some(first) = waiting.first_entry().filter(|it| it.key().0 <= now) {
+            let ((_, who), (ticket, flow)) = first.remove_entry();
+            again.push((queue.retry_after(&flow).0, who));
+            queue.withdraw(ticket);
+            outcomes[who.0].timed_out += 1;
         }
         for (after, who) in again {
             agenda.insert((now + after, order.next().unwrap()), who);
@@ -288,66 +292,100 @@ fn a_lasting_flood_is_refused_at_once_and_comes_back_spread_out() {
     }
 }
 
+#[test]
+fn thousands_of_kinds_leave_seats_for_another_priority() {
+    let mut queue = FairQueue::<()>::new(Limits::held_for_long(512));
+    let mut start = |flow| {
+        queue.try_start(Request {
+            flow,
+            seats: 1,
+            cost: 1,
+        })
+    };
+    let held = (0..8000).filter_map(|kind| start(flow(1, kind, 0))).count();
+    assert!((512..576).contains(&held), "{held}");
+    assert!((0..8).all(|_| start(flow(2, 0, 0)).is_some()));
+}
+
+#[test]
+fn a_level_that_was_held_back_does_not_make_up_for_it() {
+    let (mut queue, now) = (FairQueue::new(CORES), Instant::now());
+    let request = |level: u16| Request {
+        flow: flow(level.into(), 0, 0),
+        seats: 1,
+        cost: 1000,
+    };
+    [1, 3]
+        .into_iter()
+        .for_each(|level| _ = queue.arrive(request(level), level, now));
+    let mut turns_of_the_lighter = |is_alone: bool| {
+        let turns = (0..1000).filter(|_| {
+            let (level, running) = queue
+                .start_next(now, |level| level == 1 || !is_alone)
+                .unwrap();
+            queue.arrive(request(level), level, now);
+            queue.finish(running, 1000);
+            level == 1
+        });
+        turns.count()
+    };
+    assert_eq!(turns_of_the_lighter(true), 1000);
+    assert!(turns_of_the_lighter(false).abs_diff(250) <= 2);
+}
+
 #[derive(Clone, Debug)]
 enum Step {
-    Arrive(FlowId, usize, u64),
-    SetCost(prop::sample::Index, u64),
-    Leave(prop::sample::Index),
-    Wait(u32),
+    Arrive(Request),
+    Withdraw(prop::sample::Index),
+    Shrink(prop::sample::Index),
+    Finish(prop::sample::Index, u64),
 }
 
 fn step() -> impl Strategy<Value = Step> {
     let flows = (1..3u32, 0..3u64, 0..4u64).prop_map(|(a, b, c)| flow(a, b, c));
-    let cost = || prop_oneof![0..1000u64, Just(u64::MAX)];
+    let (cost, index) = (
+        || prop_oneof![0..1000u64, Just(u64::MAX)],
+        any::<prop::sample::Index>,
+    );
     prop_oneof![
-        3 => (flows, 1..4usize, cost()).prop_map(|(a, b, c)| Step::Arrive(a, b, c)),
-        1 => (any::<prop::sample::Index>(), cost()).prop_map(|(a, b)| Step::SetCost(a, b)),
-        2 => any::<prop::sample::Index>().prop_map(Step::Leave),
-        1 => (0..6000u32).prop_map(Step::Wait),
+        4 => (flows, 0..4usize, cost()).prop_map(|(flow, seats, cost)| Step::Arrive(Request { flow, seats, cost })),
+        1 => index().prop_map(Step::Withdraw),
+        1 => index().prop_map(Step::Shrink),
+        2 => (index(), cost()).prop_map(|(a, b)| Step::Finish(a, b)),
     ]
 }
 
 proptest! {
     #[test]
     fn limits_hold_no_seat_idles_and_nothing_is_left_behind(steps in prop::collection::vec(step(), 0..300)) {
-        let limits = Limits { seats: 5, spare_seats: 4, waiting: 20 };
-        let (mut queue, mut now) = (FairQueue::new(limits), Instant::now());
-        let (mut tickets, mut running) = (Vec::new(), BTreeMap::new());
-        let mut waiting = BTreeMap::new();
+        let limits = Limits { seats: 5, spare_seats: 4, waiting: 20, ..Limits::NONE };
+        let (mut queue, now) = (FairQueue::new(limits), Instant::now());
+        let (mut waiting, mut running) = (Vec::new(), Vec::new());
         for (number, step) in steps.into_iter().enumerate() {
             match step {
-                Step::Arrive(flow, seats, estimated_cost) => {
-                    let request = Request { seats: seats.try_into().unwrap(), estimated_cost, timeout: TIMEOUT };
-                    if let Ok(ticket) = queue.arrive(flow, request, number, now) {
-                        tickets.push((number, ticket));
-                        waiting.insert(number, (seats, now + TIMEOUT));
-                    }
-                }
-                Step::Wait(milliseconds) => now += milliseconds * MS,
-                _ if tickets.is_empty() => {}
-                Step::SetCost(which, cost) => queue.set_cost(&which.get(&tickets).1, cost),
-                Step::Leave(which) => {
-                    let (number, ticket) = tickets.swap_remove(which.index(tickets.len()));
-                    queue.leave(ticket);
-                    running.remove(&number);
-                    waiting.remove(&number);
-                }
+                Step::Arrive(request) => match queue.try_start(request) {
+                    Some(started) => running.push(started),
+                    None if queue.check_room(&request.flow, now).is_err() => {}
+                    None => waiting.push((number, queue.arrive(request, number, now))),
+                },
+                Step::Withdraw(_) if waiting.is_empty() => {}
+                Step::Withdraw(which) => queue.withdraw(waiting.remove(which.index(waiting.len())).1),
+                _ if running.is_empty() => {}
+                Step::Shrink(which) => queue.resize(which.get_mut(&mut running), 1),
+                Step::Finish(which, cost) => queue.finish(running.remove(which.index(running.len())), cost),
             }
-            while let Some((number, verdict)) = queue.decide(now) {
-                let (seats, deadline) = waiting.remove(&number).expect("it gets one verdict");
-                prop_assert!(verdict.is_ok() || deadline <= now);
-                running.extend(verdict.ok().map(|()| (number, seats)));
+            while let Some((number, started)) = queue.start_next(now, |_| true) {
+                waiting.remove(waiting.iter().position(|it| it.0 == number).expect("it starts once"));
+                running.push(started);
             }
-            let taken: usize = running.values().sum();
+            let taken: usize = running.iter().map(|it| it.request().seats).sum();
             // The last request of each sort may take two seats more than were left.
             prop_assert!(taken <= (5 + 2) + (4 + 2));
             prop_assert!(taken >= 5 || waiting.is_empty());
-            prop_assert!(waiting.len() <= 20);
-            let deadline = waiting.values().map(|(_, deadline)| *deadline).min();
-            prop_assert_eq!(queue.next_deadline(), deadline);
-            prop_assert!(deadline.is_none_or(|deadline| deadline > now));
+            prop_assert!(waiting.len() <= 20 && waiting.len() == queue.waiting());
         }
-        tickets.into_iter().for_each(|(_, ticket)| queue.leave(ticket));
+        waiting.into_iter().for_each(|(_, ticket)| queue.withdraw(ticket));
+        running.into_iter().for_each(|it| queue.finish(it, 0));
         prop_assert_eq!(queue.remembered_flows(), 0);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use x509_parser::prelude::{FromDer, X509Certificate};
 
-use crate::Chain;
+use crate::{Chain, Identity};
 
 pub(crate) const NODE_PREFIX: &str = "system:node:";
 /// What Kubernetes calls a client without credentials.
@@ -58,6 +58,8 @@ impl Role {
 pub struct Caller {
     /// `None` without TLS, where nobody can be told apart.
     name: Option<Arc<str>>,
+    /// All that its certificate lists, whether or not they grant a role.
+    groups: Option<Arc<[String]>>,
     /// One bit for each [`Role`]. A node has none.
     roles: u8,
     /// The client of a cache for which this call is made.
@@ -75,6 +77,7 @@ impl Caller {
         };
         Self {
             name: Some(name.into()),
+            groups: None,
             roles,
             client: None,
         }
@@ -84,6 +87,7 @@ impl Caller {
     pub fn anonymous() -> Self {
         Self {
             name: None,
+            groups: None,
             roles: Role::Admin.bit() | Role::Member.bit(),
             client: None,
         }
@@ -109,7 +113,11 @@ impl Caller {
             (subject.organizations.iter()).any(|group| group == role.group())
                 || (name == KUBE_APISERVER && matches!(role, Role::Writer | Role::Secrets))
         };
-        Ok(Self::new(&name, Role::ALL.into_iter().filter(granted)))
+        let caller = Self::new(&name, Role::ALL.into_iter().filter(granted));
+        Ok(Self {
+            groups: Some(subject.organizations.into()),
+            ..caller
+        })
     }
 
     /// Has this call count against the allowances of `client`. Only a caller with a cache's rights
@@ -126,6 +134,14 @@ impl Caller {
     /// The certificate's common name, or `system:anonymous`.
     pub fn name(&self) -> &str {
         self.name.as_deref().unwrap_or(ANONYMOUS)
+    }
+
+    /// Its name and groups.
+    pub fn identity(&self) -> Identity<'_> {
+        Identity {
+            name: self.name(),
+            groups: self.groups.as_deref().unwrap_or_default(),
+        }
     }
 
     /// Whether the port has no TLS, so that this name is shared by every caller.

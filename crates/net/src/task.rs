@@ -37,16 +37,16 @@ pub(crate) struct News {
     pub aborted: Vec<u32>,
     /// Those that are to be reset and counted if they have been stalled for so long.
     pub suspected: Vec<(u32, Duration, Counter)>,
-    /// The bits of the classes for which a turn has come.
-    pub granted: u8,
+    /// The bits of the turns that have come.
+    pub granted: u64,
 }
 
 /// What an answer wants to be polled again for.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Wishes {
     pub deadline: Option<Instant>,
-    /// The bits of the classes whose next turn it waits for.
-    pub classes: u8,
+    /// The bits of the turns that it waits for.
+    pub turns: u64,
     /// When its stream is to be reset. Unlike the others, this is asked for only once.
     pub cancel_at: Option<Instant>,
 }

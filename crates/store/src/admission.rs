@@ -1,6 +1,6 @@
 //! Decides whether a write may be proposed. A refusal here leaves no trace in the store.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -8,36 +8,37 @@ use tidemark_etcd::Error;
 use tidemark_history::Snapshot;
 use tidemark_kv::Cost;
 use tidemark_mvcc::{Published, State};
+use tidemark_net::{FlowId, Permit, Queue, QueueLimits};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// The memory for writes that wait for their outcome. It is enough to hold 15,000 writes a second
+/// What Raft is given at once. It works first come, first served, so every write waits for up to this
+/// much of the others'. About 600 writes of 5 KB fit, which is enough to keep batches full.
+const PROPOSED_BYTES: usize = 8 << 20;
+/// The memory for one client's writes, proposed or not. It is enough to hold 15,000 writes a second
 /// of 5 KB, all sent to one member, for the length of an election.
 const WAITING_BYTES: usize = 256 << 20;
-/// A write that takes this long shows that a queue has built up. If the queue kept growing, every
-/// write would time out although the store did all the work for it.
-const CONGESTED_AFTER: Duration = Duration::from_millis(500);
-/// What may wait while the store is congested. About 2,500 writes of 5 KB fit, which is enough to
-/// keep batches full.
-const WAITING_BYTES_IF_CONGESTED: usize = 32 << 20;
+/// If a client's queue kept growing, each of its writes would time out although the store did all
+/// the work for it. So while that queue stands, a write that would wait longer than this is refused.
+const STANDING_WAIT: Duration = Duration::from_secs(2);
+/// As long as a proposal waits for a leader.
+const PATIENCE: Duration = Duration::from_secs(5);
 /// What a waiting request holds besides its keys and values: its task, stream and buffers.
 const BYTES_PER_WAITING_REQUEST: usize = 8 << 10;
-/// What a visit to a key counts for while its transaction waits. Each transaction is limited, but
-/// they are decided one after another, and only about eight of the costliest may wait together.
+/// What a visit to a key counts for. Transactions are decided one after another, so one that visits
+/// half a million keys leaves only spare seats.
 const BYTES_PER_VISIT: usize = 16;
 /// What a key or a lease counts for besides its contents; close to what `Record::bytes` adds.
-pub(crate) const BYTES_PER_ITEM: usize = 144;
+const BYTES_PER_ITEM: usize = 144;
 
 pub(crate) struct Admission {
     pub quota_bytes: usize,
     published: Published,
-    waiting: Semaphore,
+    /// A seat is a byte.
+    proposals: Queue,
     /// The growth of the writes that are admitted and not yet answered.
     promised_bytes: AtomicUsize,
-    /// Whether the latest write to succeed was slow. No write succeeds during an election, so an
-    /// election alone does not make the store refuse writes.
-    congested: AtomicBool,
+
     pub refused_for_space: Counter,
     pub refused_for_load: Counter,
 }
@@ -52,77 +53,97 @@ struct Demand {
     growth_bytes: usize,
 }
 
+/// What a write asks of the store.
+#[derive(Clone, Copy)]
+pub(crate) struct Size {
+    carried_bytes: usize,
+    growth_bytes: usize,
+}
+
+impl Size {
+    pub const OF_LEASE: Self = Self {
+        carried_bytes: 0,
+        growth_bytes: BYTES_PER_ITEM,
+    };
+
+    fn seats(self) -> usize {
+        BYTES_PER_WAITING_REQUEST + self.carried_bytes
+    }
+}
+
 impl Admission {
     pub fn new(published: Published, quota_bytes: usize) -> Self {
+        let limits = QueueLimits {
+            // One client gets a third.
+            waiting: 3 * (WAITING_BYTES - PROPOSED_BYTES),
+            standing_wait: STANDING_WAIT,
+            ..QueueLimits::held_for_long(PROPOSED_BYTES)
+        };
         Self {
             quota_bytes,
             published,
             promised_bytes: AtomicUsize::new(0),
-            waiting: Semaphore::new(WAITING_BYTES),
-            congested: AtomicBool::new(false),
+            proposals: Queue::new(limits, PATIENCE..PATIENCE),
             refused_for_space: Counter::default(),
             refused_for_load: Counter::default(),
         }
     }
 
-    pub fn admit_txn(&self, request: &TxnRequest) -> Result<Admitted<'_>, Error> {
+    pub fn measure(&self, request: &TxnRequest) -> Result<Size, Error> {
         let state = self.published.state();
-        let head = &state.view.head;
         let mut demand = Demand {
             exact: live_bytes(&state) + 2 * WAITING_BYTES > self.quota_bytes,
             ..Demand::default()
         };
-        demand.add(head, request);
+        demand.add(&state.view.head, request);
         let visits = Cost::of_txn(&state.view, request)?.visits();
-        let work_bytes = (visits * BYTES_PER_VISIT).min(WAITING_BYTES_IF_CONGESTED);
-        self.admit(demand.carried_bytes + work_bytes, demand.growth_bytes)
+        Ok(Size {
+            carried_bytes: demand.carried_bytes + visits * BYTES_PER_VISIT,
+            growth_bytes: demand.growth_bytes,
+        })
+    }
+
+    /// The right to propose a write now, if `flow` need not wait for it.
+    pub fn try_take_seats(&self, flow: FlowId, size: Size) -> Option<Permit> {
+        self.proposals.try_admit(flow, size.seats())
+    }
+
+    pub async fn wait_for_seats(&self, flow: FlowId, size: Size) -> Result<Permit, Error> {
+        self.proposals
+            .admit(flow, size.seats(), 0)
+            .await
+            .map_err(|_| {
+                self.refused_for_load.inc();
+                Error::TooManyRequests
+            })
     }
 
     /// Writes that add nothing pass even a full store, so deletes and heartbeats go on. A member
     /// does not know what waits on the others, so together they can pass the quota by that much.
-    pub fn admit(&self, carried_bytes: usize, growth_bytes: usize) -> Result<Admitted<'_>, Error> {
-        let bytes = (BYTES_PER_WAITING_REQUEST + carried_bytes) as u32;
-        let shedding = self.congested.load(Ordering::Relaxed)
-            && WAITING_BYTES - self.waiting.available_permits() > WAITING_BYTES_IF_CONGESTED;
-        let Some(room) = self
-            .waiting
-            .try_acquire_many(bytes)
-            .ok()
-            .filter(|_| !shedding)
-        else {
-            self.refused_for_load.inc();
-            return Err(Error::TooManyRequests);
-        };
+    pub fn reserve(&self, Size { growth_bytes, .. }: Size) -> Result<Reserved<'_>, Error> {
         // Counted before the state is read, so that a write that just ended is in one or the other.
         let promised = self
             .promised_bytes
             .fetch_add(growth_bytes, Ordering::SeqCst)
             + growth_bytes;
-        let admitted = Admitted {
-            _room: room,
+        let reserved = Reserved {
             growth_bytes,
             promised_bytes: &self.promised_bytes,
         };
         if growth_bytes > 0 && live_bytes(&self.published.state()) + promised > self.quota_bytes {
             return Err(Error::NoSpace);
         }
-        Ok(admitted)
-    }
-
-    pub fn note_success(&self, took: Duration) {
-        self.congested
-            .store(took > CONGESTED_AFTER, Ordering::Relaxed);
+        Ok(reserved)
     }
 }
 
-/// Held until a write is answered.
-pub(crate) struct Admitted<'a> {
-    _room: SemaphorePermit<'a>,
+/// Room within the quota, which is held until a write is answered.
+pub(crate) struct Reserved<'a> {
     growth_bytes: usize,
     promised_bytes: &'a AtomicUsize,
 }
 
-impl Drop for Admitted<'_> {
+impl Drop for Reserved<'_> {
     fn drop(&mut self) {
         self.promised_bytes
             .fetch_sub(self.growth_bytes, Ordering::SeqCst);

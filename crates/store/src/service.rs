@@ -19,7 +19,7 @@ use tidemark_kv::query::header;
 use tidemark_kv::secrets::SECRETS_PREFIX;
 use tidemark_kv::{Timelines, TxnOutcome};
 use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
-use tidemark_net::parse_url;
+use tidemark_net::{FlowId, Permit, Priority, parse_url};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::tidemark::v1::departure_client::DepartureClient;
@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::{Request, Response, Status};
 
-use crate::admission::{Admission, Admitted, BYTES_PER_ITEM, live_bytes};
+use crate::admission::{Admission, Reserved, Size, live_bytes};
 use crate::expiry::Countdowns;
 use crate::member::Member;
 use crate::replica::Reply;
@@ -177,12 +177,16 @@ impl Store for Requests {
         self.member.status.borrow().history
     }
 
-    async fn txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
-        self.transact(Patience::Usual, request).await
+    async fn txn(&self, flow: FlowId, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
+        self.transact(flow, Patience::Usual, request).await
     }
 
-    async fn patient_txn(&self, request: pb::TxnRequest) -> Result<TxnOutcome, Status> {
-        self.transact(Patience::Long, request).await
+    async fn patient_txn(
+        &self,
+        flow: FlowId,
+        request: pb::TxnRequest,
+    ) -> Result<TxnOutcome, Status> {
+        self.transact(flow, Patience::Long, request).await
     }
 
     fn delay_stop(&self) -> StopDelay {
@@ -206,9 +210,12 @@ impl Store for Requests {
 
     async fn lease_grant(
         &self,
+        flow: FlowId,
         mut request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status> {
-        let _waiting = self.admit(|it| it.admit(0, BYTES_PER_ITEM)).await?;
+        let _waiting = self
+            .admit(flow.or_priority(Priority::URGENT), || Ok(Size::OF_LEASE))
+            .await?;
         if request.id == 0 {
             request.id = self.lease_ids.lock().random_range(1..=i64::MAX);
         }
@@ -511,33 +518,52 @@ impl Requests {
 
     /// This member may lag behind a delete that was confirmed, so it catches up before it refuses a
     /// write for what the store holds.
-    async fn admit<'a>(
-        &'a self,
-        attempt: impl Fn(&'a Admission) -> Result<Admitted<'a>, Error>,
-    ) -> Result<Admitted<'a>, Status> {
-        match attempt(&self.admission) {
-            Err(Error::NoSpace | Error::RequestTooLarge) => Box::pin(self.member.barrier()).await?,
-            outcome => return Ok(outcome?),
+    async fn admit(
+        &self,
+        flow: FlowId,
+        measure: impl Fn() -> Result<Size, Error>,
+    ) -> Result<(Permit, Reserved<'_>), Status> {
+        let (admission, mut seats, mut has_caught_up) = (&self.admission, None, false);
+        loop {
+            match measure().and_then(|size| Ok((size, admission.reserve(size)?))) {
+                Ok((size, reserved)) => {
+                    if let Some(seats) = seats
+                        .take()
+                        .or_else(|| admission.try_take_seats(flow, size))
+                    {
+                        return Ok((seats, reserved));
+                    }
+                    // It is measured again afterwards, against what the store holds then.
+                    drop(reserved);
+                    seats = Some(Box::pin(admission.wait_for_seats(flow, size)).await?);
+                }
+                Err(Error::NoSpace | Error::RequestTooLarge) if !has_caught_up => {
+                    Box::pin(self.member.barrier()).await?;
+                    has_caught_up = true;
+                }
+                Err(refusal) => {
+                    admission
+                        .refused_for_space
+                        .inc_by(matches!(refusal, Error::NoSpace).into());
+                    return Err(refusal.into());
+                }
+            }
         }
-        let outcome = attempt(&self.admission);
-        if matches!(outcome, Err(Error::NoSpace)) {
-            self.admission.refused_for_space.inc();
-        }
-        Ok(outcome?)
     }
 
     async fn transact(
         &self,
+        flow: FlowId,
         patience: Patience,
         request: pb::TxnRequest,
     ) -> Result<TxnOutcome, Status> {
         let started = Instant::now();
         let _under_way = self.proposals.token();
-        let _waiting = self.admit(|it| it.admit_txn(&request)).await?;
+        let _waiting = self
+            .admit(flow, || self.admission.measure(&request))
+            .await?;
         let outcome = (self.member.gate.propose(&self.member, patience, request)).await?;
-        let took = started.elapsed();
-        self.admission.note_success(took);
-        self.write_seconds.observe(took.as_secs_f64());
+        self.write_seconds.observe(started.elapsed().as_secs_f64());
         Ok(outcome)
     }
 

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, join_all};
 use rand::RngExt;
 use tidemark_consensus::{Config, Disk, File, MemoryDisk};
 use tidemark_etcd::Error;
-use tidemark_net::{Caller, Dialer, Peer};
+use tidemark_net::{Caller, Dialer, Peer, Role};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
@@ -41,6 +41,7 @@ struct Member {
     maintenance: MaintenanceClient<Router>,
     kv: KvClient<Router>,
     lease: LeaseClient<Router>,
+    others_kv: KvClient<Router>,
     _running: AbortOnDropHandle<()>,
 }
 
@@ -58,11 +59,14 @@ impl Member {
             nobody,
             CancellationToken::new(),
         );
+        let other = Extension(Peer::detached(Caller::new("other", [Role::Writer])));
+        let others_kv = KvClient::new(routes.clone().layer(other));
         let routes = routes.layer(Extension(Peer::detached(Caller::anonymous())));
         let member = Self {
             maintenance: MaintenanceClient::new(routes.clone()),
             lease: LeaseClient::new(routes.clone()),
             kv: KvClient::new(routes),
+            others_kv,
             _running: AbortOnDropHandle::new(tokio::spawn(async { run.await.unwrap() })),
         };
         for _ in 0..1000 {
@@ -164,8 +168,9 @@ async fn writes_beyond_what_may_wait_are_refused_and_leave_no_trace() {
     let disk = MemoryDisk::default();
     let member = Member::start(&disk, 1).await;
     disk.set_sync_delay(Duration::from_millis(5));
-    let value = Bytes::from(vec![0; 1 << 20]);
-    let outcomes = join_all((0..300).map(|_| member.put(value.clone()))).await;
+    // Larger ones would be left unread until there is memory for them.
+    let value = Bytes::from(vec![0; 60 << 10]);
+    let outcomes = join_all((0..4000).map(|_| member.put(value.clone()))).await;
 
     let (acknowledged, refused): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
     assert!(!acknowledged.is_empty() && !refused.is_empty());
@@ -197,8 +202,48 @@ async fn a_standing_queue_is_kept_short_and_a_single_stall_sheds_nothing() {
         disk.set_sync_delay(Duration::from_millis(1));
     });
     assert_eq!(refused, 0);
-    assert!(burst().await > 50);
+
+    // A hundred puts a second, of which the disk takes at most forty.
+    disk.set_sync_delay(Duration::from_millis(200));
+    let value = Bytes::from(vec![0; 1 << 20]);
+    let waits = join_all((0..1000).map(async |nth| {
+        sleep(Duration::from_millis(10 * nth)).await;
+        let sent = tokio::time::Instant::now();
+        (member.put(value.clone()).await, sent.elapsed())
+    }));
+    let late = waits.await.split_off(800);
+    assert!((101..190).contains(&late.iter().filter(|it| it.0.is_err()).count()));
+    for (outcome, took) in late {
+        match outcome {
+            Ok(_) => assert!(took < Duration::from_secs(4), "{took:?}"),
+            Err(status) => assert!(Error::TooManyRequests.is(&status) && took.is_zero()),
+        }
+    }
+    disk.set_sync_delay(Duration::from_millis(1));
     assert_eq!(burst().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_runaway_writer_neither_shuts_out_another_nor_keeps_it_waiting() {
+    const SYNC: Duration = Duration::from_millis(100);
+    let disk = MemoryDisk::default();
+    let member = Member::start(&disk, 1).await;
+    disk.set_sync_delay(SYNC);
+    let value = Bytes::from(vec![0; 1 << 20]);
+    let runaway = join_all((0..400).map(|_| member.put(value.clone())));
+    let other = async {
+        for _ in 0..5 {
+            sleep(SYNC / 10).await;
+            let put = PutRequest {
+                key: "/other".into(),
+                value: value.clone(),
+                ..Default::default()
+            };
+            let outcome = tokio::time::timeout(4 * SYNC, member.others_kv.clone().put(put)).await;
+            outcome.unwrap().unwrap();
+        }
+    };
+    assert!(tokio::join!(runaway, other).0.iter().any(Result::is_err));
 }
 
 /// Every member decides the compares on the one thread that applies writes, and again at a restart.

@@ -106,7 +106,10 @@ impl Context {
         };
         match self.authority.as_ref().filter(|_| class.own_certificate) {
             None => Ok(dialer.clone()),
-            Some(Ok(authority)) => dialer.for_node(authority, &node_name(agent)),
+            Some(Ok(authority)) => dialer.for_node(
+                authority,
+                &format!("{}{}", class.name_prefix, node_name(agent)),
+            ),
             Some(Err(error)) => Err(anyhow!("own_certificate needs the authority: {error:#}")),
         }
     }

@@ -50,6 +50,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "nodes-rollout",
     "nodes-varied",
     "nodes-slow",
+    "nodes-flooded",
     "real-nodes",
     "real-nodes-timed",
     "ultra",

@@ -191,6 +191,8 @@ pub struct Class {
     pub dialer: Dialing,
     /// Each client shows a certificate of its own, and not the one in the cluster file.
     pub own_certificate: bool,
+    /// What the name in that certificate starts with. Up to a colon, it makes them a kind of caller.
+    pub name_prefix: String,
     pub gzip: bool,
     /// Inflates and parses only once the blocks of a watch that many readers are sent alike.
     // In a relist of whole nodes, the readers took 25 to 28 core-seconds with it and 40 to 41 without.

@@ -17,8 +17,8 @@ use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Req
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
 use tidemark_mirror::{Need, Settings, View};
-use tidemark_net::Peer;
 use tidemark_net::threads::run_apart;
+use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
 use super::defaults::HeldDefaults;
@@ -132,7 +132,7 @@ impl Memory for GatewayMemory {
     async fn read(
         &self,
         peer: &Peer,
-        user: &str,
+        user: Identity<'_>,
         kind: &KindName,
         request: &Parts,
     ) -> Response<Body> {

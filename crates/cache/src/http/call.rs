@@ -11,7 +11,7 @@ use tidemark_kube::{Decoded, Defect, Read, Status};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::source::Source;
 use tidemark_mirror::{Definitions, Record};
-use tidemark_net::State;
+use tidemark_net::{Permit, State};
 use tokio::time::Instant;
 
 use super::HttpApi;
@@ -46,6 +46,12 @@ impl Call {
     pub fn retry_later(&self, why: impl ToString) -> Status {
         let wait = self.api.jitter(RETRY_AFTER);
         Status::too_many_requests(why.to_string(), wait.as_secs() as u32)
+    }
+
+    /// The seat that a watch holds while it is open.
+    pub fn admit_watch(&self) -> Result<Permit, Status> {
+        let why = "too many watches are open; the limit is set by --max-watches";
+        (self.api.transfers.admit_watch(&self.transfer)).ok_or_else(|| self.retry_later(why))
     }
 
     /// The error of an answer that would have to hold `record`. It names the key unless the value may

@@ -132,7 +132,10 @@ impl<S: Stream<Item = Piece> + Unpin> http_body::Body for Streamed<S> {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         self.transfer.note_demand();
         while self.unsent.is_empty() {
-            match ready!(self.chunks.poll_next_unpin(cx)) {
+            let Self {
+                transfer, chunks, ..
+            } = &mut *self;
+            match ready!(transfer.poll_work(|| chunks.poll_next_unpin(cx))) {
                 Some(chunk) => self.unsent = chunk,
                 None => return Poll::Ready(None),
             }

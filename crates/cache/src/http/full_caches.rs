@@ -23,7 +23,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::{Caller, Class, Dialer, Peer, State};
+use tidemark_net::{Caller, Class, Dialer, FlowId, Peer, Permit, State, write_flow};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -33,7 +33,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
-use super::transfers::{Client, OpenTransfer};
+use super::transfers::OpenTransfer;
 use super::{Call, HttpApi, relay};
 use crate::timing::{MIN_SILENT_LIFETIME, RETRY_AFTER};
 
@@ -321,8 +321,10 @@ impl<'a> WideRead<'a> {
                     .map(|agent| (USER_AGENT, agent.clone())),
             );
         }
+        let flow = self.call.transfer.meter.flow;
+        write_flow(headers, flow);
         let name = match self.peer.caller.is_anonymous() {
-            true => self.call.transfer.client.to_string(),
+            true => flow.principal.to_string(),
             false => self.peer.caller.name().to_owned(),
         };
         let name = STANDARD.encode(name).try_into().expect("it is base64");
@@ -372,11 +374,15 @@ impl PassedOn {
         })
     }
 
-    /// Whose share the read counts against. Only a cache's certificate may name somebody else's.
-    pub fn client(&self, edge: &Peer) -> Client {
-        match edge.caller.may_read_secrets() && !edge.caller.is_anonymous() {
-            true => Client::named(self.caller.name()),
-            false => Client::of(edge, self.caller.name()),
+    /// The flow of a read from an edge of 0.5.0, which names only its client. Only a caller with a
+    /// cache's rights may do that, and the kind stays its own.
+    pub fn flow(&self, edge: &Peer) -> FlowId {
+        match edge.caller.may_read_secrets() {
+            true => FlowId {
+                principal: self.caller.identity().flow().principal,
+                ..edge.flow()
+            },
+            false => edge.flow(),
         }
     }
 
@@ -455,10 +461,7 @@ impl HttpApi {
         }
         let retry_later =
             |why| Status::too_many_requests(why, self.jitter(RETRY_AFTER).as_secs() as u32);
-        if read.is_watch && !self.transfers.has_room_for_watch(read.call.transfer.client) {
-            let why = "too many watches are open; the limit is set by --max-watches";
-            return Err(retry_later(why.into()));
-        }
+        let seat = read.is_watch.then(|| read.call.admit_watch()).transpose()?;
         let (arrived, under_way) = (Instant::now(), read.ended.clone().drop_guard());
         let answer = loop {
             match self
@@ -485,7 +488,7 @@ impl HttpApi {
             }
         };
         self.metrics.passed_on.inc();
-        Ok(self.pass_back(answer, &read, arrived, under_way))
+        Ok(self.pass_back(answer, &read, seat, arrived, under_way))
     }
 
     /// The answer ends cleanly only if the full cache's did, since only that knows whether the
@@ -495,6 +498,7 @@ impl HttpApi {
         self: &Arc<Self>,
         (response, channel): Answer,
         read: &WideRead<'_>,
+        watch_seat: Option<Permit>,
         arrived: Instant,
         under_way: DropGuard,
     ) -> Response<Body> {
@@ -534,10 +538,7 @@ impl HttpApi {
         };
         transfer.set_class(Class::Bulk);
         let mut response = Response::new(encoding::body(
-            match read.is_watch {
-                true => OpenTransfer::of_relayed_watch(self, transfer),
-                false => OpenTransfer::new(self, transfer),
-            },
+            OpenTransfer::new(self, transfer).holding(watch_seat),
             false,
             Box::pin(chunks),
         ));

@@ -158,7 +158,7 @@ async fn in_turn(
     if renderer.marks_empty_list() && objects.selection.clone().take_one().await.is_none() {
         return at_once(call, meta, &[]);
     }
-    meta.item_bytes = prepare::all(&objects.selection, &mut renderer).await?;
+    meta.item_bytes = prepare::all(call, &objects.selection, &mut renderer).await?;
     let content_type = renderer.format().encoding.content_type();
     let mut head = Vec::new();
     renderer.list_head(&mut head, &meta);

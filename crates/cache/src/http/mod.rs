@@ -5,6 +5,7 @@ mod call;
 mod definitions;
 mod encoding;
 pub(crate) mod error_event;
+mod flow;
 mod full_caches;
 mod list;
 mod objects;
@@ -22,8 +23,8 @@ mod watch;
 mod websocket;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -34,8 +35,9 @@ use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::source::Source;
 use tidemark_mirror::ticks::Ticks;
 use tidemark_mirror::{Mirror, Record};
-use tidemark_net::{CoarseClock, Scheduler};
+use tidemark_net::{CoarseClock, Policy, Queue, QueueLimits, Scheduler, threads};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::blocks::SharedBlocks;
@@ -43,7 +45,7 @@ use self::call::Call;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
 use self::store::Store;
-use self::transfers::Transfers;
+use self::transfers::{Transfer, Transfers};
 use crate::Settings;
 use crate::advance::Advancer;
 use crate::handoff::HandOff;
@@ -63,6 +65,10 @@ pub struct HttpApi {
     hand_off: Arc<HandOff>,
     transfers: Transfers,
     pub(crate) scheduler: Arc<Scheduler>,
+    /// The operator's say in each request, once it has been set.
+    pub policy: OnceLock<Arc<dyn Policy>>,
+    /// For work on other cores.
+    jobs: Queue,
     readers: Readers,
     blocks: SharedBlocks,
     pub(crate) advancer: Arc<Advancer>,
@@ -82,6 +88,11 @@ impl HttpApi {
         full_caches: FullCaches,
         seed: u64,
     ) -> Self {
+        // A core finds its next job ready when it ends one.
+        let jobs = QueueLimits {
+            seats: 2 * threads::cores(),
+            ..QueueLimits::NONE
+        };
         Self {
             transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
             settings,
@@ -90,6 +101,8 @@ impl HttpApi {
             store: mirror,
             hand_off,
             scheduler: Scheduler::new(Handle::current().metrics().num_workers()),
+            policy: OnceLock::new(),
+            jobs: Queue::new(jobs, Duration::ZERO..Duration::ZERO),
             readers: Readers::default(),
             blocks: SharedBlocks::default(),
             clock: CoarseClock::default(),
@@ -125,6 +138,25 @@ impl HttpApi {
         self.settings.mirror.window_limit(live) + (live / 2).max(MIN_SNAPSHOT_ALLOWANCE)
     }
 
+    /// Starts `work` in the turn of `transfer`'s flow, off the threads that deliver events. It runs
+    /// even if nobody waits for it.
+    fn on_other_cores<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        transfer: &Arc<Transfer>,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        // It joins the queue here, so that the seats bound what is ready to run in the pool.
+        let (seat, transfer) = (self.jobs.wait_for(transfer.meter.flow, 1), transfer.clone());
+        let task = threads::pool().spawn(async move {
+            let mut seat = seat.await;
+            let began = Instant::now();
+            let outcome = transfer.meter.timed(work);
+            seat.charge(began.elapsed().as_nanos() as usize);
+            outcome
+        });
+        async { task.await.expect("the work does not panic") }
+    }
+
     /// A random time in `range`, to keep a fleet from acting in step.
     fn jitter(&self, range: Range<Duration>) -> Duration {
         range.start + (range.end - range.start).mul_f64(self.random_share())
@@ -135,14 +167,6 @@ impl HttpApi {
         let bits = xxh3_64(&self.draws.fetch_add(1, Relaxed).to_le_bytes()) as u32;
         f64::from(bits) / (f64::from(u32::MAX) + 1.0)
     }
-}
-
-/// Starts `work` at once, off the threads that deliver events. It runs even if nobody waits for it.
-fn on_other_cores<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> impl Future<Output = T> {
-    let task = tidemark_net::threads::pool().spawn(async { work() });
-    async { task.await.expect("the work does not panic") }
 }
 
 fn response(content_type: &'static str, body: impl Into<Body>) -> Response<Body> {

@@ -1,13 +1,15 @@
 //! Streams the objects of a selection, as list items or as ADDED events.
 
+use std::convert::Infallible;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use futures::Stream;
+use futures::{FutureExt, Stream};
 use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{EventType, Renderer, Status, Stored, Verb};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
-use tidemark_net::{Class, Overloaded, Permit};
+use tidemark_net::{Class, Permit, RetryAfter};
+use tokio::time::Instant;
 
 use super::Call;
 use super::blocks::{self, Block};
@@ -53,29 +55,35 @@ pub struct Objects {
 }
 
 /// Waits until an answer of about `bytes` may begin, whose objects have about `object_bytes` each.
-async fn wait_for_place(
+async fn wait_for_seat(
     call: &Call,
     bytes: usize,
     object_bytes: usize,
     has_many_readers: bool,
 ) -> Result<Permit, Status> {
-    let (class, client) = (
-        Class::of_answer(bytes, has_many_readers),
-        call.transfer.client,
-    );
-    call.transfer.set_class(class);
-    let admitted = call
-        .api
-        .scheduler
-        .admit(class, client.hash, held_for(object_bytes));
-    let why = "the cache is sending too many answers of this size";
-    call.hold(async { admitted.await.map_err(|Overloaded| why) })
-        .await
+    let (transfer, scheduler) = (&call.transfer, &call.api.scheduler);
+    let (class, arrived) = (Class::of_answer(bytes, has_many_readers), Instant::now());
+    transfer.set_class(class);
+    let admitted =
+        scheduler
+            .memory(class)
+            .admit(transfer.meter.flow, seats_for(object_bytes), bytes);
+    let admitted = call.hold(admitted.map(Ok::<_, Infallible>)).await;
+    transfer.meter.waited(arrived.elapsed());
+    let permit = admitted?.map_err(|RetryAfter(pause)| {
+        let why = "the cache is sending too many answers of this size";
+        Status::too_many_requests(why, pause.as_secs() as u32)
+    })?;
+    if transfer.expect_work(scheduler, bytes) {
+        // The next poll is in a turn.
+        tokio::task::yield_now().await;
+    }
+    Ok(permit)
 }
 
 /// A stalled reader keeps one piece that is partly written, and the next.
-fn held_for(piece_bytes: usize) -> usize {
-    2 * piece_bytes
+fn seats_for(piece_bytes: usize) -> usize {
+    Class::seats_for(2 * piece_bytes)
 }
 
 /// The answer to a get of a large object. It goes through admission like a list, so that clients
@@ -85,7 +93,7 @@ pub async fn large_object(
     mut renderer: Renderer,
     record: &Record,
 ) -> Result<impl Stream<Item = Piece> + Send + use<>, Status> {
-    let permit = wait_for_place(call, record.value.len(), record.value.len(), false).await?;
+    let permit = wait_for_seat(call, record.value.len(), record.value.len(), false).await?;
     let mut out = Vec::with_capacity(record.value.len() + 128);
     let object = stored(record, record.mod_revision);
     renderer.object(&mut out, object, unix_time())?;
@@ -109,7 +117,7 @@ impl Objects {
                 let count = |key| api.readers.count(key, call.transfer.connection.id());
                 let are_many = selection.first_candidate().map_or(0, count) >= MANY_READERS;
                 api.transfers.hold_snapshot(&call.transfer);
-                let permit = wait_for_place(
+                let permit = wait_for_seat(
                     call,
                     bytes,
                     bytes / selection.candidates().clamp(1, limit),
@@ -155,59 +163,59 @@ impl Objects {
             (bytes * 9 / 8 + tail.len() + 256).min(chunk_bytes + CHUNK_CAPACITY - CHUNK_BYTES);
         let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), renderer.format());
         async_stream::stream! {
-            let mut out = head;
-            let mut hold = |bytes| {
-                if let Some(permit) = &mut permit {
-                    permit.hold(held_for(bytes));
-                }
-            };
-            if is_shared {
-                yield Piece::Own(std::mem::take(&mut out));
-                for await block in blocks::of(&api, selection, renderer, framing, is_gzipped) {
-                    hold(block.bytes.len());
-                    yield Piece::Shared(block);
-                }
-            } else {
-                // Compressing a chunk or computing its cells takes long enough to yield after each.
-                let is_slow = is_gzipped || format.is_table();
-                if let Some(first) = selection.take_one().await {
-                    framing.first().write(&mut out, &mut renderer, &first);
-                }
-                loop {
-                    out.reserve(capacity.saturating_sub(out.len()));
-                    if out.len() < chunk_bytes {
-                        selection.advance(SCAN_STEP, |record| {
-                            framing.write(&mut out, &mut renderer, record);
-                            out.len() < chunk_bytes
-                        });
-                    }
-                    let is_full = out.len() >= chunk_bytes;
-                    if is_full && is_gzipped {
-                        // Only the compressed bytes are kept while the reader takes them.
-                        let block = Block::compress(&std::mem::take(&mut out));
-                        hold(block.bytes.len());
-                        yield Piece::Shared(block.into());
-                    } else if is_full {
-                        hold(out.len());
+                    let mut out = head;
+                    let mut hold = |bytes| {
+                        if let Some(permit) = permit.as_mut().filter(|it| it.seats() < seats_for(bytes)) {
+        permit.resize(seats_for(bytes));
+                        }
+                    };
+                    if is_shared {
                         yield Piece::Own(std::mem::take(&mut out));
+                        for await block in blocks::of(&api, &transfer, selection, renderer, framing, is_gzipped) {
+                            hold(block.bytes.len());
+                            yield Piece::Shared(block);
+                        }
+                    } else {
+                        // Compressing a chunk or computing its cells takes long enough to yield after each.
+                        let is_slow = is_gzipped || format.is_table();
+                        if let Some(first) = selection.take_one().await {
+                            framing.first().write(&mut out, &mut renderer, &first);
+                        }
+                        loop {
+                            out.reserve(capacity.saturating_sub(out.len()));
+                            if out.len() < chunk_bytes {
+                                selection.advance(SCAN_STEP, |record| {
+                                    framing.write(&mut out, &mut renderer, record);
+                                    out.len() < chunk_bytes
+                                });
+                            }
+                            let is_full = out.len() >= chunk_bytes;
+                            if is_full && is_gzipped {
+                                // Only the compressed bytes are kept while the reader takes them.
+                                let block = Block::compress(&std::mem::take(&mut out));
+                                hold(block.bytes.len());
+                                yield Piece::Shared(block.into());
+                            } else if is_full {
+                                hold(out.len());
+                                yield Piece::Own(std::mem::take(&mut out));
+                            }
+                            if selection.is_exhausted() {
+                                break;
+                            }
+                            if is_slow || !is_full {
+                                tokio::task::yield_now().await;
+                            }
+                        }
+                        drop(selection);
                     }
-                    if selection.is_exhausted() {
-                        break;
-                    }
-                    if is_slow || !is_full {
-                        tokio::task::yield_now().await;
-                    }
+                    transfer.release_snapshot();
+                    out.extend(tail);
+                    yield match permit {
+                        Some(_) => Piece::Own(out),
+                        None => Piece::Live(out),
+                    };
+                    drop(permit);
                 }
-                drop(selection);
-            }
-            transfer.release_snapshot();
-            out.extend(tail);
-            yield match permit {
-                Some(_) => Piece::Own(out),
-                None => Piece::Live(out),
-            };
-            drop(permit);
-        }
     }
 }
 

@@ -11,17 +11,21 @@ use tidemark_kube::{Renderer, Status};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
 
+use super::Call;
 use super::objects::stored;
-use super::on_other_cores;
 
 /// Converting this many takes about a millisecond. More are spread over other cores.
 const CONVERTED_TOGETHER: usize = 64;
 
 /// Makes sure that `renderer` can write every match of `selection`, and returns the `item_bytes` of
 /// their list. It may leave `renderer` with the client's second choice of encoding.
-pub async fn all(selection: &Selection, renderer: &mut Renderer) -> Result<usize, Status> {
+pub async fn all(
+    call: &Call,
+    selection: &Selection,
+    renderer: &mut Renderer,
+) -> Result<usize, Status> {
     loop {
-        match in_one_encoding(selection, renderer).await {
+        match in_one_encoding(call, selection, renderer).await {
             Err(_) if renderer.fall_back() => {}
             outcome => return outcome,
         }
@@ -46,7 +50,11 @@ fn one(renderer: &Renderer, record: &Record) -> Result<usize, Status> {
     renderer.prepare(stored(record, record.mod_revision))
 }
 
-async fn in_one_encoding(selection: &Selection, renderer: &Renderer) -> Result<usize, Status> {
+async fn in_one_encoding(
+    call: &Call,
+    selection: &Selection,
+    renderer: &Renderer,
+) -> Result<usize, Status> {
     let (mut bytes, mut tested) = (0, 0);
     while tested < selection.candidates() && !renderer.needs_no_preparation() {
         if tested > 0 {
@@ -71,18 +79,23 @@ async fn in_one_encoding(selection: &Selection, renderer: &Renderer) -> Result<u
         if let Some(status) = failure {
             return Err(status);
         }
-        bytes += convert(unconverted, renderer).await?;
+        bytes += convert(call, unconverted, renderer).await?;
     }
     Ok(bytes)
 }
 
-async fn convert(records: Vec<Arc<Record>>, renderer: &Renderer) -> Result<usize, Status> {
+async fn convert(
+    call: &Call,
+    records: Vec<Arc<Record>>,
+    renderer: &Renderer,
+) -> Result<usize, Status> {
     if records.len() <= CONVERTED_TOGETHER {
         return total(&records, renderer);
     }
     let jobs = records.chunks(CONVERTED_TOGETHER).map(|records| {
         let (records, renderer) = (records.to_vec(), renderer.clone());
-        on_other_cores(move || total(&records, &renderer))
+        call.api
+            .on_other_cores(&call.transfer, move || total(&records, &renderer))
     });
     Ok(try_join_all(jobs).await?.into_iter().sum())
 }

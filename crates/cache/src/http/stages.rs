@@ -1,23 +1,29 @@
 //! The stages that a request runs through: authenticate, classify, authorize, serve and deliver.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use http::header::{ACCEPT, CONNECTION, RETRY_AFTER, USER_AGENT};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode, Version};
 use tidemark_kube::{Catalog, Encoding, Read, Request, Status, Verb, WatchStart};
 use tidemark_mirror::source::Source;
-use tidemark_net::{Peer, State};
+use tidemark_net::{Identity, Peer, State};
 use tokio::time::Instant;
 
 use super::definitions::Attempt;
+use super::flow::Client;
 use super::full_caches::{PassedOn, WideRead};
 use super::rights::{Rights, authorize};
-use super::transfers::{Client, Transfer};
+use super::transfers::Transfer;
 use super::websocket::Handshake;
 use super::{Call, HttpApi, encoding, error_event, list, response, watch};
 use crate::Gzip;
+
+/// What any request costs besides its objects, counted as bytes to send.
+const REQUEST_COST: usize = 8 << 10;
 
 /// Marks the response of a watch.
 #[derive(Clone)]
@@ -75,10 +81,9 @@ impl HttpApi {
             Request::Read(read) => read,
         };
         // The TLS handshake has authenticated the peer already.
-        let mut client = Client::of(peer, header(request, USER_AGENT));
+        let client = Client::of(peer, passed_on, request);
         let mut rights = authorize(&peer.caller, &read);
         if let Some(passed_on) = passed_on {
-            client = passed_on.client(peer);
             rights = rights.and_then(|rights| passed_on.narrow(rights, &read));
         }
         let rights = rights.inspect_err(|refusal| self.count_response(&read, refusal.code))?;
@@ -89,7 +94,7 @@ impl HttpApi {
             read.selector = read.selector.of_owner(node);
         }
         let source = self.source.clone();
-        let call = self.call(peer, (client, rights), read, source, request, attempt);
+        let call = self.call(peer, (client, rights), read, source, request, attempt)?;
         Ok(Authorized::Call(call))
     }
 
@@ -98,7 +103,7 @@ impl HttpApi {
     pub(crate) async fn serve_authorized(
         self: &Arc<Self>,
         peer: &Peer,
-        user: &str,
+        user: Identity<'_>,
         catalog: &Catalog,
         source: Arc<dyn Source>,
         request: &Parts,
@@ -111,8 +116,8 @@ impl HttpApi {
             // kube-apiserver can give the client its first choice.
             read.takes_both_encodings = false;
             // The right may be to one namespace or one name, and no more.
-            let caller = (Client::named(user), Rights::Selection);
-            let call = self.call(peer, caller, read, source.clone(), request, &attempt);
+            let caller = (Client::from(user), Rights::Selection);
+            let call = self.call(peer, caller, read, source.clone(), request, &attempt)?;
             let outcome = self.serve(peer, call, request).await;
             if outcome.is_ok() || !attempt.repeats(self) {
                 return outcome;
@@ -181,24 +186,26 @@ impl HttpApi {
         source: Arc<dyn Source>,
         request: &Parts,
         attempt: &Attempt,
-    ) -> Arc<Call> {
+    ) -> Result<Arc<Call>, Status> {
         if attempt.is_first {
             self.metrics.tallies.count_request(verb_name(read.verb));
         }
         let is_websocket = matches!(read.verb, Verb::Watch { .. })
             && matches!(Handshake::of(request), Ok(Some(_)));
-        Arc::new(Call {
+        let meter = self.meter(peer, client, &read, request);
+        let meter = meter.inspect_err(|refusal| self.count_response(&read, refusal.code))?;
+        Ok(Arc::new(Call {
             api: self.clone(),
             may_gzip: !is_websocket && self.may_gzip(peer, &read, request),
             read,
             definitions: attempt.definitions.clone(),
             source,
             rights,
-            transfer: Transfer::new(client, peer.connection.clone()),
+            transfer: Transfer::new(meter, peer.connection.clone()),
             viewed: Instant::now().into(),
             withdrawn: request.extensions.get().cloned(),
             server_timeout: request.extensions.get().cloned().into(),
-        })
+        }))
     }
 
     /// Hands a read to its verb, and counts the outcome.
@@ -208,10 +215,17 @@ impl HttpApi {
         call: Arc<Call>,
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
-        let outcome = match dispatch(&call, request).await {
+        let (transfer, scheduler) = (&call.transfer, &self.scheduler);
+        transfer.expect_work(scheduler, REQUEST_COST);
+        let outcome = {
+            let mut answer = pin!(dispatch(&call, request));
+            poll_fn(|cx| transfer.poll_work(scheduler, || answer.as_mut().poll(cx))).await
+        };
+        let outcome = match outcome {
             Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {
                 // Boxed, because few reads get here and all would pay for its size.
                 let read = WideRead::of(&call, peer, request);
+                transfer.expect_no_work();
                 Box::pin(self.serve_elsewhere(read, too_wide)).await
             }
             outcome => outcome,
@@ -226,6 +240,17 @@ impl HttpApi {
             Err(refusal) => refusal.code,
         };
         self.count_response(&call.read, code);
+        // A streamed answer has no length, and is charged as it goes.
+        if let Some(length) = outcome
+            .as_ref()
+            .ok()
+            .and_then(|it| it.body().size_hint().exact())
+        {
+            transfer.meter.sent(length as usize);
+        }
+        transfer
+            .meter
+            .answered(code, outcome.as_ref().err().map(|it| &*it.message));
         outcome
     }
 
@@ -306,7 +331,7 @@ fn verb_name(verb: Verb) -> &'static str {
 }
 
 /// Empty if the header is absent.
-fn header(request: &Parts, name: HeaderName) -> &str {
+pub fn header(request: &Parts, name: HeaderName) -> &str {
     let value = request.headers.get(name);
     value.and_then(|value| value.to_str().ok()).unwrap_or("")
 }

@@ -1,16 +1,18 @@
-//! Keeps track of streamed answers, to bound their number and drop the ones that nobody reads.
+//! Keeps track of answers under way: takes their turns, and drops the ones that nobody reads.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use slab::Slab;
 use tidemark_mirror::ticks::{TICK, Ticks, seconds};
-use tidemark_net::{Class, Connection, Peer, Scheduler};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use tidemark_net::{
+    Class, Connection, FlowId, Meter, Permit, Queue, QueueLimits, Scheduler, Usage,
+};
+use tokio::time::Instant;
 
 use super::HttpApi;
 use crate::Settings;
@@ -20,46 +22,9 @@ const NOT_BLOCKED: Ticks = Ticks::MAX;
 /// A shorter chunk never waits for a turn.
 const SMALL_BYTES: usize = 8 << 10;
 
-/// The unit that shares are fair between: a user's name or, without one, an address and a user agent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Client {
-    pub hash: u64,
-    /// Without a name, a whole fleet behind one balancer may look like one client.
-    is_named: bool,
-}
-
-impl Client {
-    pub fn of(peer: &Peer, user_agent: &str) -> Self {
-        if !peer.caller.is_anonymous() {
-            return Self::named(peer.caller.name());
-        }
-        let address = match peer.address.ip() {
-            std::net::IpAddr::V4(address) => address.to_ipv6_mapped(),
-            std::net::IpAddr::V6(address) => address,
-        };
-        Self {
-            hash: xxh3_64_with_seed(user_agent.as_bytes(), xxh3_64(&address.octets())),
-            is_named: false,
-        }
-    }
-
-    pub fn named(user: &str) -> Self {
-        Self {
-            hash: xxh3_64(user.as_bytes()),
-            is_named: true,
-        }
-    }
-}
-
-impl std::fmt::Display for Client {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.hash.fmt(f)
-    }
-}
-
-/// One streamed answer.
+/// One answer.
 pub struct Transfer {
-    pub client: Client,
+    pub meter: Meter,
     pub connection: Connection,
     standing: Mutex<Standing>,
 }
@@ -70,6 +35,10 @@ struct Standing {
     class: Class,
     /// How long it may be left unread.
     stall_limit: Ticks,
+    /// The class of the turns in which it is produced. Without one, it needs turns only to write.
+    works_in: Option<Class>,
+    /// Since when it has waited for such a turn.
+    waiting_since: Option<Instant>,
     /// Whether it is a watch past its initial state, which holds nothing but its next chunk.
     only_follows: bool,
     /// When the connection last took a chunk, if it has not asked for the next one since.
@@ -80,16 +49,18 @@ struct Standing {
 }
 
 impl Transfer {
-    pub fn new(client: Client, connection: Connection) -> Arc<Self> {
+    pub fn new(meter: Meter, connection: Connection) -> Arc<Self> {
         let standing = Mutex::new(Standing {
             class: Class::Small,
             stall_limit: Ticks::MAX,
+            works_in: None,
+            waiting_since: None,
             only_follows: false,
             blocked_since: NOT_BLOCKED,
             replaced_before_snapshot: u64::MAX,
         });
         Arc::new(Self {
-            client,
+            meter,
             connection,
             standing,
         })
@@ -99,6 +70,62 @@ impl Transfer {
         self.standing.lock().class = class;
     }
 
+    /// It is about to do work of about `cost`, counted as bytes. Says whether that is done in turns.
+    pub fn expect_work(&self, scheduler: &Scheduler, cost: usize) -> bool {
+        let mut standing = self.standing.lock();
+        standing.works_in = match standing.class {
+            class if class.takes_core() => Some(class),
+            _ => scheduler
+                .is_busy(&self.connection, cost)
+                .then_some(Class::Medium),
+        };
+        standing.works_in.is_some()
+    }
+
+    /// It has only live events to send, or another cache's bytes to relay.
+    pub fn expect_no_work(&self) {
+        self.standing.lock().works_in = None;
+    }
+
+    /// Takes one `step` of producing the answer, in a turn if it needs one, and charges its time.
+    /// Without the turn it is pending, and the connection polls it again when that has come.
+    pub fn poll_work<T>(
+        &self,
+        scheduler: &Arc<Scheduler>,
+        step: impl FnOnce() -> Poll<T>,
+    ) -> Poll<T> {
+        let Standing {
+            works_in,
+            only_follows,
+            ..
+        } = *self.standing.lock();
+        let flow = &self.meter.flow;
+        let Some(class) = works_in else {
+            return if only_follows {
+                step()
+            } else {
+                self.meter.timed(step)
+            };
+        };
+        let (has_turn, now) = (
+            self.connection.take_turn(scheduler, class, flow),
+            Instant::now(),
+        );
+        if !has_turn {
+            self.standing.lock().waiting_since.get_or_insert(now);
+            return Poll::Pending;
+        }
+        let wait = now - self.standing.lock().waiting_since.take().unwrap_or(now);
+        let (outcome, work) = (step(), now.elapsed());
+        self.connection.spend(class, flow, 0, work);
+        self.meter.charge(Usage {
+            bytes: 0,
+            work,
+            wait,
+        });
+        outcome
+    }
+
     pub fn release_snapshot(&self) {
         self.standing.lock().replaced_before_snapshot = u64::MAX;
     }
@@ -106,25 +133,20 @@ impl Transfer {
     /// It has sent its initial state, if it had one.
     pub fn follow_changes(&self) {
         let mut standing = self.standing.lock();
-        (standing.class, standing.only_follows) = (Class::Small, true);
+        (standing.class, standing.works_in, standing.only_follows) = (Class::Small, None, true);
     }
 }
 
 /// Every streamed answer of a cache.
 pub struct Transfers {
-    open: Mutex<Open>,
+    open: Mutex<Slab<Arc<Transfer>>>,
     now: AtomicU64,
     /// The memory of all the versions that writes have replaced.
     replaced_bytes: Counter,
     list_stall_limit: Ticks,
     watch_stall_limit: Ticks,
-    max_watches: usize,
-}
-
-#[derive(Default)]
-struct Open {
-    all: Slab<Arc<Transfer>>,
-    per_client: HashMap<u64, usize, foldhash::fast::RandomState>,
+    /// Each open watch has a seat. None waits for one.
+    watches: Queue,
 }
 
 /// A transfer's place among the open ones, until it is dropped.
@@ -132,11 +154,17 @@ pub struct OpenTransfer {
     api: Arc<HttpApi>,
     transfer: Arc<Transfer>,
     place: usize,
+    watch_seat: Option<Permit>,
 }
 
 impl Transfers {
     pub fn new(settings: &Settings, replaced_bytes: Counter) -> Self {
-        let ticks = |timeout: std::time::Duration| timeout.div_duration_f64(TICK) as Ticks;
+        let ticks = |timeout: Duration| timeout.div_duration_f64(TICK) as Ticks;
+        let watches = QueueLimits {
+            seats: settings.max_watches,
+            per_principal: settings.max_watches.div_ceil(10),
+            ..QueueLimits::NONE
+        };
         Self {
             open: Mutex::default(),
             now: AtomicU64::new(0),
@@ -147,7 +175,7 @@ impl Transfers {
                     .watch_stall_timeout
                     .unwrap_or(settings.stall_timeout),
             ),
-            max_watches: settings.max_watches,
+            watches: Queue::new(watches, Duration::ZERO..Duration::ZERO),
         }
     }
 
@@ -156,21 +184,17 @@ impl Transfers {
         transfer.standing.lock().replaced_before_snapshot = self.replaced_bytes.get();
     }
 
-    /// Whether `client` may open another watch.
-    pub fn has_room_for_watch(&self, client: Client) -> bool {
-        self.has_room(&self.open.lock(), client)
-    }
-
-    fn has_room(&self, open: &Open, client: Client) -> bool {
-        let held = open.per_client.get(&client.hash).copied().unwrap_or(0);
-        open.all.len() < self.max_watches
-            && (!client.is_named || held < self.max_watches.div_ceil(10))
+    /// `None` if the cache or the client has too many watches.
+    pub fn admit_watch(&self, transfer: &Transfer) -> Option<Permit> {
+        // A client has one allowance, whatever the priorities of its watches.
+        let flow = FlowId::new(transfer.meter.flow.kind, transfer.meter.flow.principal);
+        self.watches.try_admit(flow, 1)
     }
 
     /// Asks every connection that carries an answer to close after it. That ends its watches.
     pub fn close_all(&self) {
         let open = self.open.lock();
-        let connections = Vec::from_iter(open.all.iter().map(|(_, it)| it.connection.clone()));
+        let connections = Vec::from_iter(open.iter().map(|(_, it)| it.connection.clone()));
         drop(open);
         connections.iter().for_each(Connection::close_gracefully);
     }
@@ -189,11 +213,11 @@ impl Transfers {
             return;
         }
         let lowest_allowed = (self.replaced_bytes.get()).saturating_sub(allowance_bytes as u64);
-        for (_, transfer) in &self.open.lock().all {
+        for (_, transfer) in &*self.open.lock() {
             let (standing, connection) = (*transfer.standing.lock(), &transfer.connection);
             let blocked = now.saturating_sub(standing.blocked_since);
             let must_give_way = !standing.only_follows
-                && ((blocked >= EVICT_AFTER && scheduler.is_full(standing.class))
+                && ((blocked >= EVICT_AFTER && scheduler.memory(standing.class).is_full())
                     || standing.replaced_before_snapshot < lowest_allowed);
             // Its client may be busy with the connection's other streams. It goes on when it is read.
             let may_pause = standing.only_follows && connection.is_multiplexed();
@@ -213,29 +237,21 @@ impl Transfers {
 impl OpenTransfer {
     pub fn new(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Self {
         transfer.standing.lock().stall_limit = api.transfers.list_stall_limit;
-        Self::add(api, transfer, &mut api.transfers.open.lock())
-    }
-
-    /// `None` if the cache or the client has too many watches.
-    pub fn of_watch(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Option<Self> {
-        transfer.standing.lock().stall_limit = api.transfers.watch_stall_limit;
-        let open = &mut *api.transfers.open.lock();
-        (api.transfers.has_room(open, transfer.client)).then(|| Self::add(api, transfer, open))
-    }
-
-    /// For a watch that had room when the edge passed it on.
-    pub fn of_relayed_watch(api: &Arc<HttpApi>, transfer: &Arc<Transfer>) -> Self {
-        transfer.standing.lock().stall_limit = api.transfers.watch_stall_limit;
-        Self::add(api, transfer, &mut api.transfers.open.lock())
-    }
-
-    fn add(api: &Arc<HttpApi>, transfer: &Arc<Transfer>, open: &mut Open) -> Self {
-        *open.per_client.entry(transfer.client.hash).or_default() += 1;
         Self {
             api: api.clone(),
             transfer: transfer.clone(),
-            place: open.all.insert(transfer.clone()),
+            place: api.transfers.open.lock().insert(transfer.clone()),
+            watch_seat: None,
         }
+    }
+
+    /// With a seat it is a watch, and keeps that for as long as it is open.
+    pub fn holding(mut self, watch_seat: Option<Permit>) -> Self {
+        if watch_seat.is_some() {
+            self.transfer.standing.lock().stall_limit = self.api.transfers.watch_stall_limit;
+        }
+        self.watch_seat = watch_seat;
+        self
     }
 
     /// The connection asks for a chunk only when it has sent the last, so the time until this call
@@ -244,15 +260,26 @@ impl OpenTransfer {
         self.transfer.standing.lock().blocked_since = NOT_BLOCKED;
     }
 
+    /// See [`Transfer::poll_work`].
+    pub fn poll_work<T>(&self, step: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        self.transfer.poll_work(&self.api.scheduler, step)
+    }
+
     /// Ready when a chunk of `bytes` may be handed to the connection. If not, the connection polls
     /// its answer again when it may.
     pub fn poll_send(&self, bytes: usize) -> Poll<()> {
         let Self { api, transfer, .. } = self;
-        let class = transfer.standing.lock().class;
-        if bytes >= SMALL_BYTES && !transfer.connection.take_turn(&api.scheduler, class) {
+        let Standing {
+            class, works_in, ..
+        } = *transfer.standing.lock();
+        let (class, flow) = (works_in.unwrap_or(class), &transfer.meter.flow);
+        if bytes >= SMALL_BYTES && !transfer.connection.take_turn(&api.scheduler, class, flow) {
             return Poll::Pending;
         }
-        transfer.connection.spend(class, bytes);
+        transfer
+            .connection
+            .spend(class, flow, bytes, Duration::ZERO);
+        transfer.meter.sent(bytes);
         transfer.standing.lock().blocked_since = api.transfers.now.load(Relaxed);
         api.metrics.tallies.count_sent(bytes);
         Poll::Ready(())
@@ -261,13 +288,7 @@ impl OpenTransfer {
 
 impl Drop for OpenTransfer {
     fn drop(&mut self) {
-        let (mut open, client) = (self.api.transfers.open.lock(), self.transfer.client.hash);
-        open.all.remove(self.place);
-        let held = open.per_client.get_mut(&client).expect("it was counted");
-        *held -= 1;
-        if *held == 0 {
-            open.per_client.remove(&client);
-        }
+        self.api.transfers.open.lock().remove(self.place);
     }
 }
 
@@ -277,7 +298,7 @@ mod tests {
     use clap::Parser;
     use futures::StreamExt;
     use tidemark_kube::Catalog;
-    use tidemark_net::{Caller, Security};
+    use tidemark_net::{Caller, Peer, Security};
 
     use super::*;
     use crate::http::encoding::{self, Piece};
@@ -291,9 +312,11 @@ mod tests {
             let (cache, _) =
                 crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
             let (api, peer) = (cache.http(), Peer::detached(Caller::new("slow", [])));
-            let transfer = Transfer::new(Client::of(&peer, ""), peer.connection);
+            let transfer = Transfer::new(peer.flow().into(), peer.connection);
             let open = match is_watch {
-                true => OpenTransfer::of_watch(api, &transfer).unwrap(),
+                true => {
+                    OpenTransfer::new(api, &transfer).holding(api.transfers.admit_watch(&transfer))
+                }
                 false => OpenTransfer::new(api, &transfer),
             };
             assert!(open.poll_send(1).is_ready());
@@ -318,7 +341,7 @@ mod tests {
             crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
         let api = cache.http();
         let peer = Peer::detached(Caller::new("slow", []));
-        let transfer = Transfer::new(Client::of(&peer, ""), peer.connection);
+        let transfer = Transfer::new(peer.flow().into(), peer.connection);
         let object = Bytes::from_iter((0..3 << 19).map(|at| (at % 251) as u8));
         let chunks = futures::stream::iter([object.clone(), "end".into()]).map(Piece::Relayed);
         let body = encoding::body(OpenTransfer::new(api, &transfer), false, chunks);

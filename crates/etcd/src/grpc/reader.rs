@@ -1,6 +1,5 @@
 //! Reads a call's request messages.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -8,12 +7,11 @@ use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
-use tidemark_net::{Peer, threads};
+use tidemark_net::{FlowId, Peer, Permit, Queue, threads};
 use tonic::Status;
 
 use super::framing::{PREFIX_BYTES, claimed};
 use super::gzip;
-use crate::budget::{self, Budget, Claim};
 
 /// How long a call may take to send its only message.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -34,14 +32,15 @@ pub struct RequestReader {
     is_compressed: bool,
     /// A whole message that is yet to be inflated.
     compressed: Option<Bytes>,
-    budget: Arc<Budget>,
+    budget: Queue,
+    flow: FlowId,
     peer: Peer,
-    claim: Option<Claim>,
+    claim: Option<Permit>,
 }
 
 impl RequestReader {
     /// Large messages count against `budget`, in bytes, for as long as any part of them lives.
-    pub fn new(body: Body, announces_gzip: bool, budget: Arc<Budget>, peer: Peer) -> Self {
+    pub fn new(body: Body, announces_gzip: bool, budget: Queue, flow: FlowId, peer: Peer) -> Self {
         Self {
             body,
             unread: Bytes::new(),
@@ -51,6 +50,7 @@ impl RequestReader {
             is_compressed: false,
             compressed: None,
             budget,
+            flow,
             peer,
             claim: None,
         }
@@ -101,11 +101,11 @@ impl RequestReader {
         }
         let mut claim = match self.claim.take() {
             Some(claim) => claim,
-            None => self.budget.take(&self.peer, length).await?,
+            None => take_memory(&self.budget, self.flow, length).await?,
         };
         threads::run_pooled(async move {
             let plain = gzip::inflate(&message, length)?;
-            budget::shrink(&mut claim, length);
+            claim.resize(length.min(claim.seats()));
             Ok(claimed(plain, claim))
         })
         .await
@@ -128,7 +128,7 @@ impl RequestReader {
             // It takes all that it may need at once. Messages that each held a part and waited for
             // the rest would wait for each other.
             let bytes = length + if self.is_compressed { max_bytes } else { 0 };
-            self.claim = Some(Box::pin(self.budget.take(&self.peer, bytes)).await?);
+            self.claim = Some(Box::pin(take_memory(&self.budget, self.flow, bytes)).await?);
         }
         let mut message = self.take(length).await?.ok_or_else(cut_short)?;
         self.length = None;
@@ -200,6 +200,13 @@ fn cut_short() -> Status {
     Status::internal("tidemark: the request ends inside a message")
 }
 
+async fn take_memory(budget: &Queue, flow: FlowId, bytes: usize) -> Result<Permit, Error> {
+    budget
+        .admit(flow, bytes, 0)
+        .await
+        .or(Err(Error::TooManyRequests))
+}
+
 #[cfg(test)]
 mod tests {
     use std::convert::Infallible;
@@ -220,7 +227,8 @@ mod tests {
         let mut reader = RequestReader::new(
             body,
             true,
-            Arc::new(Budget::new(0)),
+            crate::front::budget(0),
+            FlowId::SERVER,
             Peer::detached(tidemark_net::Caller::anonymous()),
         );
         std::iter::from_fn(|| block_on(reader.next(1000)).transpose())
@@ -255,7 +263,7 @@ mod tests {
         let noise = (0..25_000_u64).map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_be_bytes()));
         let value = Bytes::from_iter(noise.flat_map(u64::to_be_bytes));
         let sent = Bytes::from(gzipped(&value.encode_to_vec()));
-        let budget = Arc::new(Budget::new(4 << 20));
+        let budget = crate::front::budget(4 << 20);
         let peer = Peer::detached(tidemark_net::Caller::anonymous());
         let reads = (0..8).map(|_| {
             // Every reader has begun its message before any has all of it.
@@ -265,7 +273,8 @@ mod tests {
                 Ok::<_, Infallible>(piece)
             });
             let body = Body::from_stream(pieces);
-            let mut reader = RequestReader::new(body, true, budget.clone(), peer.clone());
+            let mut reader =
+                RequestReader::new(body, true, budget.clone(), peer.flow(), peer.clone());
             async move { reader.only(300_000).await.map(drop).map_err(|it| it.code()) }
         });
         assert_eq!(futures::future::join_all(reads).await, [Ok(()); 8]);

@@ -13,7 +13,7 @@ use tidemark_history::ValueRef;
 use tidemark_net::Connection;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::framing;
 use crate::tally::Tally;
@@ -174,8 +174,7 @@ impl ResponseWriter {
     /// Ends the response, and returns once the connection has let go of every chunk.
     pub async fn finish(mut self, outcome: Result<(), Status>) {
         let outcome = outcome.and(self.flush().await);
-        self.tally
-            .ends_with(outcome.as_ref().map_or_else(Status::code, |()| Code::Ok));
+        self.tally.ends_with(outcome.as_ref().err());
         if self.frames.send(framing::trailers(outcome)).is_ok() {
             // If the reader stalls, `room` resets its stream, and nothing is left to do here.
             _ = self.room(usize::MAX).await;
@@ -189,6 +188,7 @@ impl ResponseWriter {
             let chunk = bytes.split_to(if whole { bytes.len() } else { self.chunk_bytes });
             let room = self.room(chunk.len() + CHUNK_OVERHEAD_BYTES).await?;
             self.sent_bytes.inc_by(chunk.len() as u64);
+            self.tally.meter().sent(chunk.len());
             self.frames
                 .send(Frame::data(framing::claimed(chunk, room)))
                 .map_err(|_| gone())?;

@@ -15,7 +15,7 @@ use tidemark_kv::answer::KVS;
 use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_value_head};
 use tidemark_kv::query::{self, Selection};
 use tidemark_kv::{Cost, Error};
-use tidemark_net::threads;
+use tidemark_net::{Permit, threads};
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tokio::time::sleep;
 use tonic::Status;
@@ -24,7 +24,6 @@ use super::read::{
     SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_after_turn, upstream_for_read,
 };
 use crate::backend::Backend;
-use crate::budget::Claim;
 use crate::bulk;
 use crate::call::Call;
 use crate::front::Front;
@@ -61,11 +60,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
             .is_none();
         return pass_on(&call, &*upstream, request).await;
     }
-    let memory = call
-        .front
-        .range_streams
-        .take(&call.peer, STREAM_BYTES)
-        .await?;
+    let memory = call.take(&call.front.range_streams, STREAM_BYTES).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
     (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
@@ -142,9 +137,7 @@ async fn pass_on<B: Backend>(
     request: RangeRequest,
 ) -> Reply {
     let memory = call
-        .front
-        .range_streams
-        .take(&call.peer, PASSED_ON_BYTES)
+        .take(&call.front.range_streams, PASSED_ON_BYTES)
         .await?;
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let held = (memory, call.descriptor()?);
@@ -158,7 +151,7 @@ async fn pass_on<B: Backend>(
 async fn send<N: Send + Sync>(
     writer: &mut ResponseWriter,
     summary: RangeResponse,
-    (selection, slot): (Selection<N>, Option<Claim>),
+    (selection, slot): (Selection<N>, Option<Permit>),
     outgrown: impl Future<Output = ()>,
 ) -> Result<(), Status> {
     let mut outgrown = pin!(maybe_done(outgrown));

@@ -7,19 +7,19 @@ use tidemark_kube::own_keys;
 use tidemark_kv::answer::{Answer, Operation};
 use tidemark_kv::query::{self, Selection};
 use tidemark_kv::{Cost, Error, validate};
-use tidemark_net::threads;
+use tidemark_net::{Permit, threads};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     RangeRequest, RequestOp, ResponseHeader, TxnRequest, TxnResponse,
 };
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::{send, write};
 use crate::access::Footprint;
 use crate::acknowledged;
 use crate::backend::{Authority, Backend};
-use crate::budget::Claim;
-use crate::call::Call;
+use crate::call::{Call, UNMETERED_BYTES};
 use crate::front::Front;
 use crate::grpc::Reply;
 use crate::old_revisions::Origin;
@@ -28,6 +28,10 @@ use crate::upstream::{Lane, Upstream};
 /// A read that visits more keys than this, or returns more bytes, is a large one.
 pub const SMALL_KEYS: usize = 2048;
 const SMALL_BYTES: usize = 2 << 20;
+/// A read of so few keys costs about as much to queue as to answer, unless their values are large.
+const TINY_KEYS: usize = 32;
+/// Visiting a key costs about as much as sending this many bytes.
+const VISIT_COST: usize = 64;
 
 type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 
@@ -294,18 +298,37 @@ async fn respond<B: Backend>(
     plan: impl Fn(&Front<B>, &View<B::Indexes>) -> Result<Answer<Note<B>>, Error> + Send + 'static,
 ) -> Reply {
     if visits <= SMALL_KEYS {
+        let mut seat = match visits > TINY_KEYS {
+            true => Some(Box::pin(wait_for_thread(call, visits)).await?),
+            false => None,
+        };
         let answer = send::framed(plan(&call.front, &view)?)?;
-        if answer.length() <= SMALL_BYTES
-            && let Some(reply) = call.try_reply(answer.length(), || answer.to_vec())
-        {
-            return reply;
+        if answer.length() <= SMALL_BYTES {
+            if seat.is_none() && answer.length() > UNMETERED_BYTES {
+                seat = Some(Box::pin(wait_for_thread(call, visits)).await?);
+            }
+            seat.iter_mut().for_each(|it| it.charge(answer.length()));
+            if let Some(reply) = call.try_reply(answer.length(), || answer.to_vec()) {
+                return reply;
+            }
         }
     }
-    let (answer, slot) = in_turn(call, view, move |front, view| {
+    let (answer, mut slot) = in_turn(call, view, move |front, view| {
         send::framed(plan(front, view)?)
     })
     .await?;
+    slot.charge(answer.length());
     Ok(send::begin(answer, call, slot))
+}
+
+/// It holds its seat while the tasks ahead of it run. So only a few such reads stand between any
+/// other task and a thread, however many have been asked for.
+async fn wait_for_thread<B: Backend>(call: &Call<B>, visits: usize) -> Result<Permit, Error> {
+    let seat = call
+        .wait_in(&call.front.small_reads, call.flow, 1, visits * VISIT_COST)
+        .await?;
+    tokio::task::yield_now().await;
+    Ok(seat)
 }
 
 /// Waits for a slot among the large reads, and then runs `work` on the threads for heavy work. It
@@ -314,11 +337,11 @@ pub async fn in_turn<B: Backend, T: Send + 'static>(
     call: &Call<B>,
     view: Arc<View<B::Indexes>>,
     work: impl FnOnce(&Front<B>, &View<B::Indexes>) -> Result<T, Status> + Send + 'static,
-) -> Result<(T, Claim), Status> {
+) -> Result<(T, Permit), Status> {
     let (identity, revision) = (view.identity, view.revision());
     drop(view);
-    let slot = call.front.large_reads.take(&call.peer, 1).await?;
-    let front = call.front.clone();
+    let mut slot = call.admit_large_read(0).await?;
+    let (front, tally) = (call.front.clone(), call.tally.clone());
     let done = threads::run_pooled(async move {
         let view = front.view();
         // The barrier vouched only for that history, and only from that revision on.
@@ -326,7 +349,11 @@ pub async fn in_turn<B: Backend, T: Send + 'static>(
             return Err(Error::LeaderChanged.into());
         }
         // The work cannot be interrupted, so it keeps the slot even if the caller has gone.
-        Ok((work(&front, &view)?, slot))
+        let began = Instant::now();
+        let outcome = tally.meter().timed(|| work(&front, &view));
+        // Sending a byte takes about a nanosecond.
+        slot.charge(began.elapsed().as_nanos() as usize);
+        Ok((outcome?, slot))
     });
     done.await
 }

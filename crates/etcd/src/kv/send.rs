@@ -1,14 +1,16 @@
 //! Sends a large answer piece by piece, straight from the snapshot that holds its records.
 
+use std::future::poll_fn;
+use std::pin::pin;
+
 use axum::body::Body;
 use tidemark_kv::answer::{Answer, KVS, Piece, entries};
 use tidemark_kv::block::Entry;
 use tidemark_kv::protobuf::put_key_value;
-use tidemark_net::threads;
+use tidemark_net::{Permit, threads};
 use tonic::Status;
 
 use crate::backend::Backend;
-use crate::budget::Claim;
 use crate::bulk;
 use crate::call::Call;
 use crate::grpc::{self, ResponseWriter};
@@ -24,11 +26,15 @@ pub fn framed<N: Send + Sync + 'static>(answer: Answer<N>) -> Result<Answer<N>, 
 pub fn begin<B: Backend, N: Send + Sync + 'static>(
     answer: Answer<N>,
     call: &Call<B>,
-    claim: Claim,
+    claim: Permit,
 ) -> http::Response<Body> {
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
+    let tally = call.tally.clone();
     threads::pool().spawn(async move {
-        let outcome = bulk::within_lifetime(send_pieces(answer, &mut writer)).await;
+        let outcome = {
+            let mut sending = pin!(bulk::within_lifetime(send_pieces(answer, &mut writer)));
+            poll_fn(|cx| tally.meter().timed(|| sending.as_mut().poll(cx))).await
+        };
         writer.finish(outcome).await;
         drop(claim);
     });

@@ -5,7 +5,7 @@ use tidemark_history::Revision;
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::answer::Answer;
 use tidemark_kv::{Error, validate};
-use tidemark_net::threads;
+use tidemark_net::{Permit, threads};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     CompactionRequest, DeleteRangeRequest, PutRequest, RequestOp, ResponseHeader, TxnRequest,
@@ -14,7 +14,6 @@ use tidemark_proto::etcdserverpb::{
 use super::send;
 use crate::access::Footprint;
 use crate::backend::{Authority, Backend};
-use crate::budget::Claim;
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
 use crate::old_revisions::Origin;
@@ -85,7 +84,9 @@ pub async fn write<B: Backend, Q: Message + 'static>(
             let _turn = admit(call, &footprint).await?;
             let mut request = as_txn(request);
             let has_added_write = waiting_line::write_key_if_taken_over(&mut request);
-            let mut outcome = store.txn(request).await?;
+            let mut outcome = store
+                .txn(call.flow.or_priority(footprint.priority()), request)
+                .await?;
             if has_added_write && !outcome.succeeded {
                 outcome.results.remove(0);
             }
@@ -108,11 +109,13 @@ pub async fn pass_on<B: Backend>(
     if let Some(&oldest) = footprint.past_reads.iter().min() {
         (Origin::of(call).check_passed_on(&*call.front.backend, oldest)).await?;
     }
-    let _turn = match footprint.values_returned {
-        0 => None,
-        1..=FEW_VALUES => Some(call.front.reading_writes.take(&call.peer, 1).await?),
+    let queue = match footprint.values_returned {
+        0 => &call.front.passed_on_calls,
+        1..=FEW_VALUES => &call.front.reading_writes,
         _ => return Box::pin(call.pipe(upstream, request)).await,
     };
+    let flow = call.flow.or_priority(footprint.priority());
+    let _seat = call.wait_in(queue, flow, 1, request.encoded_len()).await?;
     let answer = call.ask_upstream_framed(upstream, request).await?;
     call.reply_copied(answer).await
 }
@@ -123,19 +126,19 @@ pub async fn pass_on<B: Backend>(
 /// Every update that Kubernetes makes could return a value, so the turns alone would also bound how
 /// many of those are under way. When there is no turn free, one whose values are small goes ahead.
 /// Should they grow meanwhile, its answer only shares them with the history.
-async fn admit<B: Backend>(call: &Call<B>, footprint: &Footprint) -> Result<Option<Claim>, Error> {
+async fn admit<B: Backend>(call: &Call<B>, footprint: &Footprint) -> Result<Option<Permit>, Error> {
     if footprint.values_returned == 0 {
         return Ok(None);
     }
     let turns = &call.front.reading_writes;
-    match turns.try_take(&call.peer, 1) {
+    match turns.try_admit(call.flow, 1) {
         Some(turn) => Ok(Some(turn)),
         None if footprint.values_returned <= FEW_VALUES
             && footprint.names_at_most(&call.front.view().head, UNMETERED_BYTES) =>
         {
             Ok(None)
         }
-        None => Box::pin(turns.take(&call.peer, 1)).await.map(Some),
+        None => Box::pin(call.take(turns, 1)).await.map(Some),
     }
 }
 
@@ -157,7 +160,7 @@ async fn respond<B: Backend>(call: &Call<B>, outcome: TxnOutcome, layout: Layout
     // A large answer waits for memory, as its write cannot be refused now. It unpacks nothing until
     // then, and afterwards only what it is sending.
     let bytes = answer.length().min(SENDING_BYTES);
-    let waiting = async { Ok(call.front.response_budget.wait_for(&call.peer, bytes).await) };
+    let waiting = async { Ok(call.front.response_budget.wait_for(call.flow, bytes).await) };
     let memory = Box::pin(bulk::within_lifetime(waiting)).await?;
     Ok(send::begin(answer, call, memory))
 }

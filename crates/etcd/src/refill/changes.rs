@@ -32,7 +32,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
     if let Some(upstream) = call.front.upstream_for(&keys) {
         return call.pipe(&*upstream, request).await;
     }
-    let slot = call.front.scans.take(&call.peer, 1).await?;
+    let slot = call.take(&call.front.scans, 1).await?;
     view_from(&call.front, through).await?;
     if call.front.is_cache() {
         fetch_past(&call.front, after, through).await?;

@@ -78,7 +78,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     if let Some(upstream) = call.front.upstream_for(&keys) {
         return call.pipe(&*upstream, request).await;
     }
-    let slot = call.front.scans.take(&call.peer, 1).await?;
+    let slot = call.take(&call.front.scans, 1).await?;
     call.front.backend.ready().await?;
     let view = view_from(&call.front, Revision(request.min_revision)).await?;
     let (snapshot, header) = (

@@ -112,7 +112,7 @@ impl<B: Backend> Slices<B> {
 }
 
 pub async fn follow<B: Backend>(call: Call<B>, slices: Arc<Slices<B>>) -> Reply {
-    let slot = call.front.slice_streams.take(&call.peer, 1).await?;
+    let slot = call.take(&call.front.slice_streams, 1).await?;
     // The caller has other ways, and should not wait for a cache's refill.
     if !call.front.backend.is_serving() {
         let why = "tidemark: this server is not serving slices yet";

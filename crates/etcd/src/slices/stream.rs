@@ -16,7 +16,7 @@ use tidemark_history::{HistoryId, Indexes, KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
-use tidemark_net::{Peer, threads};
+use tidemark_net::{Peer, Permit, threads};
 use tidemark_proto::tidemark::v1::{SliceRequest, SliceUpdate};
 use tidemark_slices::source::{
     Cut, Delivery, Ended, Mailbox, Outgoing, Source, StreamId, Subscriber, change,
@@ -28,7 +28,6 @@ use tonic::Status;
 use super::Slices;
 use super::older::OlderPasts;
 use crate::backend::Backend;
-use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::{RequestReader, ResponseWriter};
 use crate::refill::{self, Frame, Frames};
@@ -78,7 +77,7 @@ struct Stream<B: Backend> {
     older: OlderPasts<B>,
     joined: HashMap<SliceId, Subscriber>,
     joined_bytes: usize,
-    claims: Vec<Claim>,
+    claims: Vec<Permit>,
     /// Those that the source has yet to be told of.
     left: Vec<Subscriber>,
     /// The slices that have pieces to come, in turn, each with when it was cut.
@@ -91,7 +90,7 @@ struct Stream<B: Backend> {
 pub fn start<B: Backend>(
     mut call: Call<B>,
     slices: Arc<Slices<B>>,
-    slot: Claim,
+    slot: Permit,
 ) -> http::Response<Body> {
     let (requests, interruption) = (call.requests(), call.interruption());
     call.leave_write_path(threads::pool);
@@ -332,7 +331,7 @@ impl<B: Backend> Stream<B> {
         }
         let front = &self.slices.front;
         while self.claims.len() * CLAIM_BYTES < self.joined_bytes + charge {
-            let claim = front.slice_budget.try_take(&self.peer, CLAIM_BYTES);
+            let claim = front.slice_budget.try_admit(self.peer.flow(), CLAIM_BYTES);
             self.claims.push(claim.ok_or(Refusal::NotYet)?);
         }
         Ok(())

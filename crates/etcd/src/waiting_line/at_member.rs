@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidemark_history::{HistoryId, KeyRange, Record, Revision};
 use tidemark_kv::{Error, TxnOutcome};
+use tidemark_net::{FlowId, Priority};
 use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
 use tonic::Status;
 
@@ -19,12 +20,15 @@ pub struct AtMember<B> {
     front: Arc<Front<B>>,
     store: Arc<dyn Store>,
     delay: StopDelay,
+    flow: FlowId,
 }
 
 impl<B> AtMember<B> {
-    pub fn new(front: Arc<Front<B>>, store: Arc<dyn Store>) -> Self {
+    pub fn new(front: Arc<Front<B>>, store: Arc<dyn Store>, flow: FlowId) -> Self {
         Self {
             delay: store.delay_stop(),
+            // Locks and elections decide who leads.
+            flow: flow.or_priority(Priority::URGENT),
             front,
             store,
         }
@@ -38,15 +42,15 @@ impl<B: Backend> LineStore for AtMember<B> {
     const SEES_EVERY_TAKEOVER: bool = true;
 
     async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status> {
-        Ok(self.store.lease_grant(request).await?.id)
+        Ok(self.store.lease_grant(self.flow, request).await?.id)
     }
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        self.store.txn(request).await.map(committed)
+        self.store.txn(self.flow, request).await.map(committed)
     }
 
     async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        let outcome = committed(self.store.patient_txn(request).await?);
+        let outcome = committed(self.store.patient_txn(self.flow, request).await?);
         let (history, revision) = (self.front.backend.history(), outcome.revision);
         history.wait_until(|view| view.revision() >= revision).await;
         Ok(outcome)

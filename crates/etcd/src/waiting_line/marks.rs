@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::secrets::SECRETS;
+use tidemark_net::FlowId;
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::time::sleep;
@@ -96,6 +97,12 @@ async fn evict(store: &dyn Store, mark: Mark) -> Result<(), tonic::Status> {
     let Mark { name, key, written } = mark;
     let key_if_unchanged = branch([written_at(key.clone(), written)], [delete(key)], []);
     let operations = [delete(name.clone()), Request::RequestTxn(key_if_unchanged)];
-    run(store, [written_at(name, written)], operations).await?;
+    run(
+        store,
+        FlowId::SERVER,
+        [written_at(name, written)],
+        operations,
+    )
+    .await?;
     Ok(())
 }

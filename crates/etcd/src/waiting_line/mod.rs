@@ -18,7 +18,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_history::{Cursor, Flow, HistoryId, Indexes, KeyRange, Record, Revision, View};
 use tidemark_kv::{Error, TxnOutcome, validate};
-use tidemark_net::threads;
+use tidemark_net::{FlowId, Permit, Priority, threads};
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
@@ -33,7 +33,6 @@ pub use self::takeover::{pass_on_with_added_write, write_key_if_taken_over};
 pub use self::waiter::Candidate;
 use self::waiter::acquire;
 use crate::backend::{Backend, Store};
-use crate::budget::Claim;
 use crate::call::{Call, Headed};
 use crate::front::Front;
 use crate::grpc::Reply;
@@ -72,9 +71,9 @@ pub async fn serve<B: Backend, A: Headed>(
         };
         return call.reply(answer(acquire(store, candidate).await?)).await;
     }
-    let front = call.front.clone();
+    let (front, flow) = (call.front.clone(), call.flow);
     let waiting = call.ask_until_interrupted(request, async move |store, _| {
-        acquire(AtMember::new(front, store), candidate)
+        acquire(AtMember::new(front, store, flow), candidate)
             .await
             .map(answer)
     });
@@ -113,15 +112,13 @@ pub fn authorize<B: Backend>(call: &Call<B>, name: &[u8]) -> Result<KeyRange, Er
 }
 
 /// Takes the memory for a call that may wait for a long time, with a request of so many bytes.
-pub async fn admit<B: Backend>(call: &Call<B>, request_bytes: usize) -> Result<Claim, Error> {
+pub async fn admit<B: Backend>(call: &Call<B>, request_bytes: usize) -> Result<Permit, Error> {
     let overhead = if call.front.is_cache() {
         PASSED_ON_BYTES
     } else {
         WAITING_BYTES
     };
-    call.front
-        .watch_budget
-        .take(&call.peer, overhead + request_bytes)
+    call.take(&call.front.watch_budget, overhead + request_bytes)
         .await
 }
 
@@ -209,10 +206,16 @@ impl<I: Indexes> Changes<I> {
 /// Carries out `operations`, if all `conditions` hold.
 pub async fn run(
     store: &dyn Store,
+    flow: FlowId,
     conditions: impl IntoIterator<Item = Compare>,
     operations: impl IntoIterator<Item = Request>,
 ) -> Result<TxnOutcome, Status> {
-    store.txn(transaction(conditions, operations)?).await
+    store
+        .txn(
+            flow.or_priority(Priority::URGENT),
+            transaction(conditions, operations)?,
+        )
+        .await
 }
 
 fn transaction(

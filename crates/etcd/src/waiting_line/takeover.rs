@@ -38,7 +38,7 @@ pub async fn pass_on_with_added_write<B: Backend>(
     upstream: &dyn Upstream,
     request: TxnRequest,
 ) -> Reply {
-    let _turn = call.front.reading_writes.take(&call.peer, 1).await?;
+    let _turn = call.take(&call.front.reading_writes, 1).await?;
     let mut answer: TxnResponse = call.ask_upstream(upstream, TXN, request).await?;
     if !answer.succeeded && !answer.responses.is_empty() {
         answer.responses.remove(0);

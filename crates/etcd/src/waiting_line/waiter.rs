@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
+use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest, TxnRequest};
@@ -28,7 +29,6 @@ use super::{
     Place, branch, created_at, delete, expired, key_suffix, may_have_been_committed, put,
     transaction, written_at,
 };
-use crate::budget::Claim;
 
 /// As in etcd, a caller that brings no lease gets one of this length, which nobody renews.
 const DEFAULT_TTL_SECONDS: i64 = 60;
@@ -45,7 +45,7 @@ pub struct Candidate {
     pub lease: i64,
     pub value: Bytes,
     /// Held until the call has left the line.
-    pub memory: Claim,
+    pub memory: Permit,
 }
 
 /// Joins the line, or keeps the place that the lease has there, and returns once it is first. If this

@@ -132,7 +132,7 @@ impl<B: Backend> WatchStream<B> {
                 .call
                 .front
                 .watch_budget
-                .try_take(&self.call.peer, bytes)
+                .try_admit(self.call.flow, bytes)
                 .ok_or_else(|| TOO_MANY.into()),
         };
         let memory = match memory {

@@ -7,6 +7,7 @@ use std::task::Waker;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_kv::Error;
+use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tokio::sync::SetOnce;
 use tokio::task::unconstrained;
@@ -22,7 +23,6 @@ use super::relay::RelayChannel;
 use super::sharing::{Batch, Group, Groups, Next};
 use super::source::{SEARCH_STEP, Source};
 use crate::backend::Backend;
-use crate::budget::Claim;
 use crate::call::Call;
 use crate::grpc::ResponseWriter;
 
@@ -62,7 +62,7 @@ pub struct Watch<I: Indexes> {
     /// The revision of the last event or notification that the client was sent. Every later event
     /// is above it, and no later notification is below it.
     pub announced: Revision,
-    pub _memory: Claim,
+    pub _memory: Permit,
 }
 
 impl<I: Indexes> Watch<I> {

@@ -7,6 +7,7 @@ use axum::body::Body;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Response, StatusCode};
+use tidemark_net::Permit;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -26,7 +27,6 @@ use crate::named_revision::require_trusted_revision;
 use crate::pages::with_their_token;
 use crate::refusal::Refusal;
 use crate::route::{Finding, Next, Why, route};
-use crate::turns::{Taker, Turn};
 use crate::visit::Visit;
 
 enum Outcome {
@@ -39,7 +39,7 @@ struct Passing {
     /// Cancelled when the same request would be answered from memory.
     until: Option<CancellationToken>,
     /// A read has one if memory could have answered it, but not in time.
-    turn: Option<Turn>,
+    turn: Option<Permit>,
 }
 
 impl Outcome {
@@ -59,7 +59,7 @@ impl Outcome {
         })
     }
 
-    fn fall_back(why: Why, turn: Turn) -> Self {
+    fn fall_back(why: Why, turn: Permit) -> Self {
         Self::PassOn(Passing {
             why,
             until: None,
@@ -159,9 +159,8 @@ impl Gateway {
             watch,
             resume: self.resume_points.resume_of(visit),
         };
-        let taker = Taker::of(caller);
         let forwarding = errand.forward(&self.servers, body);
-        let forwarded = self.cancellations.pace(taker, forwarding).await;
+        let forwarded = self.cancellations.pace(caller.flow(), forwarding).await;
         if let Err(Refusal::Unreachable(_)) = forwarded {
             self.redirects.send_elsewhere(peer, request);
         }
@@ -222,7 +221,7 @@ impl Gateway {
     ) -> Result<Outcome, Refusal> {
         let is_urgent = is_urgent(read);
         let was_starting = self.servers.is_none_ready();
-        let take_turn = || Box::pin(self.fallback.turn(Taker::of(caller), read));
+        let take_turn = || Box::pin(self.fallback.turn(caller.flow(), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
             take_turn().await
@@ -280,7 +279,7 @@ impl Gateway {
             Next::PassOn(why) => Ok(Outcome::pass_on(why)),
             Next::RetryLater(why) => Err(Refusal::RetryLater(why.into())),
             Next::FallBack(why) => {
-                let turn = Box::pin(self.fallback.turn(Taker::of(caller), read)).await;
+                let turn = Box::pin(self.fallback.turn(caller.flow(), read)).await;
                 let busy = || format!("too many reads are being passed on: {}", why.label());
                 let turn = turn.ok_or_else(|| Refusal::RetryLater(busy()))?;
                 Ok(Outcome::fall_back(why, turn))
@@ -329,7 +328,7 @@ impl Gateway {
         });
         let asked = watch.as_ref().unwrap_or(request);
         let kind = read.kind();
-        let answering = self.memory.read(peer, &user.name, &kind, asked);
+        let answering = self.memory.read(peer, user.identity(), &kind, asked);
         let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
             return Ok(Outcome::pass_on(Why::NotAllowed));
         };

@@ -22,6 +22,7 @@ use futures::{Stream, StreamExt};
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Response, StatusCode};
+use tidemark_net::Permit;
 use tidemark_net::{Io, State};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -34,7 +35,6 @@ use self::state_check::StateCheck;
 pub use self::state_check::{list_of, state_check};
 use crate::attributes::{is_true, is_watch, option, wants_table};
 use crate::refusal::Refusal;
-use crate::turns::Turn;
 
 /// kube-apiserver sends a state without a pause, so after one it is no longer busy with that.
 const PAUSE_AFTER_STATE: Duration = Duration::from_millis(500);
@@ -102,7 +102,7 @@ impl PassedWatch {
     pub fn relay(
         self,
         response: Response<Body>,
-        turn: Option<Turn>,
+        turn: Option<Permit>,
         guard: Guard,
         should_move: impl Future<Output = ()> + Send + 'static,
     ) -> Response<Body> {
@@ -169,7 +169,7 @@ impl PassedWatch {
 fn follow<E>(
     mut events: Events,
     chunks: impl Stream<Item = Result<Bytes, E>>,
-    mut turn: Option<Turn>,
+    mut turn: Option<Permit>,
     Guard { mut check, resume }: Guard,
     should_move: impl Future<Output = ()>,
 ) -> impl Stream<Item = io::Result<Bytes>> {

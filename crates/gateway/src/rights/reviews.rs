@@ -15,6 +15,7 @@ use anyhow::Context;
 use http::{Method, StatusCode};
 use prometheus_client::metrics::counter::Counter;
 use serde_json::{Value, json};
+use tidemark_net::{Permit, Queue, QueueLimits};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -24,13 +25,14 @@ use crate::caller::{Credential, User};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::rounds::Rounds;
-use crate::turns::{Limits, Taker, Turn, Turns};
 
 /// Of each sort. A fleet of nodes stays well below kube-apiserver's default of 200 writes at once.
-const IN_FLIGHT: Limits = Limits {
-    caller: 16,
-    same_groups: 64,
-    all: 512,
+/// Its flow control may hold one caller's reviews for many seconds, and usually those of all like it.
+const IN_FLIGHT: QueueLimits = QueueLimits {
+    per_principal: 16,
+    per_kind: 64,
+    seats: 512,
+    ..QueueLimits::NONE
 };
 /// A review is late once it, or all those ahead of it, have had no answer for this long.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -133,7 +135,7 @@ struct Reviewer<T> {
     read: fn(&Answer) -> anyhow::Result<T>,
     /// By the caller and the whole review, so that no attribute can be left out of the key.
     rounds: Rounds<(Credential, Option<String>), Result<T, String>>,
-    turns: Turns,
+    in_flight: Queue,
     sent: Counter,
     /// Whether the latest review has failed, or was late.
     is_failing: Arc<AtomicBool>,
@@ -151,7 +153,7 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
             path,
             read,
             rounds: Rounds::default(),
-            turns: Turns::new(IN_FLIGHT),
+            in_flight: Queue::new(IN_FLIGHT, PATIENCE..PATIENCE),
             sent,
             is_failing: Arc::default(),
         }
@@ -165,7 +167,12 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
         review: Option<Value>,
     ) -> Result<T, Refusal> {
         let question = (caller.clone(), review.as_ref().map(Value::to_string));
-        let turn = self.turns.take(Taker::of(caller), PATIENCE);
+        let turn = async {
+            self.in_flight
+                .admit_while_moving(caller.flow(), 1)
+                .await
+                .ok()
+        };
         let ask = async |turn| {
             let answer = self.ask(caller.clone(), is_known, review, turn).await;
             answer.map_err(|why| format!("{why:#}"))
@@ -184,7 +191,7 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
         caller: Credential,
         is_known: bool,
         review: Option<Value>,
-        turn: Option<Turn>,
+        turn: Option<Permit>,
     ) -> anyhow::Result<T> {
         let turn = turn.context("the reviews ahead of it are late")?;
         let (servers, path, read) = (self.servers.clone(), self.path, self.read);
@@ -209,10 +216,10 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
                     });
             is_failing.store(answer.is_err(), Relaxed);
             _ = tell.send(answer);
-            match is_late {
-                true => _ = timeout(MAX_WAIT, asking).await,
-                false => turn.note_progress(),
+            if is_late {
+                _ = timeout(MAX_WAIT, asking).await;
             }
+            drop(turn);
         });
         told.await?
     }

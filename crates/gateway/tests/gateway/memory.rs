@@ -89,7 +89,13 @@ pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
 
 #[async_trait::async_trait]
 impl Memory for FakeMemory {
-    async fn read(&self, _: &Peer, _: &str, _: &KindName, request: &Parts) -> Response<Body> {
+    async fn read(
+        &self,
+        _: &Peer,
+        _: tidemark_net::Identity<'_>,
+        _: &KindName,
+        request: &Parts,
+    ) -> Response<Body> {
         if request.uri.query() == Some("slow=1") {
             self.0.lock().has_slow_read = true;
             eventually("the read may go on", || !self.0.lock().has_slow_read).await;

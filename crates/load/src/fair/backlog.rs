@@ -2,14 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-/// The pace is that of the last window. A window lasts this long, and until a request starts.
+/// A window lasts this long, and until a request starts.
 const WINDOW: Duration = Duration::from_secs(1);
 
 pub struct Backlog {
     since: Instant,
     window_began: Instant,
     starts_in_window: u32,
-    time_per_start: Duration,
+    /// In the last two windows. The quicker counts, so that one stall, such as an election, does not.
+    time_per_start: [Duration; 2],
 }
 
 impl Backlog {
@@ -18,14 +19,15 @@ impl Backlog {
             since: now,
             window_began: now,
             starts_in_window: 0,
-            time_per_start: Duration::ZERO,
+            time_per_start: [Duration::ZERO; 2],
         }
     }
 
     pub fn note_start(&mut self, now: Instant) {
         self.starts_in_window += 1;
         if now - self.window_began >= WINDOW {
-            self.time_per_start = (now - self.window_began) / self.starts_in_window;
+            let latest = (now - self.window_began) / self.starts_in_window;
+            self.time_per_start = [latest, self.time_per_start[0]];
             (self.window_began, self.starts_in_window) = (now, 0);
         }
     }
@@ -36,6 +38,7 @@ impl Backlog {
 
     pub fn time_for(&self, requests: usize) -> Duration {
         let requests = requests.try_into().unwrap_or(u32::MAX);
-        self.time_per_start.saturating_mul(requests)
+        let [latest, earlier] = self.time_per_start;
+        latest.min(earlier).saturating_mul(requests)
     }
 }

@@ -5,93 +5,100 @@
 //! of caller, then equally by principal. So 8,000 nodes together weigh as much as one controller.
 
 mod backlog;
+mod flow;
 mod tree;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use backlog::Backlog;
+pub use flow::{FlowId, Priority};
 use tree::{Change, Load, Node, Path};
 
 const SHORTEST_RETRY: Duration = Duration::from_secs(1);
 /// Refused clients come back spread over as long as their queue would take, within these bounds.
-const RETRY_SPREAD: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+const RETRY_SPREAD: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
 
-/// Whose request it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlowId {
-    /// How important it is.
-    pub priority: Priority,
-    /// Shared by callers that do the same job, such as all nodes. A caller must not be able to choose it.
-    pub kind: u64,
-    /// The caller.
-    pub principal: u64,
-}
-
-/// A level of importance. No level starves another, so a flood of heartbeats does not stop all else.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Priority {
-    /// Tells the levels apart.
-    pub level: u16,
-    /// Its share while others wait too. A level has the weight of its latest request.
-    pub weight: NonZeroU32,
-}
-
-/// The size of a resource.
+/// The size of a resource. A request starts while fewer seats than a limit are taken, so the last
+/// one can go past it.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// A request starts while fewer are taken, so the last one can go past this.
+    /// Those that anybody may take.
     pub seats: usize,
     /// Further seats for callers that hold few, so that nobody waits for the end of others' slow requests.
-    /// One kind gets half of those that are left. Zero suits seats that are held briefly.
+    /// One kind gets half of those that are left, and one priority three quarters. Zero suits seats
+    /// that are held briefly.
     pub spare_seats: usize,
-    /// The most requests that wait. One kind gets half of what is left, and one principal a third.
+    /// The most that one kind holds at one priority.
+    pub per_kind: usize,
+    /// The same for one principal. No request goes past this one.
+    pub per_principal: usize,
+    /// The most seats that are waited for. One kind gets half of what is left, and one principal a third.
     pub waiting: usize,
+    /// Once a kind's queue has not been empty for this long, a request that would wait longer is
+    /// refused at once. A younger queue may be a restart's burst, which is served soonest by waiting.
+    pub standing_wait: Duration,
 }
 
 /// What a caller asks for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Request {
-    /// What it holds while it runs.
-    pub seats: NonZeroUsize,
-    /// What it is charged at its start, in any unit that all requests of the queue share.
-    pub estimated_cost: u64,
-    /// How long it may wait.
-    pub timeout: Duration,
+    /// Whose it is.
+    pub flow: FlowId,
+    /// What it holds while it runs. Zero counts as one.
+    pub seats: usize,
+    /// The estimate that it is charged at its start, in any unit that all requests of the queue share.
+    pub cost: u64,
 }
 
 /// A refusal, with the time after which the client should ask again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetryAfter(pub Duration);
 
-/// One request, from its arrival until it is given to [`FairQueue::leave`].
-#[derive(Debug)]
-#[must_use = "a request keeps its seats until it leaves"]
+/// Names a request that waits.
+#[derive(Clone, Copy, Debug)]
 pub struct Ticket(u64);
 
-/// `W` is whatever the caller needs to tell a waiting request its outcome.
+/// A request that has started.
+#[derive(Debug)]
+#[must_use = "a request keeps its seats until it is finished"]
+pub struct Running {
+    request: Request,
+    /// Those that it started with. If it grows, that uses up none of the others' spare seats.
+    spare_seats: usize,
+}
+
+/// `W` is whatever the caller needs to tell a waiting request that it has started.
 pub struct FairQueue<W> {
     limits: Limits,
     root: Node,
     /// By serial number.
-    requests: BTreeMap<u64, Entry<W>>,
-    deadlines: BTreeSet<(Instant, u64)>,
+    waiting: BTreeMap<u64, (Request, W)>,
     /// Of each kind that has waiting requests.
     backlogs: BTreeMap<(u16, u64), Backlog>,
     last_serial: u64,
 }
 
-struct Entry<W> {
-    flow: FlowId,
-    seats: usize,
-    cost: u64,
-    state: State<W>,
-}
+impl Limits {
+    /// Nothing waits, and nothing is refused.
+    pub const NONE: Self = Self {
+        seats: usize::MAX,
+        spare_seats: 0,
+        per_kind: usize::MAX,
+        per_principal: usize::MAX,
+        waiting: usize::MAX,
+        standing_wait: Duration::MAX,
+    };
 
-enum State<W> {
-    Waiting { waiter: W, deadline: Instant },
-    Running { held: Load },
+    /// For seats that a slow client can hold for long. One kind can take `seats` of them, and all
+    /// others together an eighth more.
+    pub const fn held_for_long(seats: usize) -> Self {
+        Self {
+            seats: seats - seats / 8,
+            spare_seats: seats / 4,
+            ..Self::NONE
+        }
+    }
 }
 
 impl FlowId {
@@ -109,83 +116,167 @@ impl FlowId {
     }
 }
 
+impl Request {
+    /// A flow that held no seat would count as idle, and one that paid nothing would stay first in line.
+    fn not_free(self) -> Self {
+        Self {
+            seats: self.seats.max(1),
+            cost: self.cost.max(1),
+            ..self
+        }
+    }
+}
+
+impl Ticket {
+    /// At least zero and at most one. Those of consecutive requests are scattered evenly.
+    pub fn fraction(self) -> f64 {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        self.0.wrapping_mul(GOLDEN_RATIO) as f64 / u64::MAX as f64
+    }
+}
+
+impl Running {
+    /// What it holds, and has been charged.
+    pub fn request(&self) -> Request {
+        self.request
+    }
+
+    fn held(&self) -> Load {
+        let seats = self.request.seats;
+        Load {
+            seats,
+            spare_seats: self.spare_seats.min(seats),
+            ..Load::default()
+        }
+    }
+}
+
 impl<W> FairQueue<W> {
     /// An empty queue.
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
             root: Node::default(),
-            requests: BTreeMap::new(),
-            deadlines: BTreeSet::new(),
+            waiting: BTreeMap::new(),
             backlogs: BTreeMap::new(),
             last_serial: 0,
         }
     }
 
-    /// Queues a request, or refuses it at once. Call [`Self::decide`] afterwards.
-    pub fn arrive(
-        &mut self,
-        flow: FlowId,
-        request: Request,
-        waiter: W,
-        now: Instant,
-    ) -> Result<Ticket, RetryAfter> {
-        self.last_serial += 1;
-        let serial = self.last_serial;
-        let (kind, principal) = self.nodes(&flow);
-        let waiting = |node: Option<&Node>| node.map_or(0, |node| node.load.waiting);
+    /// Starts a request if there is a seat for it. After [`Self::start_next`] has found nobody, that
+    /// passes no request which could have had the seat.
+    pub fn try_start(&mut self, request: Request) -> Option<Running> {
+        let request = request.not_free();
+        let [level, kind, principal] = self.loads(&request.flow);
+        let has_seat = principal.waiting == 0
+            && self.level_has_seat(level)
+            && self.kind_has_seat(kind)
+            && self.principal_has_seats(kind, principal, request.seats);
+        has_seat.then(|| self.start(request, None))
+    }
+
+    /// Says whether a further request of `flow` may wait, or should be refused at once.
+    pub fn check_room(&mut self, flow: &FlowId, now: Instant) -> Result<(), RetryAfter> {
+        let [_, kind, principal] = self.loads(flow);
         // Counting the caller's own requests again always leaves room for those who have fewer.
-        let is_full =
-            self.root.load.waiting + waiting(kind) + waiting(principal) >= self.limits.waiting;
-        // A queue that is younger than the timeout may be a restart's burst, which is served soonest by waiting.
+        let counted = self.root.load.awaited_seats + kind.awaited_seats + principal.awaited_seats;
+        let longest = self.limits.standing_wait;
         let is_standing = (self.backlogs.get(&flow.kind_at_level()))
-            .is_some_and(|backlog| backlog.age(now) >= request.timeout);
-        if is_full || (is_standing && self.expected_wait(&flow) > request.timeout) {
-            return Err(self.retry_after(&flow, serial));
-        }
-        let (cost, deadline) = (request.estimated_cost, now + request.timeout);
-        let entry = Entry {
-            flow,
-            seats: request.seats.get(),
-            cost,
-            state: State::Waiting { waiter, deadline },
-        };
-        self.requests.insert(serial, entry);
-        self.deadlines.insert((deadline, serial));
-        (self.backlogs.entry(flow.kind_at_level())).or_insert_with(|| Backlog::new(now));
-        (self.root).apply(&flow.path(), Change::Arrive { serial, cost });
-        Ok(Ticket(serial))
-    }
-
-    /// The next request that starts, or that has waited too long. Call it until it returns `None`,
-    /// after each arrival and departure, and at [`Self::next_deadline`].
-    pub fn decide(&mut self, now: Instant) -> Option<(W, Result<(), RetryAfter>)> {
-        if let Some((serial, is_spare)) = self.next_to_start() {
-            return Some((self.start(serial, is_spare, now), Ok(())));
-        }
-        let &(_, serial) = (self.deadlines.first()).filter(|(deadline, _)| *deadline <= now)?;
-        let refusal = self.retry_after(&self.requests[&serial].flow, serial);
-        Some((self.remove(serial)?, Err(refusal)))
-    }
-
-    /// When the first waiting request times out.
-    pub fn next_deadline(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
-    }
-
-    /// Corrects what a running request has cost in all. A long one should say so as it goes.
-    pub fn set_cost(&mut self, ticket: &Ticket, cost: u64) {
-        if let Some(entry) = self.requests.get_mut(&ticket.0)
-            && let State::Running { .. } = entry.state
+            .is_some_and(|backlog| backlog.age(now) >= longest);
+        match counted >= self.limits.waiting || (is_standing && self.expected_wait(flow) > longest)
         {
-            let more = i128::from(cost) - i128::from(std::mem::replace(&mut entry.cost, cost));
-            self.root.apply(&entry.flow.path(), Change::Charge(more));
+            true => Err(self.retry_after(flow)),
+            false => Ok(()),
         }
     }
 
-    /// The request has ended, has given up waiting, or was refused.
-    pub fn leave(&mut self, ticket: Ticket) {
-        self.remove(ticket.0);
+    /// Queues a request.
+    pub fn arrive(&mut self, request: Request, waiter: W, now: Instant) -> Ticket {
+        let request @ Request { flow, seats, cost } = request.not_free();
+        let ticket @ Ticket(serial) = self.next_ticket();
+        self.waiting.insert(serial, (request, waiter));
+        (self.backlogs.entry(flow.kind_at_level())).or_insert_with(|| Backlog::new(now));
+        (self.root).apply(
+            &flow.path(),
+            Change::Arrive {
+                serial,
+                cost,
+                seats,
+            },
+        );
+        ticket
+    }
+
+    /// Starts the next request that has a seat, among the levels that `may_start`. Call it until it
+    /// returns `None`, whenever seats have become free.
+    pub fn start_next(
+        &mut self,
+        now: Instant,
+        may_start: impl Fn(u16) -> bool,
+    ) -> Option<(W, Running)> {
+        let serial = self.next_in_line(may_start)?;
+        let (request, waiter) = self.waiting.remove(&serial).expect("it is in line");
+        let running = self.start(request, Some(serial));
+        let backlog = self.backlogs.get_mut(&request.flow.kind_at_level());
+        backlog.expect("its kind has waited").note_start(now);
+        self.end_wait(&request.flow);
+        Some((waiter, running))
+    }
+
+    /// A request gives up waiting. This does nothing if it has started.
+    pub fn withdraw(&mut self, Ticket(serial): Ticket) {
+        if let Some((Request { flow, seats, .. }, _)) = self.waiting.remove(&serial) {
+            self.root
+                .apply(&flow.path(), Change::Withdraw { serial, seats });
+            self.end_wait(&flow);
+        }
+    }
+
+    /// A request turns out to need more seats, or fewer. It does not wait for them.
+    pub fn resize(&mut self, running: &mut Running, seats: usize) {
+        let before = running.held();
+        running.request.seats = seats.max(1);
+        let change = Change::Update {
+            before,
+            after: running.held(),
+            more_cost: 0,
+        };
+        self.root.apply(&running.request.flow.path(), change);
+    }
+
+    /// A request has ended, and has really cost `cost`.
+    pub fn finish(&mut self, running: Running, cost: u64) {
+        let change = Change::Update {
+            before: running.held(),
+            after: Load::default(),
+            more_cost: i128::from(cost.max(1)) - i128::from(running.request.cost),
+        };
+        self.root.apply(&running.request.flow.path(), change);
+    }
+
+    /// When a client that is refused now should come back. Each call gives another time.
+    pub fn retry_after(&mut self, flow: &FlowId) -> RetryAfter {
+        let [least, most] = RETRY_SPREAD;
+        let spread = self.expected_wait(flow).clamp(least, most);
+        RetryAfter(SHORTEST_RETRY + spread.mul_f64(self.next_ticket().fraction()))
+    }
+
+    /// Whether at most spare seats are left.
+    pub fn is_full(&self) -> bool {
+        self.root.load.seats >= self.limits.seats
+    }
+
+    /// How many requests wait.
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// A number that changes whenever a request starts under the limit that `flow` waits at.
+    pub fn progress(&self, flow: &FlowId) -> u64 {
+        let [_, kind, principal] = self.nodes(flow);
+        let principal = principal.filter(|it| it.load.seats >= self.limits.per_principal);
+        let kind = kind.filter(|it| it.load.seats >= self.limits.per_kind);
+        principal.or(kind).unwrap_or(&self.root).starts
     }
 
     /// How many priorities, kinds and principals are remembered. It is zero when no request is left.
@@ -193,69 +284,76 @@ impl<W> FairQueue<W> {
         self.root.descendants()
     }
 
-    /// Those of a flow's kind and of its principal.
-    fn nodes(&self, flow: &FlowId) -> (Option<&Node>, Option<&Node>) {
+    fn next_ticket(&mut self) -> Ticket {
+        self.last_serial += 1;
+        Ticket(self.last_serial)
+    }
+
+    /// Those of a flow's level, kind and principal.
+    fn nodes(&self, flow: &FlowId) -> [Option<&Node>; 3] {
+        let mut node = Some(&self.root);
+        flow.path().map(|(key, _)| {
+            node = node.and_then(|parent| parent.child(key));
+            node
+        })
+    }
+
+    fn loads(&self, flow: &FlowId) -> [Load; 3] {
+        (self.nodes(flow)).map(|node| node.map(|it| it.load).unwrap_or_default())
+    }
+
+    /// Whether there is an ordinary seat, or else a spare one for somebody who `holds` so many.
+    fn has_seat_for(&self, holds: usize) -> bool {
+        !self.is_full()
+            || holds < (self.limits.spare_seats).saturating_sub(self.root.load.spare_seats)
+    }
+
+    fn level_has_seat(&self, level: Load) -> bool {
+        self.has_seat_for(level.spare_seats / 3)
+    }
+
+    fn kind_has_seat(&self, kind: Load) -> bool {
+        kind.seats < self.limits.per_kind && self.has_seat_for(kind.spare_seats)
+    }
+
+    fn principal_has_seats(&self, kind: Load, principal: Load, seats: usize) -> bool {
+        principal.seats + seats <= self.limits.per_principal
+            && self.has_seat_for(kind.spare_seats + principal.seats)
+    }
+
+    /// Whoever is passed over holds a seat, so the search is no longer than there are seats.
+    fn next_in_line(&self, may_start: impl Fn(u16) -> bool) -> Option<u64> {
+        let levels = self.root.line();
+        let levels =
+            levels.filter(|(key, level)| may_start(*key as u16) && self.level_has_seat(level.load));
+        let kinds = levels.flat_map(|(_, level)| level.line());
+        let mut kinds = kinds.filter(|(_, kind)| self.kind_has_seat(kind.load));
+        kinds.find_map(|(_, kind)| {
+            kind.line().find_map(|(_, principal)| {
+                let (serial, seats) = principal.first_request()?;
+                self.principal_has_seats(kind.load, principal.load, seats)
+                    .then_some(serial)
+            })
+        })
+    }
+
+    /// A request that has waited has a `serial`.
+    fn start(&mut self, request: Request, serial: Option<u64>) -> Running {
+        let running = Running {
+            request,
+            spare_seats: if self.is_full() { request.seats } else { 0 },
+        };
+        let (cost, held) = (request.cost, running.held());
+        (self.root).apply(&request.flow.path(), Change::Start { serial, cost, held });
+        running
+    }
+
+    fn end_wait(&mut self, flow: &FlowId) {
         let level = self.root.child(flow.priority.level.into());
-        let kind = level.and_then(|level| level.child(flow.kind));
-        (kind, kind.and_then(|kind| kind.child(flow.principal)))
-    }
-
-    /// The request's serial number, and whether it takes spare seats.
-    fn next_to_start(&self) -> Option<(u64, bool)> {
-        let is_spare = self.root.load.seats >= self.limits.seats;
-        let spare_left = (self.limits.spare_seats).saturating_sub(self.root.load.spare_seats);
-        if is_spare && spare_left == 0 {
-            return None;
-        }
-        // Whoever is passed over holds a seat, so the search is no longer than there are seats.
-        let has_seat = |held: usize| !is_spare || held < spare_left;
-        let kinds = self.root.line().flat_map(Node::line);
-        let mut kinds = kinds.filter(|kind| has_seat(kind.load.spare_seats));
-        let principal = kinds.find_map(|kind| {
-            (kind.line()).find(|it| has_seat(kind.load.spare_seats + it.load.seats))
-        })?;
-        Some((principal.first_request()?, is_spare))
-    }
-
-    fn start(&mut self, serial: u64, is_spare: bool, now: Instant) -> W {
-        let entry = self.requests.get_mut(&serial).expect("it is in line");
-        let (flow, cost) = (entry.flow, entry.cost);
-        let held = Load {
-            waiting: 0,
-            seats: entry.seats,
-            spare_seats: if is_spare { entry.seats } else { 0 },
-        };
-        let State::Waiting { waiter, deadline } =
-            std::mem::replace(&mut entry.state, State::Running { held })
-        else {
-            unreachable!("request {serial} is in line although it runs")
-        };
-        (self.root).apply(&flow.path(), Change::Start { serial, cost, held });
-        let backlog = self.backlogs.get_mut(&flow.kind_at_level());
-        backlog.expect("its kind has waited").note_start(now);
-        self.end_wait(&flow, deadline, serial);
-        waiter
-    }
-
-    /// Returns the waiter of a request that was waiting.
-    fn remove(&mut self, serial: u64) -> Option<W> {
-        let Entry { flow, state, .. } = self.requests.remove(&serial)?;
-        match state {
-            State::Running { held } => {
-                self.root.apply(&flow.path(), Change::Finish { held });
-                None
-            }
-            State::Waiting { waiter, deadline } => {
-                self.root.apply(&flow.path(), Change::Withdraw { serial });
-                self.end_wait(&flow, deadline, serial);
-                Some(waiter)
-            }
-        }
-    }
-
-    fn end_wait(&mut self, flow: &FlowId, deadline: Instant, serial: u64) {
-        self.deadlines.remove(&(deadline, serial));
-        if self.nodes(flow).0.is_none_or(|kind| kind.load.waiting == 0) {
+        if level
+            .and_then(|it| it.child(flow.kind))
+            .is_none_or(|kind| kind.load.waiting == 0)
+        {
             self.backlogs.remove(&flow.kind_at_level());
         }
     }
@@ -263,20 +361,12 @@ impl<W> FairQueue<W> {
     /// For a further request. Principals take turns, so it waits for only as many of each other
     /// principal's requests as its own principal has.
     fn expected_wait(&self, flow: &FlowId) -> Duration {
-        let ((Some(kind), principal), Some(backlog)) =
+        let ([_, Some(kind), principal], Some(backlog)) =
             (self.nodes(flow), self.backlogs.get(&flow.kind_at_level()))
         else {
             return Duration::ZERO;
         };
         let rounds = 1 + principal.map_or(0, |principal| principal.load.waiting);
         backlog.time_for(kind.load.waiting.min(rounds * kind.line().len()))
-    }
-
-    fn retry_after(&self, flow: &FlowId, serial: u64) -> RetryAfter {
-        let [least, most] = RETRY_SPREAD;
-        let spread = self.expected_wait(flow).clamp(least, most);
-        // Multiples of the golden ratio scatter consecutive numbers evenly.
-        let fraction = serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
-        RetryAfter(SHORTEST_RETRY + spread.mul_f64(fraction))
     }
 }

@@ -187,11 +187,11 @@ impl Driver {
                 session.reset(id, Reason::INTERNAL_ERROR);
             }
         }
-        for class in (Class::ALL.into_iter()).filter(|class| news.granted & class.bit() != 0) {
+        for class in (Class::ALL.into_iter()).filter(|class| news.granted & class.bits() != 0) {
             let first = session.peer.connection.last_writer(class) + 1;
             for ids in [first..u32::MAX, 0..first] {
                 for (&id, stream) in session.streams.range_mut(ids) {
-                    if stream.wishes.classes & class.bit() != 0 {
+                    if stream.wishes.turns & news.granted & class.bits() != 0 {
                         stream.wake(id, &mut session.woken);
                     }
                 }

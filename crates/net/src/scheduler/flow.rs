@@ -1,24 +1,35 @@
 //! A connection's side of the scheduler: it asks for turns, and holds each for one poll of its task.
 //!
 //! A turn belongs to the connection and not to an answer. So one whose reader has stalled keeps none,
-//! and all the watchers of a connection write together.
+//! and all the watchers of a connection write together. One that takes a core is for the answers of one flow.
 
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
+use tidemark_load::{FlowId, Running};
 use tokio::time::Instant;
 
-use super::turns::Turn;
+use super::busy::Allowance;
+use super::turns::{Spent, Turn};
 use super::{BUNCHES, Class, Scheduler};
 use crate::Connection;
 
 /// A connection whose crowds have been quiet for this long does not wait for its beat.
 const QUIET: Duration = Duration::from_secs(1);
+/// No further step of an answer is begun in a turn that has taken this long.
+const LONGEST_WORK: Duration = Duration::from_millis(1);
+/// For the classes that take no core, whose turns all flows of a connection share.
+const ANY_FLOW: FlowId = FlowId::SERVER;
 
 #[derive(Default)]
 pub(crate) struct Flow {
-    stages: [Stage; Class::ALL.len()],
+    /// The turns that it has asked for and not given back.
+    slots: Vec<Slot>,
+    pub(super) allowance: Allowance,
+    /// The kind of caller that its crowds count against.
+    crowd_kind: u64,
     /// For each class, the stream that wrote last.
     last_writers: [u32; Class::ALL.len()],
     /// Set by the first turn that has to be given back.
@@ -29,19 +40,22 @@ pub(crate) struct Flow {
     is_gone: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+struct Slot {
+    turn: Turn,
+    stage: Stage,
+    /// Its entry in the scheduler's queue, once it is granted. A turn that is free has none.
+    running: Option<Running>,
+    spent: Spent,
+    wants_another: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    #[default]
-    Idle,
     Asked,
     /// It came while the task was not looking.
-    Granted(Turn),
+    Granted,
     /// It is given back at the end of this poll.
-    Held {
-        turn: Turn,
-        bytes: usize,
-        wants_another: bool,
-    },
+    Held,
 }
 
 /// Asks for a crowd's turn, and wakes no task.
@@ -54,80 +68,104 @@ struct CrowdWaker {
 impl Flow {
     /// Call before the answers are polled.
     pub fn take_granted(&mut self) {
-        for stage in &mut self.stages {
-            if let Stage::Granted(turn) = *stage {
-                *stage = Stage::Held {
-                    turn,
-                    bytes: 0,
-                    wants_another: false,
-                };
-            }
+        for slot in self
+            .slots
+            .iter_mut()
+            .filter(|it| it.stage == Stage::Granted)
+        {
+            slot.stage = Stage::Held;
         }
     }
 
     /// Whether [`Connection::give_back_turns`] has anything to do.
     pub fn holds_any(&self) -> bool {
-        (self.stages.iter()).any(|stage| matches!(stage, Stage::Held { .. }))
+        self.slots.iter().any(|slot| slot.stage == Stage::Held)
+    }
+
+    fn slot(&mut self, class: Class, flow: &FlowId) -> Option<&mut Slot> {
+        (self.slots.iter_mut())
+            .find(|it| it.turn.class == class && (!class.takes_core() || it.turn.flow == *flow))
+    }
+
+    fn held(&mut self, class: Class, flow: &FlowId) -> Option<&mut Slot> {
+        self.slot(class, flow).filter(|it| it.stage == Stage::Held)
     }
 
     /// A turn that is used up before every answer has been heard is followed by another.
-    fn claim_room(&mut self, class: Class) -> bool {
-        let Stage::Held {
-            turn,
-            bytes,
-            wants_another,
-        } = &mut self.stages[class as usize]
-        else {
+    fn claim_room(&mut self, class: Class, flow: &FlowId) -> bool {
+        let Some(slot) = self.held(class, flow) else {
             return false;
         };
-        let has_room = *bytes < turn.bytes();
-        *wants_another |= !has_room;
+        let has_room = slot.spent.bytes < slot.turn.bytes() && slot.spent.work < LONGEST_WORK;
+        slot.wants_another |= !has_room;
         has_room
     }
 
-    /// Notes the wish for a further turn. Says whether the scheduler has yet to hear of it.
-    fn want(&mut self, class: Class) -> bool {
-        match &mut self.stages[class as usize] {
-            Stage::Held { wants_another, .. } => *wants_another = true,
-            Stage::Asked | Stage::Granted(_) => {}
-            idle @ Stage::Idle => {
-                *idle = Stage::Asked;
-                return true;
-            }
+    /// Notes the wish for a further turn, and returns it if the scheduler has yet to hear of it.
+    fn want(&mut self, class: Class, flow: &FlowId) -> Option<Turn> {
+        if let Some(slot) = self.slot(class, flow) {
+            slot.wants_another |= slot.stage == Stage::Held;
+            return None;
         }
-        false
+        // A crowd's connections each write once in a beat. Telling them apart would only cost time.
+        let flow = match class {
+            Class::Crowd => FlowId::new(self.crowd_kind, 0),
+            _ => *flow,
+        };
+        let turn = Turn {
+            class,
+            flow,
+            is_paced: false,
+        };
+        // Few connections ever have two.
+        self.slots.reserve_exact(1);
+        self.slots.push(Slot {
+            turn,
+            stage: Stage::Asked,
+            running: None,
+            spent: Spent::default(),
+            wants_another: false,
+        });
+        Some(turn)
     }
 }
 
 impl Connection {
-    /// Whether the answer that is being polled may produce a chunk now. If not, it is polled again
-    /// when it may. It must then [`Connection::spend`] what it produces.
-    pub fn take_turn(&self, scheduler: &Arc<Scheduler>, class: Class) -> bool {
-        if self.is_free(class) || self.has_turn(class) {
+    /// Whether the answer that is being polled may work or write now. If not, it is polled again
+    /// when it may. It must then [`Connection::spend`] what it uses.
+    pub fn take_turn(&self, scheduler: &Arc<Scheduler>, class: Class, flow: &FlowId) -> bool {
+        if self.is_free(class) {
             return true;
         }
-        if self.shared.mailbox.lock().flow.want(class) {
-            self.ask(scheduler, class);
+        let mut mailbox = self.shared.mailbox.lock();
+        if mailbox.flow.claim_room(class, flow) {
+            return true;
+        }
+        mailbox.wishes.turns |= class.bit(flow);
+        if let Some(turn) = mailbox.flow.want(class, flow) {
+            drop(mailbox);
+            self.ask(scheduler, turn);
         }
         false
     }
 
-    /// Whether it has a turn just now. The answer that is being polled is polled again in the next.
-    pub fn has_turn(&self, class: Class) -> bool {
+    /// Whether its crowds have a turn just now. The answer that is being polled is polled again in the next.
+    pub fn has_crowd_turn(&self) -> bool {
         let mut mailbox = self.shared.mailbox.lock();
-        mailbox.wishes.classes |= class.bit();
-        mailbox.flow.claim_room(class)
+        mailbox.wishes.turns |= Class::Crowd.bit(&ANY_FLOW);
+        mailbox.flow.claim_room(Class::Crowd, &ANY_FLOW)
     }
 
-    /// Counts `spent` bytes against the turn that it has.
-    pub fn spend(&self, class: Class, spent: usize) {
+    /// Counts `bytes` and `work` against the turn that it has.
+    pub fn spend(&self, class: Class, flow: &FlowId, bytes: usize, work: Duration) {
         if self.is_free(class) {
             return;
         }
-        let flow = &mut self.shared.mailbox.lock().flow;
-        if let Stage::Held { bytes, .. } = &mut flow.stages[class as usize] {
-            *bytes += spent;
-            flow.last_writers[class as usize] = self.stream;
+        let turns = &mut self.shared.mailbox.lock().flow;
+        if let Some(Slot { spent, .. }) = turns.held(class, flow) {
+            spent.bytes += bytes;
+            spent.work += work;
+            turns.last_writers[class as usize] = self.stream;
         }
     }
 
@@ -138,7 +176,13 @@ impl Connection {
 
     /// The waker for a watcher in a crowd. It brings the connection a turn at its next beat, so an
     /// event starts no thousands of tasks at once, and what comes meanwhile leaves in one write.
-    pub fn crowd_waker(&self, scheduler: &Arc<Scheduler>, period: Duration) -> Waker {
+    pub fn crowd_waker(
+        &self,
+        scheduler: &Arc<Scheduler>,
+        period: Duration,
+        flow: &FlowId,
+    ) -> Waker {
+        self.shared.mailbox.lock().flow.crowd_kind = flow.kind;
         let (connection, scheduler) = (self.clone(), scheduler.clone());
         Arc::new(CrowdWaker {
             connection,
@@ -150,21 +194,13 @@ impl Connection {
 
     /// Whether a turn would need neither a core nor the link, so that there is nothing to wait for.
     fn is_free(&self, class: Class) -> bool {
-        !class.rules().takes_core && !self.is_remote()
+        !class.takes_core() && !self.is_remote()
     }
 
-    fn ask(&self, scheduler: &Arc<Scheduler>, class: Class) {
-        match self.is_free(class) {
-            true => {
-                _ = self.offer_turn(
-                    scheduler,
-                    Turn {
-                        class,
-                        is_paced: false,
-                    },
-                )
-            }
-            false => scheduler.ask(class, self),
+    fn ask(&self, scheduler: &Arc<Scheduler>, turn: Turn) {
+        match self.is_free(turn.class) {
+            true => self.offer_turn(scheduler, turn, &mut None),
+            false => scheduler.ask(turn, self),
         }
     }
 
@@ -172,62 +208,62 @@ impl Connection {
     pub(super) fn beat(&self, scheduler: &Arc<Scheduler>) {
         let mut mailbox = self.shared.mailbox.lock();
         mailbox.flow.awaits_beat = false;
-        if mailbox.flow.want(Class::Crowd) {
+        if let Some(turn) = mailbox.flow.want(Class::Crowd, &ANY_FLOW) {
             drop(mailbox);
-            self.ask(scheduler, Class::Crowd);
+            self.ask(scheduler, turn);
         }
     }
 
-    /// Says whether the connection is still there to take it.
-    pub(super) fn offer_turn(&self, scheduler: &Arc<Scheduler>, turn: Turn) -> bool {
+    /// Takes `running`, if the connection is still there.
+    pub(super) fn offer_turn(
+        &self,
+        scheduler: &Arc<Scheduler>,
+        turn: Turn,
+        running: &mut Option<Running>,
+    ) {
         self.post(|mailbox| {
             let flow = &mut mailbox.flow;
             if !flow.is_gone {
-                flow.stages[turn.class as usize] = Stage::Granted(turn);
+                let slot = flow.slot(turn.class, &turn.flow).expect("it has asked");
+                (slot.turn, slot.stage, slot.running) = (turn, Stage::Granted, running.take());
                 flow.scheduler.get_or_insert_with(|| scheduler.clone());
-                mailbox.news.granted |= turn.class.bit();
+                mailbox.news.granted |= turn.class.bit(&turn.flow);
             }
-            !flow.is_gone
         })
     }
 
     /// Call at the end of a poll of the task, and with `is_last` when the task ends.
     pub(crate) fn give_back_turns(&self, is_last: bool) {
         let mut mailbox = self.shared.mailbox.lock();
-        let flow = &mut mailbox.flow;
         if is_last {
-            flow.is_gone = true;
-            flow.take_granted();
+            mailbox.flow.is_gone = true;
+            mailbox.flow.take_granted();
         }
-        let mut needs_scheduler = false;
-        let held = flow.stages.each_mut().map(|stage| {
-            let Stage::Held {
+        while let Some(at) = mailbox
+            .flow
+            .slots
+            .iter()
+            .position(|it| it.stage == Stage::Held)
+        {
+            let flow = &mut mailbox.flow;
+            let Slot {
                 turn,
-                bytes,
+                running,
+                spent,
                 wants_another,
-            } = *stage
-            else {
-                return None;
-            };
-            *stage = if wants_another {
-                Stage::Asked
-            } else {
-                Stage::Idle
-            };
-            needs_scheduler |= wants_another || !self.is_free(turn.class);
-            Some((turn, bytes, wants_another && !is_last))
-        });
-        let Some(scheduler) = needs_scheduler.then(|| flow.scheduler.clone()).flatten() else {
-            return;
-        };
-        drop(mailbox);
-        for (turn, bytes, wants_another) in held.into_iter().flatten() {
-            if !self.is_free(turn.class) {
-                scheduler.finish(turn, bytes, self);
+                ..
+            } = flow.slots.swap_remove(at);
+            let next = (wants_another && !is_last)
+                .then(|| flow.want(turn.class, &turn.flow))
+                .flatten();
+            if running.is_none() && next.is_none() {
+                continue;
             }
-            if wants_another {
-                self.ask(&scheduler, turn.class);
-            }
+            let scheduler = flow.scheduler.clone().expect("it came with the turn");
+            MutexGuard::unlocked(&mut mailbox, || match running {
+                Some(running) => scheduler.finish((turn, running, spent), next, self),
+                None => next.into_iter().for_each(|it| self.ask(&scheduler, it)),
+            });
         }
     }
 }

@@ -1,36 +1,38 @@
 //! The one place where a server rations its cores, its link and its memory among its answers.
 //!
-//! [`class`] has the table of shares and limits. A large answer first waits for [`places`], which
-//! bound memory. Its connection then takes [`turns`] to write, which share the cores and the link.
+//! [`class`] has the table of shares and limits. A large answer first waits for a seat, which
+//! bounds memory. It is then produced and written in [`turns`], which share the cores and the link. So
+//! is the small work of a [`busy`] connection.
 //! [`link`] finds the link's speed, since TCP alone would let thousands of connections queue on it and
 //! delay the server's own probes. Those four decide, and this module gives them a clock and wakes the
 //! connections, whose side is in [`flow`].
 
+mod busy;
 mod class;
 mod flow;
 mod link;
-mod places;
 #[cfg(test)]
 mod tests;
 mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout, timeout_at};
+use tidemark_load::Running;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
+use self::busy::Congestion;
 pub use self::class::Class;
-use self::class::PLACE_BYTES;
 pub(crate) use self::flow::Flow;
 use self::link::{Link, Witness};
-use self::places::{Places, Ticket};
-use self::turns::{Cores, Turn, Turns};
-use crate::Connection;
+use self::turns::{Cores, Spent, Turn, Turns};
 use crate::wire::Sent;
+use crate::{Connection, Queue};
 
 /// A crowd goes in eight bunches, by the top bits of each phase. Threads then stay awake from one
 /// write to the next, on both ends, and waking one costs as much as a write.
@@ -39,15 +41,13 @@ const BUNCHES: u32 = 0b111 << 29;
 const STEP: Duration = Duration::from_micros(500);
 /// How many connections are sampled in each step.
 const SAMPLES_PER_STEP: usize = 2;
-/// Up to this much is added to an answer's patience, so that a crowd is not refused all at once.
-const PATIENCE_SPREAD_MS: u64 = 4000;
 
 /// Shares one server among its answers. [`Scheduler::run`] must be running.
 pub struct Scheduler {
     origin: Instant,
     cores: usize,
-    places: [Mutex<Places<oneshot::Sender<()>>>; Class::ALL.len()],
-    is_bulk_flooded: AtomicBool,
+    memory: [Queue; Class::ALL.len()],
+    congestion: Congestion,
     /// How many [`Urgent`]s there are.
     urgent: AtomicUsize,
     state: Mutex<State>,
@@ -76,17 +76,6 @@ struct Sample {
     tolerance: Duration,
 }
 
-/// Too many answers of a class wait, or one has waited for too long.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Overloaded;
-
-/// The right to have one answer under way.
-pub struct Permit {
-    scheduler: Arc<Scheduler>,
-    class: Class,
-    ticket: Ticket,
-}
-
 /// A small read that is waiting for its data, as while a starting cache fetches it.
 pub struct Urgent<'a>(&'a AtomicUsize);
 
@@ -98,8 +87,8 @@ impl Scheduler {
             origin,
             // One thread is left to wait for the sockets, so that a new request is seen at once.
             cores: threads.saturating_sub(1).max(2),
-            places: Class::ALL.map(|class| Mutex::new(Places::new(class.rules()))),
-            is_bulk_flooded: false.into(),
+            memory: Class::ALL.map(Class::memory),
+            congestion: Congestion::default(),
             urgent: AtomicUsize::new(0),
             state: Mutex::new(State {
                 turns: Turns::default(),
@@ -113,48 +102,9 @@ impl Scheduler {
         })
     }
 
-    /// Waits until an answer may begin that holds about `held_bytes` at a time. Clients take turns.
-    pub async fn admit(
-        self: &Arc<Self>,
-        class: Class,
-        client: u64,
-        held_bytes: usize,
-    ) -> Result<Permit, Overloaded> {
-        let (start, started) = oneshot::channel();
-        let ticket = self.change_places(class, |all| {
-            all.arrive(client, places_for(held_bytes), start)
-        });
-        let permit = Permit {
-            ticket: ticket.ok_or(Overloaded)?,
-            scheduler: self.clone(),
-            class,
-        };
-        // Any large odd factor scatters consecutive numbers.
-        let spread =
-            Duration::from_millis(permit.ticket.serial().wrapping_mul(1543) % PATIENCE_SPREAD_MS);
-        let outcome = timeout(class.rules().patience + spread, started).await;
-        outcome.map(|_| permit).or(Err(Overloaded))
-    }
-
-    fn change_places<T>(
-        &self,
-        class: Class,
-        change: impl FnOnce(&mut Places<oneshot::Sender<()>>) -> T,
-    ) -> T {
-        let mut places = self.places[class as usize].lock();
-        let outcome = change(&mut places);
-        let started = Vec::from_iter(std::iter::from_fn(|| places.start_next()));
-        if class == Class::Bulk {
-            self.is_bulk_flooded.store(places.is_flooded(), Relaxed);
-        }
-        drop(places);
-        started.into_iter().for_each(|start| _ = start.send(()));
-        outcome
-    }
-
-    /// Whether a further answer of `class` would have to wait for one to end.
-    pub fn is_full(&self, class: Class) -> bool {
-        self.places[class as usize].lock().is_full()
+    /// Where an answer of `class` waits for its [seats](Class::seats_for).
+    pub fn memory(&self, class: Class) -> &Queue {
+        &self.memory[class as usize]
     }
 
     /// Keeps a core from shared and bulk answers, for as long as the result is held. A fleet's own
@@ -199,62 +149,80 @@ impl Scheduler {
         }
     }
 
-    fn ask(self: &Arc<Self>, class: Class, connection: &Connection) {
-        let mut state = self.state.lock();
+    fn ask(self: &Arc<Self>, turn: Turn, connection: &Connection) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        self.enqueue(&mut state, turn, connection, now);
+        self.hand_out(state, now);
+    }
+
+    fn enqueue(&self, state: &mut State, turn: Turn, connection: &Connection, now: Instant) {
         let is_paced =
             (connection.remote_address()).is_some_and(|address| state.link.paces(address));
         if connection.is_remote() && !std::mem::replace(&mut state.is_stepping, true) {
-            state.step(Instant::now());
+            state.step(now);
             self.wanted.notify_one();
         }
         state
             .turns
-            .ask(Turn { class, is_paced }, connection.clone());
-        self.hand_out(state);
+            .ask(Turn { is_paced, ..turn }, connection.clone(), now.into());
     }
 
-    fn finish(self: &Arc<Self>, turn: Turn, bytes: usize, connection: &Connection) {
-        let mut state = self.state.lock();
-        state.turns.finish(turn, bytes);
+    /// The `next` turn joins the queue before this one's core is given away, so that it can have it.
+    fn finish(
+        self: &Arc<Self>,
+        (turn, running, spent): (Turn, Running, Spent),
+        next: Option<Turn>,
+        connection: &Connection,
+    ) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        if let Some(next) = next {
+            self.enqueue(&mut state, next, connection, now);
+        }
+        state.turns.finish(turn, running, spent);
         let offered = &mut state.offered;
         if connection.is_remote()
-            && bytes > 0
+            && spent.bytes > 0
             && offered.len() < SAMPLES_PER_STEP
             && offered.iter().all(|other| other.id() != connection.id())
         {
             offered.push(connection.clone());
         }
-        self.hand_out(state);
+        self.hand_out(state, now);
     }
 
     /// Gives out every turn that may be taken now.
-    fn hand_out<'a>(self: &'a Arc<Self>, mut state: MutexGuard<'a, State>) {
+    fn hand_out<'a>(self: &'a Arc<Self>, mut state: MutexGuard<'a, State>, now: Instant) {
         let cores = Cores {
             all: self.cores,
             large: (self.cores.saturating_sub(self.urgent.load(Relaxed))).max(1),
-            // No speed would satisfy a fleet that lists everything, so the machine is left to the others.
-            bulk: if self.is_bulk_flooded.load(Relaxed) {
-                1
-            } else {
-                self.cores
-            },
         };
         loop {
-            let mut granted = Vec::from_iter(std::iter::from_fn(|| state.turns.grant(cores)));
+            let grant = || state.turns.grant(cores, now.into());
+            let granted = Vec::from_iter(std::iter::from_fn(grant));
             drop(state);
-            granted.retain(|(turn, connection)| !connection.offer_turn(self, *turn));
-            if granted.is_empty() {
+            let unused = Vec::from_iter(granted.into_iter().filter_map(
+                |(turn, running, connection)| {
+                    let mut running = Some(running);
+                    connection.offer_turn(self, turn, &mut running);
+                    Some((turn, running?))
+                },
+            ));
+            if unused.is_empty() {
                 return;
             }
             state = self.state.lock();
-            granted
-                .iter()
-                .for_each(|(unused, _)| state.turns.finish(*unused, 0));
+            for (turn, running) in unused {
+                state.turns.finish(turn, running, Spent::default());
+            }
         }
     }
 
-    /// Keeps the crowds' beats and follows the link, for ever.
+    /// Keeps the crowds' beats, and follows the link and the threads, for ever.
     pub async fn run(self: Arc<Self>) {
+        // A task of its own, which nothing else wakes early.
+        let scheduler = self.clone();
+        let _probing =
+            AbortOnDropHandle::new(tokio::spawn(async move { scheduler.probe_threads().await }));
         let mut samples = Vec::new();
         loop {
             let now = Instant::now();
@@ -287,7 +255,7 @@ impl Scheduler {
         let offered = std::mem::take(&mut state.offered);
         let is_stepping = state.step(now) || !samples.is_empty() || !offered.is_empty();
         state.is_stepping = is_stepping;
-        self.hand_out(state);
+        self.hand_out(state, now);
         samples.extend(offered.into_iter().filter_map(|connection| {
             let sent = connection.sent()?;
             Some(Sample {
@@ -331,26 +299,6 @@ impl State {
         let spent = self.turns.earn(elapsed, self.link.rate());
         self.link.pass(elapsed, spent, has_held_back);
         spent != 0.0 || self.turns.has_paced()
-    }
-}
-
-fn places_for(held_bytes: usize) -> usize {
-    held_bytes.div_ceil(PLACE_BYTES).max(1)
-}
-
-impl Permit {
-    /// The answer is about to hold `bytes`, which may be more than it was admitted with.
-    pub fn hold(&mut self, bytes: usize) {
-        let places = places_for(bytes);
-        if places > self.ticket.places {
-            (self.scheduler).change_places(self.class, |all| all.grow(&mut self.ticket, places));
-        }
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        (self.scheduler).change_places(self.class, |all| all.leave(&self.ticket));
     }
 }
 

@@ -7,15 +7,13 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::*;
+use crate::{FlowId, Permit, Priority};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
-const PLENTY: Cores = Cores {
-    all: 8,
-    large: 8,
-    bulk: 8,
-};
+const PLENTY: Cores = Cores { all: 8, large: 8 };
 
 /// Each connection has an address of its own.
 fn witness(connection: u64, is_late: bool) -> Witness {
@@ -129,30 +127,42 @@ fn a_client_that_is_on_time_while_the_others_stay_late_is_not_paced_with_them() 
     assert!(link.paces(near.address));
 }
 
+fn turn(class: Class, is_paced: bool) -> Turn {
+    Turn {
+        class,
+        flow: FlowId::SERVER,
+        is_paced,
+    }
+}
+
 #[test]
 fn own_answers_go_nearly_first_on_a_full_link_and_no_class_starves() {
-    let paced = |class| Turn {
-        class,
-        is_paced: true,
-    };
+    let (paced, moment) = (|class| turn(class, true), std::time::Instant::now());
     let (mut turns, mut sent) = (Turns::default(), [0_usize; 5]);
     // A class that was alone for long owes nothing afterwards.
-    turns.ask(paced(Class::Crowd), ());
-    for now in 0..1000 + 5750 {
+    turns.ask(paced(Class::Crowd), (), moment);
+    for now in 0..1000 + 4950 {
         if now == 1000 {
             sent = [0; 5];
             Class::ALL[..4]
                 .iter()
-                .for_each(|class| turns.ask(paced(*class), ()));
+                .for_each(|class| turns.ask(paced(*class), (), moment));
         }
         turns.earn(MILLISECOND, 1e7);
-        while let Some((turn, ())) = turns.grant(PLENTY) {
+        while let Some((turn, running, ())) = turns.grant(PLENTY, moment) {
             sent[turn.class as usize] += 1;
-            turns.ask(turn, ());
-            turns.finish(turn, 10_000);
+            turns.ask(turn, (), moment);
+            turns.finish(
+                turn,
+                running,
+                Spent {
+                    bytes: 10_000,
+                    work: Duration::ZERO,
+                },
+            );
         }
     }
-    let mut shares = sent.into_iter().zip([3200, 1600, 600, 200, 150]);
+    let mut shares = sent.into_iter().zip([3200, 800, 600, 200, 150]);
     assert!(
         shares.all(|(count, share)| count.abs_diff(share) <= 2),
         "{sent:?}"
@@ -162,46 +172,75 @@ fn own_answers_go_nearly_first_on_a_full_link_and_no_class_starves() {
 #[test]
 fn large_answers_keep_to_their_cores_and_a_full_link_holds_up_nobody_who_is_off_it() {
     let granted = |cores| {
-        let mut turns = Turns::default();
+        let (mut turns, now) = (Turns::default(), std::time::Instant::now());
         for class in Class::ALL.into_iter().cycle().take(100) {
-            turns.ask(
-                Turn {
-                    class,
-                    is_paced: true,
-                },
-                (),
-            );
+            turns.ask(turn(class, true), (), now);
             if class != Class::Medium {
-                turns.ask(
-                    Turn {
-                        class,
-                        is_paced: false,
-                    },
-                    (),
-                );
+                turns.ask(turn(class, false), (), now);
             }
         }
-        let all = Vec::from_iter(std::iter::from_fn(|| turns.grant(cores)));
-        assert!(all.iter().all(|(turn, ())| !turn.is_paced));
-        Class::ALL.map(|class| all.iter().filter(|(it, ())| it.class == class).count())
+        let all = Vec::from_iter(std::iter::from_fn(|| turns.grant(cores, now)));
+        assert!(all.iter().all(|(turn, ..)| !turn.is_paced));
+        Class::ALL.map(|class| all.iter().filter(|(it, ..)| it.class == class).count())
     };
     assert_eq!(granted(PLENTY), [20, 0, 6, 2, 20]);
-    assert_eq!(granted(Cores { bulk: 1, ..PLENTY }), [20, 0, 7, 1, 20]);
+
     assert_eq!(granted(Cores { large: 1, ..PLENTY }), [20, 0, 1, 0, 20]);
 }
 
-/// Admits answers of one client until one has to wait.
+#[test]
+fn cores_are_shared_by_kind_and_by_the_time_that_turns_take() {
+    let (mut turns, now) = (Turns::default(), std::time::Instant::now());
+    let scans = (0..1000).map(|principal| FlowId::new(0, principal));
+    let low = FlowId::new(2, 0).or_priority(Priority::LOW);
+    for flow in scans.chain([FlowId::new(1, 0), low]) {
+        turns.ask(
+            Turn {
+                flow,
+                ..turn(Class::Medium, false)
+            },
+            (),
+            now,
+        );
+    }
+    let (mut worked, one) = ([Duration::ZERO; 3], Cores { all: 1, large: 1 });
+    while worked[2] < 100 * MILLISECOND {
+        let (turn, running, ()) = turns.grant(one, now).unwrap();
+        let work = MILLISECOND * [5, 1, 1][turn.flow.kind as usize];
+        worked[turn.flow.kind as usize] += work;
+        turns.ask(turn, (), now);
+        turns.finish(turn, running, Spent { bytes: 0, work });
+    }
+    assert!(
+        worked[..2]
+            .iter()
+            .all(|it| it.as_millis().abs_diff(1600) < 50),
+        "{worked:?}"
+    );
+}
+
+/// Admits answers of one client until one has to wait. All these clients are of one kind.
 fn admit_all(scheduler: &Arc<Scheduler>, class: Class, client: u64, bytes: usize) -> Vec<Permit> {
-    let admit = || tokio::task::unconstrained(scheduler.admit(class, client, bytes));
-    std::iter::from_fn(|| admit().now_or_never()?.ok()).collect()
+    let admit = || {
+        scheduler
+            .memory(class)
+            .try_admit(FlowId::new(0, client), Class::seats_for(bytes))
+    };
+    std::iter::from_fn(admit).collect()
+}
+
+/// Leaves no seat for any further client of that kind.
+fn fill(scheduler: &Arc<Scheduler>, class: Class) -> Vec<Permit> {
+    let admit = |client| scheduler.memory(class).try_admit(FlowId::new(0, client), 1);
+    (1 << 40..).map_while(admit).collect()
 }
 
 #[tokio::test]
 async fn one_client_cannot_fill_a_class_and_a_full_class_holds_up_no_other() {
     let scheduler = Scheduler::new(1);
     let held = [1, 2, 3].map(|client| admit_all(&scheduler, Class::Bulk, client, 0));
-    assert_eq!(held.each_ref().map(Vec::len), [384, 128, 0]);
-    assert!(scheduler.is_full(Class::Bulk));
+    assert_eq!(held.each_ref().map(Vec::len), [384, 86, 28]);
+    assert!(scheduler.memory(Class::Bulk).is_full());
     assert_eq!(admit_all(&scheduler, Class::Shared, 1, 0).len(), 768);
     assert_eq!(admit_all(&scheduler, Class::Small, 1, 0).len(), 3072);
     drop(held);
@@ -213,38 +252,50 @@ async fn answers_that_hold_large_pieces_fill_a_class_sooner() {
     let scheduler = Scheduler::new(1);
     assert_eq!(admit_all(&scheduler, Class::Bulk, 1, 2 << 20).len(), 96);
     let mut held = admit_all(&scheduler, Class::Bulk, 1, 0);
-    held.iter_mut().take(128).for_each(|it| it.hold(1 << 20));
-    assert!(scheduler.is_full(Class::Bulk));
+    held.iter_mut().take(128).for_each(|it| it.resize(2));
+    assert!(scheduler.memory(Class::Bulk).is_full());
 }
 
-#[test]
-fn a_full_queue_refuses_at_once_and_keeps_room_for_another_client() {
-    for class in &Class::ALL[..4] {
-        let mut places = Places::new(class.rules());
-        let queued = std::iter::from_fn(|| places.arrive(1, 1, ())).count();
-        assert_eq!(queued, class.rules().waiting);
-        assert!(places.is_flooded());
-        assert_eq!(std::iter::from_fn(|| places.arrive(2, 1, ())).count(), 32);
-        let others = (3..).map_while(|client| places.arrive(client, 1, ()));
-        assert_eq!(32 + others.count(), class.rules().waiting);
+#[tokio::test]
+async fn slow_listers_leave_seats_for_controllers_of_their_own_kind_and_for_other_kinds_lists() {
+    let scheduler = Scheduler::new(1);
+    let admit = |flow| scheduler.memory(Class::Bulk).try_admit(flow, 1);
+    let list = |kind, client| admit(FlowId::new(kind, client).or_priority(Priority::LOW));
+    let mut listers = Vec::from_iter((0..1600).filter_map(|client| list(0, client)));
+    listers.iter_mut().for_each(|it| it.resize(3));
+    let controllers = Vec::from_iter((0..20).filter_map(|client| admit(FlowId::new(0, client))));
+    assert_eq!((listers.len(), controllers.len()), (512, 20));
+    assert!(list(1, 0).is_some());
+}
+
+#[tokio::test]
+async fn a_full_queue_refuses_at_once_and_keeps_room_for_another_client() {
+    let scheduler = Scheduler::new(1);
+    for &class in &Class::ALL[..4] {
+        let _held = fill(&scheduler, class);
+        let wait = |client| {
+            let mut waiting = Box::pin(scheduler.memory(class).admit(FlowId::new(0, client), 1, 0));
+            waiting.as_mut().now_or_never().is_none().then_some(waiting)
+        };
+        let queued = Vec::from_iter(std::iter::from_fn(|| wait(1)));
+        assert_eq!(queued.len(), class.rules().waiting);
+        let others = Vec::from_iter((2..).map_while(wait));
+        assert_eq!(others.len(), class.rules().waiting / 2);
     }
-}
-
-#[test]
-fn waiting_clients_take_turns() {
-    let mut places = Places::new(Class::Bulk.rules());
-    let tickets = [1, 1, 1, 2, 3, 2].map(|client| places.arrive(client, 1, client).unwrap());
-    places.leave(&tickets[4]);
-    let order = Vec::from_iter(std::iter::from_fn(|| places.start_next()));
-    assert_eq!(order, [1, 2, 1, 2, 1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_crowd_that_waited_together_is_refused_in_time_and_a_few_at_once() {
     let (scheduler, began) = (Scheduler::new(1), Instant::now());
-    let _held = [1, 2].map(|client| admit_all(&scheduler, Class::Bulk, client, 0));
+    let _held = fill(&scheduler, Class::Bulk);
     let refusals = join_all((0..4000).map(async |client| {
-        assert!(scheduler.admit(Class::Bulk, client, 0).await.is_err());
+        assert!(
+            scheduler
+                .memory(Class::Bulk)
+                .admit(FlowId::new(0, client), 1, 0)
+                .await
+                .is_err()
+        );
         began.elapsed().as_millis() / 100
     }));
     let mut in_each_tenth = BTreeMap::<_, usize>::new();
@@ -265,14 +316,17 @@ async fn turns_of_connections_that_stall_or_leave_go_to_the_others() {
     let write = |chunks: usize, then_stalls: bool| {
         let (connection, scheduler) = (local_connection(), scheduler.clone());
         tokio::spawn(connection.clone().run(async move {
-            let turn =
-                |_: &mut std::task::Context| match connection.take_turn(&scheduler, Class::Bulk) {
-                    true => Poll::Ready(()),
-                    false => Poll::Pending,
-                };
+            let turn = |_: &mut std::task::Context| match connection.take_turn(
+                &scheduler,
+                Class::Bulk,
+                &FlowId::SERVER,
+            ) {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            };
             for _ in 0..chunks {
                 poll_fn(turn).await;
-                connection.spend(Class::Bulk, 200 << 10);
+                connection.spend(Class::Bulk, &FlowId::SERVER, 200 << 10, Duration::ZERO);
             }
             if then_stalls {
                 std::future::pending().await
@@ -299,11 +353,12 @@ async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period()
     let (turns, mut wakers) = (Arc::<Mutex<Vec<Instant>>>::default(), Vec::new());
     for _ in 0..1000 {
         let (connection, turns) = (local_connection(), turns.clone());
-        wakers.extend([(); 2].map(|()| connection.crowd_waker(&scheduler, PERIOD)));
+        wakers
+            .extend([(); 2].map(|()| connection.crowd_waker(&scheduler, PERIOD, &FlowId::SERVER)));
         tokio::spawn(connection.clone().run(poll_fn(move |_| {
             turns
                 .lock()
-                .extend(connection.has_turn(Class::Crowd).then(Instant::now));
+                .extend(connection.has_crowd_turn().then(Instant::now));
             Poll::Pending
         })));
     }
@@ -339,11 +394,11 @@ async fn time_until_all_watchers_are_served(events: usize) -> Duration {
     let watch = move |request: http::Request<axum::body::Body>| {
         let peer: &crate::Peer = request.extensions().get().unwrap();
         let (connection, mut left) = (peer.connection.clone(), events);
-        let waker = connection.crowd_waker(&scheduler, Duration::from_millis(50));
+        let waker = connection.crowd_waker(&scheduler, Duration::from_millis(50), &FlowId::SERVER);
         let events = futures::stream::poll_fn(move |_| {
-            if connection.has_turn(Class::Crowd) && left > 0 {
+            if connection.has_crowd_turn() && left > 0 {
                 left -= 1;
-                connection.spend(Class::Crowd, 4000);
+                connection.spend(Class::Crowd, &FlowId::SERVER, 4000, Duration::ZERO);
                 return Poll::Ready(Some(Ok::<_, crate::BoxError>(vec![0; 4000])));
             }
             if left > 0 {
@@ -395,30 +450,13 @@ async fn a_watcher_with_a_backlog_does_not_keep_the_later_streams_of_its_connect
 /// How many turns of `class` nine connections are given at once.
 fn turns_at_once(scheduler: &Arc<Scheduler>, class: Class) -> usize {
     let connections = [(); 9].map(|()| local_connection());
-    connections.iter().for_each(|it| scheduler.ask(class, it));
+    connections
+        .iter()
+        .for_each(|it| _ = it.take_turn(scheduler, class, &FlowId::SERVER));
     let has_turn = |it: &&Connection| it.take_news(&mut VecDeque::new()).granted != 0;
     let count = connections.iter().filter(has_turn).count();
     connections.iter().for_each(|it| it.give_back_turns(true));
     count
-}
-
-#[tokio::test]
-async fn only_a_flood_of_bulk_answers_is_kept_to_one_core_and_only_while_it_lasts() {
-    let scheduler = Scheduler::new(9);
-    let _held = [1, 2].map(|client| admit_all(&scheduler, Class::Bulk, client, 0));
-    let wait = |_| {
-        let admit = tokio::task::unconstrained(scheduler.admit(Class::Bulk, 3, 0));
-        let mut waiting = Box::pin(admit);
-        assert!(waiting.as_mut().now_or_never().is_none());
-        waiting
-    };
-    let _queue = Vec::from_iter((0..Class::Bulk.rules().places).map(wait));
-    assert_eq!(turns_at_once(&scheduler, Class::Bulk), 8);
-    let one_too_many = wait(0);
-    assert_eq!(turns_at_once(&scheduler, Class::Bulk), 1);
-    assert_eq!(turns_at_once(&scheduler, Class::Shared), 8);
-    drop(one_too_many);
-    assert_eq!(turns_at_once(&scheduler, Class::Bulk), 8);
 }
 
 #[tokio::test]

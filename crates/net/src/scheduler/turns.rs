@@ -3,9 +3,13 @@
 //! A *turn* is the right to produce and write a bounded number of bytes. It needs a free core, and
 //! if its bytes cross our link, room on that too. Few turns are out at once, so the runtime's queue
 //! stays short, and whatever needs no turn is served at once.
+//!
+//! Turns wait in a [`FairQueue`]. Each costs its nanoseconds of work, and one more for each byte,
+//! which is about what TLS and the kernel take.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use tidemark_load::{FairQueue, FlowId, Limits, Priority, Request, Running};
 
 use super::Class;
 
@@ -18,29 +22,30 @@ pub const PACKET_BYTES: usize = 8 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Turn {
     pub class: Class,
+    pub flow: FlowId,
     /// Whether it is charged to the link.
     pub is_paced: bool,
 }
 
-/// `F` stands for a connection.
-pub struct Turns<F> {
-    /// For each class, those that are not paced and then those that are.
-    queues: [Queue<F>; 2 * Class::ALL.len()],
-    /// The `served` of the queue that went last.
-    front: f64,
+/// What a turn was used for.
+#[derive(Clone, Copy, Default)]
+pub struct Spent {
+    pub bytes: usize,
+    pub work: Duration,
+}
+
+/// `C` stands for a connection.
+pub struct Turns<C> {
+    /// It has a level for each priority, class and way of pacing. Those lack a core or the link together.
+    queue: FairQueue<(Turn, C)>,
     /// The turns that are out, by class.
     running: [usize; Class::ALL.len()],
+    /// The deposits of those that wait and are paced.
+    waiting_paced_bytes: usize,
     /// Whoever is next on the link may go while this is positive, whatever it costs.
     balance: f64,
     /// What the link has been charged since [`Turns::earn`] was last called.
     spent: f64,
-}
-
-struct Queue<F> {
-    turn: Turn,
-    waiting: VecDeque<F>,
-    /// Its bytes so far, divided by its weight. The lowest goes next.
-    served: f64,
 }
 
 /// How many turns may use a core at once.
@@ -49,7 +54,6 @@ pub struct Cores {
     pub all: usize,
     /// For shared and bulk answers together.
     pub large: usize,
-    pub bulk: usize,
 }
 
 impl Turn {
@@ -68,76 +72,79 @@ impl Turn {
         }
     }
 
-    fn queue(self) -> usize {
-        2 * self.class as usize + usize::from(self.is_paced)
+    fn request(self) -> Request {
+        let Priority { level, weight } = self.flow.priority;
+        let priority = Priority::new(
+            level << 4 | (self.class as u16) << 1 | u16::from(self.is_paced),
+            weight.get().saturating_mul(self.class.rules().weight),
+        );
+        Request {
+            flow: FlowId {
+                priority,
+                ..self.flow
+            },
+            seats: 1,
+            cost: self.deposit() as u64,
+        }
+    }
+
+    /// The class of the turns at a level of the queue, and whether they are paced.
+    fn of_level(level: u16) -> (Class, bool) {
+        (Class::ALL[usize::from(level >> 1 & 0b111)], level & 1 == 1)
     }
 }
 
-impl<F> Default for Turns<F> {
+impl<C> Default for Turns<C> {
     fn default() -> Self {
-        let queue = |place: usize| Queue {
-            turn: Turn {
-                class: Class::ALL[place / 2],
-                is_paced: place % 2 == 1,
-            },
-            waiting: VecDeque::new(),
-            served: 0.0,
-        };
         Self {
-            queues: std::array::from_fn(queue),
-            front: 0.0,
+            queue: FairQueue::new(Limits::NONE),
             running: Default::default(),
+            waiting_paced_bytes: 0,
             balance: 0.0,
             spent: 0.0,
         }
     }
 }
 
-impl<F> Turns<F> {
-    pub fn ask(&mut self, turn: Turn, flow: F) {
-        let queue = &mut self.queues[turn.queue()];
-        // A class saves up nothing while it is idle.
-        if queue.waiting.is_empty() {
-            queue.served = queue.served.max(self.front);
-        }
-        queue.waiting.push_back(flow);
+impl<C> Turns<C> {
+    pub fn ask(&mut self, turn: Turn, connection: C, now: Instant) {
+        self.waiting_paced_bytes += usize::from(turn.is_paced) * turn.deposit();
+        self.queue.arrive(turn.request(), (turn, connection), now);
     }
 
     /// The next turn that may be taken now. It must be given back with [`Turns::finish`].
-    pub fn grant(&mut self, cores: Cores) -> Option<(Turn, F)> {
+    pub fn grant(&mut self, cores: Cores, now: Instant) -> Option<(Turn, Running, C)> {
         let [_, medium, shared, bulk, _] = self.running;
         let has_core = |class| match class {
-            _ if !Class::rules(class).takes_core => true,
+            _ if !Class::takes_core(class) => true,
             _ if medium + shared + bulk >= cores.all => false,
             Class::Medium => true,
-            _ => shared + bulk < cores.large && (class != Class::Bulk || bulk < cores.bulk),
+            _ => shared + bulk < cores.large,
         };
-        let queue = (self.queues.iter_mut())
-            .filter(|queue| !queue.waiting.is_empty() && has_core(queue.turn.class))
-            .filter(|queue| !queue.turn.is_paced || self.balance > 0.0)
-            .min_by(|a, b| a.served.total_cmp(&b.served))?;
-        let (turn, flow) = (queue.turn, queue.waiting.pop_front()?);
-        self.front = self.front.max(queue.served);
-        // One that was held back for lack of a core or of the link does not make up for that later.
-        queue.served = self.front;
+        let may_start = |level| {
+            let (class, is_paced) = Turn::of_level(level);
+            has_core(class) && (!is_paced || self.balance > 0.0)
+        };
+        let ((turn, connection), running) = self.queue.start_next(now, may_start)?;
+        self.waiting_paced_bytes -= usize::from(turn.is_paced) * turn.deposit();
         self.running[turn.class as usize] += 1;
-        self.charge(turn, turn.deposit() as f64);
-        Some((turn, flow))
+        self.charge_link(turn, turn.deposit() as f64);
+        Some((turn, running, connection))
     }
 
-    /// Takes back a turn in which `bytes` were written.
-    pub fn finish(&mut self, turn: Turn, bytes: usize) {
+    /// Takes back a turn.
+    pub fn finish(&mut self, turn: Turn, running: Running, spent: Spent) {
         self.running[turn.class as usize] -= 1;
-        let cost = if bytes == 0 {
-            0
-        } else {
-            bytes.max(PACKET_BYTES)
+        let bytes = match spent.bytes {
+            0 => 0,
+            bytes => bytes.max(PACKET_BYTES),
         };
-        self.charge(turn, cost as f64 - turn.deposit() as f64);
+        self.queue
+            .finish(running, bytes as u64 + spent.work.as_nanos() as u64);
+        self.charge_link(turn, bytes as f64 - turn.deposit() as f64);
     }
 
-    fn charge(&mut self, turn: Turn, bytes: f64) {
-        self.queues[turn.queue()].served += bytes / turn.class.rules().weight;
+    fn charge_link(&mut self, turn: Turn, bytes: f64) {
         if turn.is_paced {
             self.balance -= bytes;
             self.spent += bytes;
@@ -151,15 +158,23 @@ impl<F> Turns<F> {
         std::mem::take(&mut self.spent)
     }
 
+    /// How many wait.
+    pub fn waiting(&self) -> usize {
+        self.queue.waiting()
+    }
+
     /// Whether anybody waits who will need the link.
     pub fn has_paced(&self) -> bool {
-        (self.queues.iter()).any(|queue| queue.turn.is_paced && !queue.waiting.is_empty())
+        self.waiting_paced_bytes > 0
     }
 
     /// What the link has to carry until all who wait for it have had one turn.
     pub fn held_back_bytes(&self) -> usize {
-        let paced = (self.queues.iter()).filter(|it| it.turn.is_paced && self.balance <= 0.0);
-        paced.map(|it| it.waiting.len() * it.turn.deposit()).sum()
+        if self.balance <= 0.0 {
+            self.waiting_paced_bytes
+        } else {
+            0
+        }
     }
 
     /// Whether the link is what they wait for.

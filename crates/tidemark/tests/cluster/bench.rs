@@ -370,6 +370,23 @@ async fn whole_nodes_come_back_while_one_cache_is_slow() {
 }
 
 #[tokio::test]
+async fn whole_nodes_come_back_while_every_node_lists_in_a_loop() {
+    run(&[
+        "nodes-flooded",
+        "--set=phase.flood.seconds=2",
+        "--set=readers.add-on.bytes_per_second=2000000",
+    ])
+    .await
+    .promises_kept()
+    .expect("flooded-resume.whole-nodes.synced", |synced| {
+        synced == AGENTS
+    })
+    .expect("flooded-relist.whole-nodes.synced", |synced| {
+        synced == AGENTS
+    });
+}
+
+#[tokio::test]
 async fn whole_nodes_and_their_controllers_come_back_on_edges() {
     run(&[
         "nodes",

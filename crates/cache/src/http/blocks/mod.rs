@@ -27,8 +27,9 @@ use self::events::Slot;
 pub use self::events::event;
 use self::kept::{Kept, Name};
 pub use self::selection::of;
+use super::HttpApi;
 use super::objects::Framing;
-use super::{HttpApi, on_other_cores};
+use super::transfers::Transfer;
 
 /// Four times as far as deflate can refer back. Longer blocks compress little better, and more of
 /// them are changed by writes.
@@ -133,6 +134,7 @@ pub fn ends_block((record, framing): Part, bytes: usize) -> bool {
 /// The block of exactly these parts, which must have been prepared for `renderer`.
 pub fn find_or_make(
     api: &HttpApi,
+    transfer: &Arc<Transfer>,
     parts: &[Part],
     renderer: &Renderer,
     is_deflated: bool,
@@ -147,7 +149,9 @@ pub fn find_or_make(
             render(raw);
             Arc::new(Block::compress_from(raw, 0, effort))
         };
-        on_other_cores(|| with_buffer(compress)).boxed().shared()
+        api.on_other_cores(transfer, || with_buffer(compress))
+            .boxed()
+            .shared()
     };
     let name = Name::new(renderer, parts);
     let mut kept = kept.lock();

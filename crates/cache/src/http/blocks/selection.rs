@@ -11,8 +11,9 @@ use tidemark_mirror::selection::{SCAN_STEP, Selection};
 use tidemark_net::threads;
 
 use super::{Block, FutureBlock, ends_block, find_or_make};
+use crate::http::HttpApi;
 use crate::http::objects::Framing;
-use crate::http::{HttpApi, on_other_cores};
+use crate::http::transfers::Transfer;
 
 /// How much is being compressed ahead of a reader, for each core. Blocks differ in length and are
 /// sent in order, so it takes several to keep a core busy.
@@ -33,15 +34,16 @@ const AHEAD_BYTES: usize = 3 * JOB_BYTES;
 /// The matches of `selection`, in blocks.
 pub fn of(
     api: &HttpApi,
+    transfer: &Arc<Transfer>,
     selection: Selection,
     renderer: Renderer,
     framing: Framing,
     is_deflated: bool,
 ) -> impl Stream<Item = Arc<Block>> {
-    let blocks = cut(api, selection, renderer, framing, is_deflated);
+    let blocks = cut(api, transfer, selection, renderer, framing, is_deflated);
     match is_deflated {
         true => compress_ahead(&api.blocks.deflated_readers, blocks).left_stream(),
-        false => render_ahead(&api.blocks.plain_readers, blocks)
+        false => render_ahead(api, transfer, blocks)
             .buffered(PLAIN_LOOKAHEAD)
             .right_stream(),
     }
@@ -50,6 +52,7 @@ pub fn of(
 /// Each block, and the length of its values.
 fn cut(
     api: &HttpApi,
+    transfer: &Arc<Transfer>,
     selection: Selection,
     renderer: Renderer,
     framing: Framing,
@@ -68,7 +71,7 @@ fn cut(
                 !is_complete
             });
             if is_complete || (tested == selection.candidates() && !parts.is_empty()) {
-                yield (find_or_make(api, &parts, &renderer, is_deflated), bytes);
+                yield (find_or_make(api, transfer, &parts, &renderer, is_deflated), bytes);
                 parts.clear();
                 bytes = 0;
             } else {
@@ -107,9 +110,11 @@ fn compress_ahead(
 /// Lets other cores render a lone reader's next blocks, so that its own core only sends. The reader
 /// never waits for a job that has not begun: if no core is idle, it renders the block itself.
 fn render_ahead(
-    readers: &AtomicUsize,
+    api: &HttpApi,
+    transfer: &Arc<Transfer>,
     blocks: impl Stream<Item = (FutureBlock, usize)>,
 ) -> impl Stream<Item = FutureBlock> {
+    let readers = &api.blocks.plain_readers;
     async_stream::stream! {
         let _counted = Counted::among(readers);
         let mut blocks = pin!(blocks.fuse());
@@ -122,7 +127,7 @@ fn render_ahead(
                     ahead.push_back((block, bytes));
                     ahead_bytes += bytes;
                 }
-                drop(on_other_cores(move || {
+                drop(api.on_other_cores(transfer, move || {
                     for block in job {
                         block.now_or_never();
                     }

@@ -22,6 +22,7 @@ use super::output::Unsent;
 use crate::handoff::{Reason, Stay};
 use crate::http::Call;
 use crate::http::encoding::Piece;
+use crate::http::objects::CHUNK_BYTES;
 use crate::timing::{BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, TIMER_RESOLUTION, period_of_crowd};
 
 /// The whole stream of a watch: its initial state if it has one, then changes until it ends.
@@ -202,7 +203,11 @@ impl Watcher {
         } else {
             Class::Small
         });
-        let waker = |period| transfer.connection.crowd_waker(&api.scheduler, period);
+        let waker = |period| {
+            transfer
+                .connection
+                .crowd_waker(&api.scheduler, period, &transfer.meter.flow)
+        };
         self.crowd = period.map(|period| (period, waker(period)));
         self.follower.output.set_crowd(period.is_some());
     }
@@ -230,7 +235,7 @@ impl Watcher {
         let Call { api, transfer, .. } = self.call();
         let is_ready = match &self.crowd {
             Some((_, waker)) if !self.is_behind => {
-                let has_turn = transfer.connection.has_turn(Class::Crowd);
+                let has_turn = transfer.connection.has_crowd_turn();
                 let has_events = self
                     .follower
                     .poll_ready(&mut Context::from_waker(waker))
@@ -262,7 +267,14 @@ impl Watcher {
     }
 
     fn step(&mut self, now: Instant, input: Input) {
-        self.is_behind = matches!(input, Input::Read(progress) if !progress.is_caught_up);
+        let is_behind = matches!(input, Input::Read(progress) if !progress.is_caught_up);
+        let Call { api, transfer, .. } = self.call();
+        if is_behind {
+            transfer.expect_work(&api.scheduler, CHUNK_BYTES);
+        } else if self.is_behind {
+            transfer.expect_no_work();
+        }
+        self.is_behind = is_behind;
         // A long backlog is read a chunk at a time, and other answers have their turns in between.
         self.owes_yield = self.is_behind;
         let step = self.lifecycle.step(now, input);

@@ -126,7 +126,7 @@ async fn large_state(
     end: Option<Revision>,
 ) -> Result<(BoxStream<'static, Piece>, bool), Status> {
     let mut objects = Objects::admit(call, selection, usize::MAX).await?;
-    prepare::all(&objects.selection, renderer).await?;
+    prepare::all(call, &objects.selection, renderer).await?;
     let (mut head, mut tail) = (Vec::new(), Vec::new());
     // The first event of a table names the columns, so the live renderer must be the one to write it.
     if call.read.format.is_table()
@@ -208,8 +208,8 @@ fn content_type(renderer: &Renderer) -> &'static str {
 }
 
 fn open_transfer(call: &Call) -> Result<OpenTransfer, Status> {
-    let why = "too many watches are open; the limit is set by --max-watches";
-    OpenTransfer::of_watch(&call.api, &call.transfer).ok_or_else(|| call.retry_later(why))
+    let seat = call.admit_watch()?;
+    Ok(OpenTransfer::new(&call.api, &call.transfer).holding(Some(seat)))
 }
 
 /// How a watch starts at a revision that the cache chose for it.

@@ -209,7 +209,13 @@ impl Output {
                     _ => {
                         let parts: Vec<Part> = events.iter().map(SharedEvent::part).collect();
                         let (api, is_gzipped) = (&self.call.api, self.load.is_some());
-                        let block = blocks::find_or_make(api, &parts, &self.renderer, is_gzipped);
+                        let block = blocks::find_or_make(
+                            api,
+                            &self.call.transfer,
+                            &parts,
+                            &self.renderer,
+                            is_gzipped,
+                        );
                         unsent.push(Unsent::Block(block));
                     }
                 }

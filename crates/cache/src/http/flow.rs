@@ -1,0 +1,93 @@
+//! Gives a read its priority, and shows it to the operator's policy.
+
+use http::header::USER_AGENT;
+use http::request::Parts;
+use tidemark_kube::{Read, Status, Verb};
+use tidemark_net::{FlowId, Identity, Meter, Peer, Priority, RequestInfo};
+
+use super::HttpApi;
+use super::full_caches::PassedOn;
+use super::stages::header;
+
+/// Whose read it is.
+#[derive(Clone, Copy)]
+pub struct Client<'a> {
+    user: Identity<'a>,
+    flow: FlowId,
+    /// Whether an edge has chosen the flow.
+    is_passed_on: bool,
+}
+
+impl<'a> From<Identity<'a>> for Client<'a> {
+    fn from(user: Identity<'a>) -> Self {
+        Self {
+            user,
+            flow: user.flow(),
+            is_passed_on: false,
+        }
+    }
+}
+
+impl<'a> Client<'a> {
+    /// The one that the TLS handshake has authenticated, or that an edge names.
+    pub fn of(peer: &'a Peer, passed_on: Option<&PassedOn>, request: &Parts) -> Self {
+        let named = passed_on.and_then(|_| peer.passed_on_flow(&request.headers));
+        Self {
+            user: peer.caller.identity(),
+            flow: named
+                .unwrap_or_else(|| passed_on.map_or_else(|| peer.flow(), |it| it.flow(peer))),
+            is_passed_on: named.is_some(),
+        }
+    }
+}
+
+impl HttpApi {
+    /// The meter of a read, unless the policy refuses it.
+    pub(super) fn meter(
+        &self,
+        peer: &Peer,
+        client: Client,
+        read: &Read,
+        head: &Parts,
+    ) -> Result<Meter, Status> {
+        let request = RequestInfo {
+            peer,
+            user: client.user.name,
+            groups: client.user.groups,
+            user_agent: header(head, USER_AGENT),
+            verb: match read.verb {
+                Verb::Get(_) => "get",
+                Verb::List { .. } => "list",
+                Verb::Watch { .. } => "watch",
+            },
+            api_group: &read.collection().group,
+            resource: &read.collection().plural,
+            head,
+            flow: match client.is_passed_on {
+                true => client.flow,
+                false => client.flow.or_priority(default_priority(read)),
+            },
+            is_passed_on: client.is_passed_on,
+        };
+        let (meter, refusal) = Meter::begin(self.policy.get().map(AsRef::as_ref), &request);
+        let Some((why, pause)) = refusal else {
+            return Ok(meter);
+        };
+        let refusal = Status::too_many_requests(why, pause.as_secs_f64().ceil().max(1.0) as u32);
+        meter.answered(refusal.code, Some(&refusal.message));
+        Err(refusal)
+    }
+}
+
+fn default_priority(read: &Read) -> Priority {
+    let collection = read.collection();
+    match read.verb {
+        Verb::Get(_)
+            if collection.plural == "leases" && collection.group == "coordination.k8s.io" =>
+        {
+            Priority::URGENT
+        }
+        Verb::List { .. } if !read.selector.is_narrow() => Priority::LOW,
+        _ => Priority::NORMAL,
+    }
+}
