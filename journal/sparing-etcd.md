@@ -1,6 +1,6 @@
 # Sparing etcd
 
-**Result.** A cache asks etcd for fragments only while responses are too large, and opens no watch on it from far back. The decision stands.
+**Result.** A cache asks etcd for fragments only while responses are too large, and opens no watch on it from far back. The first decision stands. [Long outages on etcd](long-outages-on-etcd.md) superseded the second for fleets.
 The figures are from a debug build and etcd 3.7.4, on 32 shared cores at a load average of 140 to 260, so they are upper bounds.
 
 ## A mass delete

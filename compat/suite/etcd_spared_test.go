@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -111,5 +112,35 @@ func TestAResumeFromFarBackOnEtcdIsTooOldAndSpoilsNoOther(t *testing.T) {
 	assert.Contains(t, resume(t, cache, far), `"code":410`)
 	_, metrics := fetch(t, http.DefaultClient, "GET", cache.HTTP+"/metrics", "")
 	assert.Contains(t, metrics, "tidemark_cache_backfilled_events_total 0\n")
+	assert.Contains(t, metrics, `tidemark_cache_expired_total{cause="sparing_etcd"} 1`)
+	assert.Contains(t, cache.Log(), "sparing_etcd")
 	assert.Contains(t, resume(t, cache, near), `"last"`)
+}
+
+func TestAFleetResumesFromFarBackOnEtcdAndSoDoesItsLastClient(t *testing.T) {
+	t.Parallel()
+	etcd, store := quickEtcd(t)
+	var revisions []int64
+	for nth := range 45 {
+		revisions = append(revisions, store.put(fmt.Sprint("default/pod-", nth), "node-1", "one"))
+		putMany(store, "/registry/busy/", "", 1000, 1)
+	}
+	store.put("default/last", "node-1", "one")
+	cache := harness.StartCache(t, etcd.Endpoint)
+	expectAllAfter := func(nth int) {
+		var names, expected []any
+		for _, event := range decodeAll(resume(t, cache, revisions[nth])) {
+			names = append(names, at(at(event, "object"), "metadata")["name"])
+		}
+		for later := nth + 1; later < len(revisions); later++ {
+			expected = append(expected, fmt.Sprint("pod-", later))
+		}
+		assert.Equal(t, append(expected, "last"), names)
+	}
+	var fleet sync.WaitGroup
+	for nth := range 5 {
+		fleet.Go(func() { expectAllAfter(10 + nth) })
+	}
+	fleet.Wait()
+	expectAllAfter(0)
 }

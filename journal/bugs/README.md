@@ -389,7 +389,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A chained cache took a failed fetch upstream for a compaction](chained_cache_takes_failure_for_compaction.md)
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
 - [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)
-- [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md) (**open**)
+- [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md)
+- [A watcher of one namespace or object that has missed nothing gets 410 after a minute](quiet_resume_expires_after_a_minute.md)
 - [A record of definitions that was copied to another etcd expired every watch](mirrored_record_expires_all_watches.md)
 - [A cache that refuses every read for its mistyped prefix keeps the others' watches from resuming](refusing_cache_disputes_for_good.md)
 - [A backlog's chunks ended where no watch could resume](chunk_ends_inside_revision.md)

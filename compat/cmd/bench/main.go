@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/go-logr/logr"
 	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
@@ -46,6 +47,7 @@ type workload struct {
 	writesPerSecond      float64
 	sliceWritesPerSecond float64
 	release              harness.Release
+	outage               time.Duration
 	verbose              bool
 	workers              int
 	healthCheck          string
@@ -57,6 +59,7 @@ func (w *workload) define(flags *flag.FlagSet, nodes, pods int, healthCheck stri
 	flags.IntVar(&w.Nodes, "nodes", nodes, "nodes, each with an agent on a connection of its own")
 	flags.IntVar(&w.Pods, "pods", pods, "pods of about 5 KB as JSON; at least one for each node")
 	flags.Float64Var(&w.writesPerSecond, "writes", 300, "writes of pods a second")
+	flags.DurationVar(&w.outage, "outage", 2*time.Second, "how long the servers stay away after they are killed, while the writes go on")
 	flags.BoolVar(&w.verbose, "v", false, "print client-go's log, which says why an informer backs off or lists again")
 	flags.IntVar(&w.workers, "workers", 8, "processes that the nodes are spread over")
 	flags.StringVar(&w.healthCheck, "health-check", healthCheck, "the path by which a balancer admits each kube-apiserver; if empty, it admits one that listens, and uses /readyz in a rolling restart")

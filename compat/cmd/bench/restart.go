@@ -15,11 +15,8 @@ import (
 	"tidemark/compat/internal/harness"
 )
 
-const (
-	outage = 2 * time.Second
-	// settling lets every watch grow old enough that client-go resumes it, should it break.
-	settling = 3 * time.Second
-)
+// settling lets every watch grow old enough that client-go resumes it, should it break.
+const settling = 3 * time.Second
 
 // A scenario is named by what the clients do and by what they meet during the outage, as in "resume-socket".
 // Clients that "resume" keep their informers; to "relist", they are replaced by new ones when the servers die.
@@ -105,7 +102,7 @@ func (s *storm) restart(scenario string) {
 				s.stop(all, syscall.SIGKILL)
 			}
 		}
-		time.Sleep(time.Until(stopped.Add(outage)))
+		time.Sleep(time.Until(stopped.Add(s.outage)))
 		question, measure = Question{Start: time.Now()}, "fresh"
 		s.start(all)
 	}

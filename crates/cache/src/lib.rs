@@ -8,6 +8,7 @@
 mod advance;
 mod cache;
 mod etcd_side;
+mod expiries;
 mod gateway;
 mod handoff;
 mod http;

@@ -11,6 +11,7 @@ use tidemark_kube::Status;
 use tidemark_mirror::restores::Verdict;
 
 use crate::Cache;
+use crate::expiries::Expiries;
 use crate::tallies::Tallies;
 
 type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
@@ -24,12 +25,16 @@ pub struct Metrics {
     pub blocks_shared: Counter,
     pub tallies: Tallies,
     refusals: CounterBy,
+    expiries: Expiries,
 }
 
 impl Metrics {
     pub fn count_refusal(&self, status: &Status) {
         let labels = [("reason", status.reason)];
         self.refusals.get_or_create(&labels).inc();
+        if let Some(cause) = status.expiry {
+            self.expiries.note(cause, &status.message);
+        }
     }
 }
 
@@ -217,6 +222,11 @@ impl Collector for Exporter {
                 "refusals",
                 "HTTP errors, by Kubernetes' reason. Expired forces a relist.",
                 &total.refusals,
+            ),
+            (
+                "expired",
+                "The 410s among those, by their cause.",
+                &total.expiries.counts,
             ),
         ];
         metrics.iter().try_for_each(|(name, help, metric)| {

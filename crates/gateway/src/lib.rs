@@ -20,6 +20,7 @@ mod named_revision;
 mod options;
 mod pages;
 mod passed_watch;
+mod past;
 pub mod protobuf;
 mod redirects;
 mod refusal;
@@ -39,8 +40,9 @@ pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
 pub use memory::{Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
 pub use options::{Authorizer, Options};
+pub use past::{Replay, replay};
 pub use showing::{
-    Archive, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition, Supply,
-    Unfetched, Version,
+    Archive, Change, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition,
+    Supply, Unfetched, Version,
 };
 pub use watch_timeout::ServerTimeout;

@@ -7,6 +7,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use http::Response;
 use http::request::Parts;
+use tidemark_kube::Expiry;
 use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
@@ -141,6 +142,9 @@ pub trait Memory: Send + Sync + 'static {
 
     /// Answers any watch with the event "too old", in the client's format.
     fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body>;
+
+    /// Counts and logs a 410 that the gateway gives a list. The cache does so for its own.
+    fn note_expiry(&self, _cause: Expiry, _message: String) {}
 
     /// Has the store record that this cache serves objects with the defaults `name`, and tells the
     /// other caches that it still does for as long as the result is kept.

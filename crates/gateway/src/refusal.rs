@@ -6,6 +6,7 @@ use axum::body::Body;
 use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Response, StatusCode};
 use serde_json::json;
+use tidemark_kube::Expiry;
 
 /// Why a request was neither answered nor passed on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +35,17 @@ pub enum Refusal {
     BrokenBody,
     /// The request came back to a cache that had passed it on.
     Loop,
+}
+
+impl Refusal {
+    /// Its cause, if it is a 410.
+    pub fn expiry(&self) -> Option<Expiry> {
+        match self {
+            Self::ContinueExpired => Some(Expiry::LatePage),
+            Self::Expired(_) => Some(Expiry::OtherHistory),
+            _ => None,
+        }
+    }
 }
 
 impl std::error::Error for Refusal {}

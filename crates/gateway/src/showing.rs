@@ -70,11 +70,20 @@ pub enum Unfetched {
     Failed,
 }
 
+/// A write or a deletion.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The new version, or the object's last one under the revision of its deletion.
+    pub version: Version,
+    /// Which of those it is.
+    pub is_deletion: bool,
+}
+
 /// What a watch from the past shows.
 #[derive(Debug)]
 pub enum Replayed {
-    /// A version, or an object's last one under the revision of its deletion.
-    Version(Version),
+    /// The next change.
+    Change(Change),
     /// Everything up to this revision has been shown.
     Through(i64),
     /// kube-apiserver does not remember that far back.
@@ -92,8 +101,9 @@ pub trait Archive: Send + Sync {
         revision: i64,
     ) -> Result<Version, Unfetched>;
 
-    /// What changed after `revision`. It ends after a few seconds, or at any failure.
-    fn replay(&self, revision: i64) -> BoxStream<'static, Replayed>;
+    /// What changed after `after`, asked for once the watch cache has `reached` a revision, if one is
+    /// given. It ends after a few seconds, or at any failure.
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed>;
 
     /// Whether the process that shows the kind refuses to resume at `revision`, as it does from
     /// before its start. `None` if it does not say at present.

@@ -133,6 +133,11 @@ impl<I: Indexes> Cursor<I> {
             .take_first(|event| event.may_concern(self.topic))
     }
 
+    /// Whether its history was replaced, or its group ended. It is then too old through no fault of its own.
+    pub fn is_orphaned(&self) -> bool {
+        self.subscription.mailbox.lock().orphaned
+    }
+
     /// Ready when [`Cursor::read`] may have events or an error to give.
     pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
         let mut mailbox = self.subscription.mailbox.lock();

@@ -103,6 +103,26 @@ impl<I: Indexes> View<I> {
         (self.forgotten.as_ref()).map_or(self.floor, |it| it.lock().last_in(keys).min(self.floor))
     }
 
+    /// Whether the events that have left the window are known to include none in `keys` after
+    /// `revision`, and at most one in it.
+    pub fn was_quiet_in(&self, keys: &KeyRange, revision: Revision) -> bool {
+        let is_quiet = self.forgotten.as_ref().is_some_and(|forgotten| {
+            let forgotten = forgotten.lock();
+            forgotten.last_in(keys) <= revision && forgotten.last_split_in(keys) < revision
+        });
+        // Of one key only the deletions are noted. Its version at the floor tells of its last write.
+        let was_unwritten = |key: &[u8]| {
+            let mut events = self.events_on(Topic::of_name(key), self.floor, self.revision());
+            let at_floor = match events.find(|event| *event.record.key == *key) {
+                Some(first) => first.previous.as_ref(),
+                None if self.has_state => self.head.get(key),
+                None => return false,
+            };
+            at_floor.is_none_or(|version| version.mod_revision <= revision)
+        };
+        is_quiet && keys.single_key().is_none_or(was_unwritten)
+    }
+
     /// The window's events with revisions above `after` and up to `through`.
     pub fn events(&self, after: Revision, through: Revision) -> Iter<'_, Event<I::Note>> {
         self.window.slice(self.positions(after, through))

@@ -73,3 +73,35 @@ fn an_event_that_is_trimmed_before_its_publication_is_not_skipped_silently() {
     history.publish();
     assert!(cursor.read(|_| Flow::More).is_err());
 }
+
+proptest! {
+    #[test]
+    fn a_directory_or_key_is_quiet_exactly_from_its_last_forgotten_event(
+        revisions in vec(proptest::collection::btree_set(0..4usize, 1..3), 1..12),
+        deletes: u64, kept in 0..4i64,
+    ) {
+        let names: [&[u8]; 4] = [b"a/x", b"a/y", b"b/x", b"b/y"];
+        let mut history = empty_history();
+        history.keep_track_of_forgotten();
+        for (nth, changed) in revisions.iter().enumerate() {
+            let revision = history.draft().revision() + 1;
+            for &key in changed {
+                let exists = history.draft().head.get(names[key]).is_some();
+                let version = i64::from(!exists || deletes >> (4 * nth + key) & 1 == 0);
+                history.change(Arc::new(Record { version, ..Record::tombstone(names[key].into(), revision) }));
+            }
+        }
+        let whole = history.draft().clone();
+        history.trim(whole.revision() - kept);
+        let view = history.draft();
+        for keys in names.map(KeyRange::key).into_iter().chain([KeyRange::prefix(b"a/")]) {
+            let count = |after, through| {
+                whole.events(after, through).filter(|it| keys.contains(&it.record.key)).count()
+            };
+            for from in (2..=view.floor.0).map(Revision) {
+                let is_quiet = count(from, view.floor) == 0 && count(from - 1, from) <= 1;
+                prop_assert_eq!(view.was_quiet_in(&keys, from), is_quiet);
+            }
+        }
+    }
+}

@@ -35,6 +35,7 @@ mod declaration;
 mod decoded;
 mod definition;
 mod discovery;
+mod expiry;
 mod format;
 mod json;
 mod meaning;
@@ -58,6 +59,7 @@ pub use decoded::{
     Verdict, decode, decode_stored, judge, judge_overwrite, note_of, outline,
 };
 pub use definition::Definition;
+pub use expiry::Expiry;
 pub use format::{Encoding, Format, IncludeObject, Shape};
 pub use json::MAX_NESTING;
 pub use meaning::Meaning;

@@ -6,6 +6,7 @@ use tidemark_history::Revision;
 
 use crate::collection::Collection;
 use crate::decoded::{Decoded, ForeignEncoding};
+use crate::expiry::Expiry;
 use crate::format::Encoding;
 use crate::render;
 use crate::token::Continue;
@@ -20,6 +21,8 @@ pub struct Status {
     pub reason: &'static str,
     /// The cause, for people.
     pub message: String,
+    /// The cause of a 410, for the operator. It is not sent.
+    pub expiry: Option<Expiry>,
     details: Option<Box<Details>>,
     /// A continue token to use in place of the one that has expired.
     next: Option<Box<str>>,
@@ -54,6 +57,7 @@ impl Status {
             code,
             reason,
             message: message.into(),
+            expiry: None,
             details: None,
             next: None,
         }
@@ -119,13 +123,19 @@ impl Status {
     }
 
     /// 410: what the client asked to go on from is gone, so it must list again.
-    pub fn expired(message: impl Into<String>) -> Self {
-        Self::new(410, "Expired", message)
+    pub fn expired(cause: Expiry, message: impl Into<String>) -> Self {
+        Self {
+            expiry: Some(cause),
+            ..Self::new(410, "Expired", message)
+        }
     }
 
     /// 410: `requested` lies before `oldest`, the first revision that can still be served.
-    pub fn too_old(requested: Revision, oldest: Revision) -> Self {
-        Self::expired(format!("too old resource version: {requested} ({oldest})"))
+    pub fn too_old(cause: Expiry, requested: Revision, oldest: Revision) -> Self {
+        Self::expired(
+            cause,
+            format!("too old resource version: {requested} ({oldest})"),
+        )
     }
 
     /// 410: the snapshot of a continue token is gone. `next` goes on from the same key in a newer one.
@@ -136,7 +146,7 @@ impl Status {
         );
         Self {
             next: Some(next.encode().into()),
-            ..Self::expired(message)
+            ..Self::expired(Expiry::LatePage, message)
         }
     }
 

@@ -47,5 +47,7 @@ pub use need::Need;
 pub use report::Report;
 pub use settings::Settings;
 pub use timing::{BACKFILL_TIMEOUT, IDLE_WATCHER_GRACE};
+pub use trimmed::Trimmed;
+pub use upstream::PastReader;
 pub use watch::Watch;
 pub use window_clock::WindowClock;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_history::{History, HistoryId, KeyRange, Reader, Revision};
+use tidemark_history::{History, HistoryId, Key, KeyRange, Reader, Revision};
 use tidemark_kube::Catalog;
 use tidemark_kv::{StoreKind, Timelines};
 use tidemark_net::{Dialer, threads};
@@ -22,8 +22,8 @@ use crate::reach::Reach;
 use crate::slices::Slices;
 use crate::timing::duration_of;
 use crate::trimmed::Trimmed;
-use crate::upstream::{OldStates, Upstream};
-use crate::{Era, Keeper, Metrics, Report, Settings, upkeep};
+use crate::upstream::{OldStates, Upstream, versions_at};
+use crate::{Era, Keeper, Metrics, Record, Report, Settings, upkeep};
 
 /// Upstream's keys under one prefix, or on an edge the slices of them that its readers use.
 pub struct Mirror {
@@ -82,6 +82,15 @@ impl Mirror {
             return None;
         }
         self.old_states.get(era, keys, revision).await
+    }
+
+    /// Asks upstream for the version that each of `keys` had at `revision`, if it had one.
+    pub async fn versions_at(
+        &self,
+        keys: &[Key],
+        revision: Revision,
+    ) -> anyhow::Result<Vec<Option<Arc<Record>>>> {
+        versions_at(&self.upstream, keys, revision).await
     }
 
     /// The published history. Its views hold a state only once a call with

@@ -2,7 +2,7 @@
 //! left the window.
 //!
 //! A watch from before the window misses nothing if none of those events concerned it. So the watcher
-//! of an idle collection, or of an idle node, can resume from a revision of any age.
+//! of an idle collection, namespace, object or node can resume from a revision of any age.
 
 use std::collections::HashMap;
 
@@ -47,11 +47,14 @@ impl Trimmed {
         }
     }
 
-    pub fn is_quiet_from(&self, read: &Read, revision: Revision) -> bool {
+    /// See [`crate::source::Source::was_quiet_from`].
+    pub fn is_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
         let (collection, owner) = (read.collection(), sole_owner(&read.selector));
         let unreadable = owner.map(|_| malformed_topic(collection));
         let mut topics = unreadable.into_iter().chain([topic_of(collection, owner)]);
         (self.quiet_from.as_ref()).is_some_and(|from| topics.all(|it| from.of(it) <= revision))
+            // A node must not learn whether the other objects of a namespace have changed.
+            || owner.is_none() && view.was_quiet_in(&read.keys, revision)
     }
 }
 

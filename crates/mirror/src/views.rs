@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, TryFutureExt};
 use tidemark_history::Revision;
-use tidemark_kube::Read;
+use tidemark_kube::{Expiry, Read};
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
@@ -15,7 +15,7 @@ use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::source::Age;
 use crate::timing::{NOT_YET_PAUSE, REFILL_TIMEOUT, STALENESS_CHECK, duration_of};
-use crate::{Mirror, Need, Watch};
+use crate::{Mirror, Need, PastReader, Watch};
 
 /// What to do while no source can cut a slice.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,8 +40,39 @@ impl Mirror {
     /// view from after the attempt. It waits for as long as upstream is unreachable.
     pub async fn reach_back(&self, revision: Revision) -> Arc<View> {
         let floor = || self.history().view().floor;
-        self.reach.extend_to(revision, floor).await;
+        let reader = self.past_reader(revision);
+        // The backfill refuses what is too far, and notes that for the caches behind this one.
+        if reader.is_too_far() || reader.await_grant().await {
+            self.reach.extend_to(revision, floor).await;
+        }
         self.history().view()
+    }
+
+    /// Counts one reader of the events after `revision`. The more wait, the further back etcd is asked.
+    pub fn past_reader(&self, revision: Revision) -> PastReader<'_> {
+        let upstream = &self.upstream;
+        let needs_etcd = upstream.is_etcd_itself()
+            && (self.oldest()..self.history().view().floor).contains(&revision);
+        let distance = needs_etcd.then(|| self.probed_revision().0 - revision.0);
+        upstream.etcd_depth.join(revision, distance.unwrap_or(0))
+    }
+
+    /// See [`crate::source::Source::why_too_old`].
+    pub fn why_too_old(&self, revision: Revision) -> Expiry {
+        let reach = self.reach.extent();
+        let is_on_etcd = self.upstream.proof.store_kind().is_etcd();
+        if revision < reach.first {
+            Expiry::OtherHistory
+        } else if revision < *self.upstream.compacted.lock() {
+            Expiry::Compacted
+        } else if !reach.is_extensible {
+            Expiry::Window
+        } else if is_on_etcd && revision < reach.oldest || !self.past_reader(revision).is_granted()
+        {
+            Expiry::SparingEtcd
+        } else {
+            Expiry::FetchFailed
+        }
     }
 
     /// The window will not reach back beyond this revision, as far as the mirror has found out.

@@ -50,6 +50,10 @@ impl Watch {
         self.lease.as_ref().is_some_and(|it| !it.is_followed())
     }
 
+    pub fn is_orphaned(&self) -> bool {
+        self.window.is_orphaned()
+    }
+
     pub fn audience(&self) -> usize {
         self.window.audience()
     }

@@ -13,7 +13,9 @@ use tidemark_gateway::{
     Supply, is_long_running,
 };
 use tidemark_history::{KeyRange, Revision, Topic};
-use tidemark_kube::{Catalog, CatalogError, Collection, Continue, Definition, Request, Status};
+use tidemark_kube::{
+    Catalog, CatalogError, Collection, Continue, Definition, Expiry, Request, Status,
+};
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
 use tidemark_mirror::{Need, Settings, View};
@@ -251,7 +253,15 @@ impl Memory for GatewayMemory {
     }
 
     fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body> {
-        (self.cache.http()).end_watch(peer, request, Status::expired(message))
+        (self.cache.http()).end_watch(
+            peer,
+            request,
+            Status::expired(Expiry::OtherHistory, message),
+        )
+    }
+
+    fn note_expiry(&self, cause: Expiry, message: String) {
+        (self.cache.http().metrics).count_refusal(&Status::expired(cause, message));
     }
 
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
@@ -269,7 +279,9 @@ impl Memory for GatewayMemory {
     }
 
     fn expiry_event(&self, content_type: &str, message: String) -> Bytes {
-        let (_, event) = error_event::encode(&Status::expired(message), content_type, false);
+        let status = Status::expired(Expiry::SplitRevision, message);
+        self.cache.http().metrics.count_refusal(&status);
+        let (_, event) = error_event::encode(&status, content_type, false);
         event.into()
     }
 

@@ -143,9 +143,12 @@ impl Call {
     }
 
     pub fn redefined_since(&self, revision: Revision) -> Status {
-        Status::expired(format!(
-            "too old resource version: {revision} may have been served under another definition of {}",
-            self.read.collection().resource()
-        ))
+        Status::expired(
+            tidemark_kube::Expiry::Redefined,
+            format!(
+                "too old resource version: {revision} may have been served under another definition of {}",
+                self.read.collection().resource()
+            ),
+        )
     }
 }

@@ -28,7 +28,7 @@ pub fn encode(status: &Status, accept: &str, is_websocket: bool) -> (&'static st
 
 #[test]
 fn the_event_comes_in_the_clients_first_encoding() {
-    let status = Status::expired("too old");
+    let status = Status::expired(tidemark_kube::Expiry::Window, "too old");
     let protobuf = "application/vnd.kubernetes.protobuf;as=PartialObjectMetadata;v=v1, */*";
     for (accept, encoding) in [("", Encoding::Json), (protobuf, Encoding::Protobuf)] {
         let expected = (encoding.watch_content_type(), status.event(encoding));

@@ -10,7 +10,7 @@ use std::convert::Infallible;
 
 use futures::FutureExt;
 use tidemark_history::Revision;
-use tidemark_kube::Status;
+use tidemark_kube::{Expiry, Status};
 use tidemark_mirror::View;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::watch_topic;
@@ -26,9 +26,12 @@ pub const FIRST_REVISION: Revision = Revision(1);
 
 /// The error of a watch from a split revision.
 pub fn refusal(revision: Revision) -> Status {
-    Status::expired(format!(
-        "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
-    ))
+    Status::expired(
+        Expiry::SplitRevision,
+        format!(
+            "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
+        ),
+    )
 }
 
 /// Keeps one watcher from reading a split revision before a resume point has followed it. The two
@@ -101,7 +104,10 @@ impl Call {
     /// The refusal that `verdict` calls for, if any.
     pub fn distrust(&self, verdict: Verdict) -> Option<Status> {
         verdict.explanation().map(|why| match verdict {
-            Verdict::Reused => Status::expired(format!("too old resource version: {why}")),
+            Verdict::Reused => Status::expired(
+                Expiry::OtherHistory,
+                format!("too old resource version: {why}"),
+            ),
             _ => self.retry_later(why),
         })
     }

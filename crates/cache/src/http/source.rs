@@ -41,7 +41,9 @@ impl Call {
 
     pub fn refused(&self, refusal: Refusal) -> Status {
         match refusal {
-            Refusal::TooOld { asked, floor } => Status::too_old(asked, floor),
+            Refusal::TooOld { asked, floor } => {
+                Status::too_old(self.source.why_too_old(asked), asked, floor)
+            }
             Refusal::Unproven(Unproven::TooWide) => Status::too_wide(),
             Refusal::Unproven(why @ (Unproven::Filling | Unproven::Crowded)) => {
                 self.retry_later(why)

@@ -228,6 +228,9 @@ impl Gateway {
                     (http::StatusCode::GONE, event)
                 }
                 refusal => {
+                    if let Some(cause) = refusal.expiry() {
+                        self.memory.note_expiry(cause, refusal.to_string());
+                    }
                     let response = Response::from(refusal);
                     (response.status(), response)
                 }

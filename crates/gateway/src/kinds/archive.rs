@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use arc_swap::ArcSwapOption;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 use super::wire::{Event, Page, Wire};
 use crate::Kind;
 use crate::apiservers::{ApiServers, Connection, JSON, Pinned, Query};
-use crate::showing::{Archive, Replayed, Unfetched, Version};
+use crate::showing::{Archive, Change, Replayed, Unfetched, Version};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
@@ -38,6 +39,30 @@ impl KindArchive {
         }
         let server = self.servers.in_turn().next().expect("there is a server");
         server.open_stream(query).await
+    }
+
+    /// Opens a long stream at a process whose watch cache has reached `revision`.
+    async fn open_once_at(
+        &self,
+        revision: i64,
+        path: &str,
+    ) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
+        let source = self
+            .source
+            .load_full()
+            .context("no process shows the kind")?;
+        // With a namespace and a name it looks up one key. It also asks etcd for progress if it must.
+        let list = self
+            .kind
+            .list_path(self.kind.namespaced.then_some("default"));
+        let probe = format!(
+            "{list}?fieldSelector=metadata.name%3Dtidemark&resourceVersionMatch=NotOlderThan&resourceVersion={revision}"
+        );
+        let status = source.ask(Query::get(&probe, JSON)).await?.status;
+        ensure!(status.is_success(), "a list got {status}");
+        source
+            .open_long_stream(Query::get(path, self.kind.accept()))
+            .await
     }
 
     fn is_ready(&self) -> bool {
@@ -104,11 +129,14 @@ impl Archive for KindArchive {
         fetched.unwrap_or(Err(Unfetched::Failed))
     }
 
-    fn replay(&self, revision: i64) -> BoxStream<'static, Replayed> {
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
         let archive = self.clone();
-        let path = self.kind.watch_path(revision, REPLAY_SECONDS) + "&allowWatchBookmarks=true";
+        let path = self.kind.watch_path(after, REPLAY_SECONDS) + "&allowWatchBookmarks=true";
         let replay = async_stream::stream! {
-            let opened = archive.open(&path).await;
+            let opened = match reached {
+                Some(revision) => archive.open_once_at(revision, &path).await,
+                None => archive.open(&path).await,
+            };
             let Some((response, _connection)) = opened.ok().filter(|(it, _)| it.status().is_success())
             else {
                 return;
@@ -116,7 +144,8 @@ impl Archive for KindArchive {
             let mut wire = Wire::new(response);
             while let Ok(Some(event)) = wire.event().await {
                 yield match event {
-                    Event::Written(version) | Event::Deleted(version) => Replayed::Version(version),
+                    Event::Written(version) => Replayed::Change(Change { version, is_deletion: false }),
+                    Event::Deleted(version) => Replayed::Change(Change { version, is_deletion: true }),
                     Event::Bookmark(revision) => Replayed::Through(revision),
                     Event::Failure(410) => Replayed::TooOld,
                     Event::Failure(_) => return,

@@ -221,6 +221,7 @@ impl<'a> Options<'a> {
                     Status::bad_request("invalid continue token: it belongs to another list")
                 }
                 None => Status::expired(
+                    crate::Expiry::Redefined,
                     "the continue token was issued while the collection lay under another prefix; start a new list without it",
                 ),
             });

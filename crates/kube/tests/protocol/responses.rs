@@ -126,7 +126,7 @@ fn errors_have_the_details_that_clients_branch_on() {
             json!({"name": "web", "kind": "pods"}),
         ),
         (
-            Status::too_old(Revision(3), Revision(8)),
+            Status::too_old(tidemark_kube::Expiry::Window, Revision(3), Revision(8)),
             410,
             "Expired",
             "too old resource version: 3 (8)",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tidemark_history::{Reader, Revision};
-use tidemark_kube::Read;
+use tidemark_kube::{Expiry, Read};
 use tokio::time::timeout;
 
 use super::{Abilities, Age, Past, Refusal, Source, State};
@@ -109,8 +109,12 @@ impl Source for FullCopy {
     fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
         match &view.indexes.lease {
             Some(lease) => lease.was_quiet_from(view, revision),
-            None => self.0.trimmed.lock().is_quiet_from(read, revision),
+            None => self.0.trimmed.lock().is_quiet_from(view, read, revision),
         }
+    }
+
+    fn why_too_old(&self, revision: Revision) -> Expiry {
+        self.0.why_too_old(revision)
     }
 
     async fn fetch_events_of(&self, view: &View) {

@@ -7,7 +7,7 @@ mod only_slices;
 use std::sync::Arc;
 
 use tidemark_history::{Reader, Revision};
-use tidemark_kube::Read;
+use tidemark_kube::{Expiry, Read};
 
 use self::full_copy::FullCopy;
 use self::only_slices::OnlySlices;
@@ -40,6 +40,9 @@ pub trait Source: Send + Sync {
     /// Whether the events before `view`'s floor are known to include none for `read` after
     /// `revision`, and at most one in it.
     fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool;
+
+    /// Why the changes after `revision` could not be had, once an attempt has failed.
+    fn why_too_old(&self, revision: Revision) -> Expiry;
 
     /// Tries to get the events of `view`'s own revision into the window, if that begins there.
     async fn fetch_events_of(&self, view: &View);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_history::{Reader, Revision};
-use tidemark_kube::Read;
+use tidemark_kube::{Expiry, Read};
 
 use super::{Abilities, Age, Past, Refusal, Source, State};
 use crate::barrier::Wants;
@@ -72,6 +72,13 @@ impl Source for OnlySlices {
     fn was_quiet_from(&self, view: &View, _: &Read, revision: Revision) -> bool {
         // The window has seen only some of the collection, so it proves nothing.
         (view.indexes.lease.as_ref()).is_some_and(|lease| lease.was_quiet_from(view, revision))
+    }
+
+    fn why_too_old(&self, revision: Revision) -> Expiry {
+        match revision < self.0.first_revision() {
+            true => Expiry::OtherHistory,
+            false => Expiry::Compacted,
+        }
     }
 
     /// A slice comes with all that its source knows of them.

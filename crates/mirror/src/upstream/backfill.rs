@@ -2,7 +2,7 @@
 //!
 //! The past is cut into segments at fixed revisions. Several are read at once, the newest first, and
 //! only as far back as some client wants. Mirrors that restart together ask the same member for the
-//! same segment, so it compresses each only once.
+//! same segment, so it compresses each only once. From etcd they are read [in rounds](super::etcd_past).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
 
+use super::etcd_past::{self, MAX_PASS_BYTES, ONE_PASS, WATCHES_PER_PASS};
 use super::replaced::ReplacedVersions;
 use super::retry::Patience;
 use super::source::Source;
@@ -33,9 +34,6 @@ use crate::upstream::Upstream;
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
 pub const SEGMENT_REVISIONS: i64 = 1000;
 pub const SEGMENTS_AT_ONCE: usize = 12;
-/// For any watch from the past, etcd reads all later revisions under the lock that writes need. So
-/// a resume from further back than this is too old. journal/sparing-etcd.md has the figures.
-const MAX_ETCD_PAST_REVISIONS: i64 = 20_000;
 /// etcd loads a segment whole for every attempt, so after this many its readers are told "too old".
 const MAX_PLAIN_ATTEMPTS: u32 = 3;
 
@@ -75,8 +73,10 @@ pub struct Backfill {
     /// Newest first.
     reading: FuturesOrdered<AbortOnDropHandle<Read>>,
     idle: Vec<(usize, Source)>,
-    /// After a failure, nothing is read until then.
+    /// After a failure or a round, nothing is read until then.
     rests_until: Instant,
+    /// The size of the versions that the fetched events wrote. etcd reads them again for every round.
+    written_bytes: usize,
     /// For each key, the version that its earliest fetched event replaced.
     replaced: HashMap<Key, Arc<Record>>,
 }
@@ -84,6 +84,7 @@ pub struct Backfill {
 impl Backfill {
     /// For a window that now starts after `floor`.
     pub fn new(upstream: &Arc<Upstream>, start: Probed, oldest: Revision, floor: Revision) -> Self {
+        *upstream.compacted.lock() = Revision(0);
         Self {
             upstream: upstream.clone(),
             start,
@@ -94,6 +95,7 @@ impl Backfill {
             reading: FuturesOrdered::new(),
             idle: Vec::new(),
             rests_until: Instant::now(),
+            written_bytes: 0,
             replaced: HashMap::new(),
         }
     }
@@ -110,8 +112,20 @@ impl Backfill {
                 wanted,
             ))));
         }
-        let goal = wanted.max(self.checked).max(self.oldest);
-        while self.asked_after > goal && self.reading.len() < SEGMENTS_AT_ONCE {
+        let (mut goal, is_etcd) = (
+            wanted.max(self.checked).max(self.oldest),
+            self.upstream.is_etcd_itself(),
+        );
+        let mut at_once = SEGMENTS_AT_ONCE;
+        if is_etcd {
+            if !self.reading.is_empty() || self.checking.is_some() || self.asked_after <= goal {
+                return;
+            }
+            // A client that is a little further back would otherwise cost a round of its own.
+            goal = (goal - (self.start.revision.0 - goal.0) / 8).max(self.oldest);
+            at_once = WATCHES_PER_PASS * self.upstream.members.count();
+        }
+        while self.asked_after > goal && self.reading.len() < at_once {
             let number = (self.asked_after.0 - 1) / SEGMENT_REVISIONS;
             let after = Revision(number * SEGMENT_REVISIONS).max(self.oldest);
             let segment = Segment {
@@ -119,6 +133,7 @@ impl Backfill {
                 through: std::mem::replace(&mut self.asked_after, after),
                 is_oldest: after == self.oldest,
                 plain_attempts: 0,
+                at_once,
             };
             let turn = number as usize % self.upstream.members.count();
             let mut source = match self.idle.iter().position(|(own, _)| *own == turn) {
@@ -136,6 +151,11 @@ impl Backfill {
 
     /// The next news, once something has been asked for. Cancelling it loses nothing.
     pub async fn next(&mut self) -> Found {
+        let is_too_large = self.written_bytes > MAX_PASS_BYTES && self.upstream.is_etcd_itself();
+        if is_too_large && self.oldest < self.asked_after {
+            self.oldest = self.asked_after;
+            return Found::Oldest(self.oldest);
+        }
         tokio::select! {
             biased;
             Some(checked) = OptionFuture::from(self.checking.as_mut()) => {
@@ -152,6 +172,12 @@ impl Backfill {
                 match past {
                     Ok(mut past) => {
                         self.share_versions(&mut past.events);
+                        let written = past.events.iter().map(|it| it.record.value.len());
+                        self.written_bytes += written.sum::<usize>();
+                        if self.reading.is_empty() && self.upstream.is_etcd_itself() {
+                            let distance = self.start.revision.0 - past.floor.0;
+                            self.rests_until = Instant::now() + etcd_past::pause_after(distance);
+                        }
                         Found::Past(past)
                     }
                     Err(GivenUp(through)) => {
@@ -191,8 +217,8 @@ async fn check(
     start: Probed,
     wanted: Revision,
 ) -> Result<Revision, Revision> {
-    let is_etcd = upstream.is_etcd(upstream.members.preferred());
-    let oldest = upstream.proof.latest().revision - MAX_ETCD_PAST_REVISIONS;
+    let is_etcd = upstream.is_etcd_itself();
+    let oldest = upstream.proof.latest().revision - etcd_past::MAX_REVISIONS;
     if is_etcd && wanted < oldest {
         return Err(oldest);
     }
@@ -228,9 +254,18 @@ async fn check(
         patience.wait(watch.next_or_progress()).await
     };
     match asking.await {
-        Ok(Update::Compacted(oldest)) => Err((oldest - 1).max(wanted + 1)),
+        Ok(Update::Compacted(oldest)) => {
+            Err(note_compacted(&upstream, (oldest - 1).max(wanted + 1)))
+        }
         _ => Ok(wanted),
     }
+}
+
+/// Notes that upstream lacks the events up to `revision`, so that a 410 can name that cause.
+fn note_compacted(upstream: &Upstream, revision: Revision) -> Revision {
+    let mut compacted = upstream.compacted.lock();
+    *compacted = revision.max(*compacted);
+    revision
 }
 
 /// Whether a cache upstream has used up its own attempts.
@@ -243,6 +278,8 @@ struct Segment {
     through: Revision,
     is_oldest: bool,
     plain_attempts: u32,
+    /// How many segments may be read beside each other.
+    at_once: usize,
 }
 
 /// A segment that was read ahead of its turn is larger than its share of the window's free room.
@@ -288,7 +325,7 @@ impl Segment {
             let free = limit.saturating_sub(view.window_bytes);
             let room = match is_next(&view) {
                 true => Room::Rest(free),
-                false => Room::Share(free / SEGMENTS_AT_ONCE),
+                false => Room::Share(free / self.at_once),
             };
             let indexes = view.indexes.clone();
             drop(view);
@@ -352,7 +389,8 @@ impl Segment {
     ) -> anyhow::Result<()> {
         while let Some(block) = source.patience.wait(blocks.message()).await? {
             if Revision(block.revision) > self.after {
-                let compacted = Revision(block.revision).min(self.through);
+                let compacted =
+                    note_compacted(&source.upstream, Revision(block.revision).min(self.through));
                 changes.incomplete = changes.incomplete.max(Some(compacted));
             }
             let records = source.read_block(&block)?;
@@ -387,6 +425,9 @@ impl Segment {
         while after < self.through {
             let opening = Watch::open(channel.clone(), options.clone(), after);
             let mut watch = source.patience.wait(opening).await?;
+            if options.is_etcd {
+                watch.pause_after(ONE_PASS);
+            }
             self.plain_attempts += u32::from(after == self.after);
             while after < self.through {
                 if let Some(unfinished) = watch.unfinished() {
@@ -403,7 +444,7 @@ impl Segment {
                 match patience.wait(watch.next_or_progress()).await? {
                     Update::Compacted(oldest) => {
                         after = (oldest - 1).clamp(after + 1, self.through);
-                        changes.skip_through(after);
+                        changes.skip_through(note_compacted(&upstream, after));
                         break;
                     }
                     Update::Fragment => {}

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod catch_up;
+mod etcd_past;
 mod feed;
 mod intake;
 mod lag;
@@ -16,9 +17,11 @@ mod retry;
 mod source;
 mod targets;
 mod unsuitable;
+mod versions;
 mod watch;
 
 pub use backfill::{Backfill, Found, Past};
+pub use etcd_past::PastReader;
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
 pub use members::{Answer, Followed, Members, Server, ServerId};
@@ -26,13 +29,14 @@ pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
+pub use versions::versions_at;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::{KeyRange, Reader};
+use tidemark_history::{KeyRange, Reader, Revision};
 use tidemark_kube::Catalog;
 use tidemark_net::Dialer;
 use tokio::time::Instant;
@@ -57,6 +61,9 @@ pub struct Upstream {
     pub proof: Proof,
     pub(crate) restores: Restores,
     pub congestion: Mutex<Congestion>,
+    pub etcd_depth: etcd_past::Depth,
+    /// The present backfill has found that upstream lacks the events up to here.
+    pub compacted: Mutex<Revision>,
     pub metrics: Metrics,
     /// The size of the state that the refill is reading, if upstream has said.
     expected_bytes: AtomicUsize,
@@ -81,6 +88,8 @@ impl Upstream {
             settings,
             history,
             congestion: Mutex::default(),
+            etcd_depth: etcd_past::Depth::default(),
+            compacted: Mutex::default(),
             metrics: Metrics::default(),
             expected_bytes: 0.into(),
         })
@@ -102,6 +111,11 @@ impl Upstream {
     /// The most memory that the window may take.
     pub fn window_limit(&self, view: &View) -> usize {
         self.settings.window_limit(self.live_bytes(view))
+    }
+
+    /// Whether the preferred member is one of etcd's, and not a cache in front of it.
+    pub fn is_etcd_itself(&self) -> bool {
+        self.is_etcd(self.members.preferred())
     }
 
     fn keys(&self) -> &KeyRange {

@@ -1,6 +1,7 @@
 //! One etcd watch on one member, reduced to what it proves: changes, and how far they are complete.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::channel::mpsc;
@@ -10,10 +11,11 @@ use tidemark_history::{KeyRange, Revision};
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
+    WatchCancelRequest, WatchCreateRequest, WatchProgressRequest, WatchRequest, WatchResponse,
 };
 use tidemark_proto::mvccpb::event::EventType;
 use tidemark_proto::mvccpb::{Event, KeyValue};
+use tokio::time::Instant;
 use tonic::Code;
 use tonic::codec::CompressionEncoding;
 use tonic::metadata::MetadataValue;
@@ -62,6 +64,16 @@ pub struct Watch {
     unfinished: Vec<RawEvent>,
     /// The length of the values that the events of the latest revision replaced.
     replaced_bytes: usize,
+    pause: Pause,
+}
+
+/// See [`Watch::pause_after`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    Never,
+    AfterCreation(Duration),
+    At { time: Instant, watch_id: i64 },
+    Requested,
 }
 
 /// A revision of which only the first events have arrived.
@@ -171,6 +183,7 @@ impl Watch {
             through: after,
             unfinished: Vec::new(),
             replaced_bytes: 0,
+            pause: Pause::Never,
         })
     }
 
@@ -181,6 +194,24 @@ impl Watch {
             (self.options).call(self.channel.clone(), self.through, max_bytes);
         (self.requests, self.responses) = (requests, opening.try_flatten_stream().boxed());
         (self.allows_fragments, self.is_created) = (allows_fragments, false);
+        self.pause = Pause::Never;
+    }
+
+    /// Has [`Watch::next_or_progress`] cancel the watch once it has existed for this long. What the
+    /// server has prepared by then still arrives. Reading beyond that opens the watch again.
+    pub fn pause_after(&mut self, lifetime: Duration) {
+        self.pause = Pause::AfterCreation(lifetime);
+    }
+
+    fn pause_if_due(&mut self) {
+        if let Pause::At { time, watch_id } = self.pause
+            && time <= Instant::now()
+        {
+            let request_union = Some(RequestUnion::CancelRequest(WatchCancelRequest { watch_id }));
+            if (self.requests.try_send(WatchRequest { request_union })).is_ok() {
+                self.pause = Pause::Requested;
+            }
+        }
     }
 
     /// Asks how far the watch is complete. etcd may drop the request, so the caller repeats it.
@@ -213,7 +244,11 @@ impl Watch {
     /// no more events are coming.
     pub async fn next_or_progress(&mut self) -> anyhow::Result<Update> {
         loop {
-            self.request_progress();
+            self.pause_if_due();
+            // Progress on a stream that has no watch left would prove nothing.
+            if self.pause != Pause::Requested {
+                self.request_progress();
+            }
             if let Ok(update) = tokio::time::timeout(PROGRESS_RETRY, self.next()).await {
                 return update;
             }
@@ -236,6 +271,24 @@ impl Watch {
             let header_revision = (self.options.followed).revision_in(response.header.as_ref())?;
             if response.compact_revision > 0 {
                 return Ok(Update::Compacted(Revision(response.compact_revision)));
+            }
+            // etcd may forget that a cancelled watch wanted previous versions before it has added them.
+            let lacks_previous = |event: &Event| {
+                let is_creation = event.kv.as_ref().is_some_and(|it| it.version == 1);
+                self.options.with_previous && event.prev_kv.is_none() && !is_creation
+            };
+            match self.pause {
+                Pause::AfterCreation(lifetime) if response.created => {
+                    let (time, watch_id) = (Instant::now() + lifetime, response.watch_id);
+                    self.pause = Pause::At { time, watch_id };
+                }
+                Pause::Requested
+                    if response.canceled || response.events.iter().any(lacks_previous) =>
+                {
+                    self.reopen(false);
+                    continue;
+                }
+                _ => {}
             }
             if response.canceled {
                 bail!("the watch was cancelled: {}", response.cancel_reason);

@@ -100,6 +100,12 @@ impl Admitter {
         }
     }
 
+    /// The record of a version whose stored form is not at hand.
+    pub fn unshared(&self, version: &Version) -> Arc<Record> {
+        let value = self.collection().as_stored(&version.object);
+        self.own_record(self.key(version), Revision(version.revision), &value)
+    }
+
     fn own_record(&self, key: Key, revision: Revision, value: &[u8]) -> Arc<Record> {
         Arc::new(Record {
             key,
@@ -152,9 +158,7 @@ impl Admitter {
             let (key, revision) = (self.key(&version), Revision(version.revision));
             match stored.get(&key).filter(|it| it.mod_revision == revision) {
                 Some(stored) => self.record(stored, &version.object),
-                None => {
-                    self.own_record(key, revision, &self.collection().as_stored(&version.object))
-                }
+                None => self.unshared(&version),
             }
         };
         let items = list.items.into_par_iter().with_min_len(RUN);

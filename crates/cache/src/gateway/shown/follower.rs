@@ -7,12 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidemark_gateway::{
-    Archive, Ending, Loss, Replayed, Showing, StoredDefinition, Supply, Unfetched, Version,
-};
+use tidemark_gateway::{Ending, Loss, Showing, StoredDefinition, Supply, Unfetched, Version};
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
+use tidemark_kube::Expiry;
 use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings, WindowClock};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
@@ -20,7 +19,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::admit::{Admitter, Listed};
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
-use super::past::{self, Past};
+use super::past::{self, Past, Sources, Witness};
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::defaults::{Keys, Permit};
 
@@ -35,8 +34,7 @@ const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(30);
 struct Follower {
     shown: Arc<Shown>,
     settings: Settings,
-    admitter: Admitter,
-    keys: KeyRange,
+    sources: Sources,
     matcher: Matcher,
     /// In the mirror's history.
     cursor: Cursor<Index>,
@@ -44,17 +42,15 @@ struct Follower {
     permit: Permit,
     /// For how long the cursor has stood before a write of the definition, if it does.
     held_ticks: Option<usize>,
-    archive: Arc<dyn Archive>,
     /// How many fetches have failed since the last tick. A server that is away is not asked without end.
     failed_fetches: usize,
     fetches: FuturesUnordered<BoxFuture<'static, (Want, Result<Version, Unfetched>)>>,
     admitting: Option<BoxFuture<'static, Listed>>,
     looking_back: Option<BoxFuture<'static, Past>>,
-    /// With the revision of the last event that is expected from it.
-    replay: Option<(BoxStream<'static, Replayed>, Revision)>,
-    /// The revision of the latest version that it has brought.
-    replayed_through: Option<i64>,
-    is_shown_by_watches: bool,
+    /// kube-apiserver is not asked to name the events from below this revision.
+    replays_from: Revision,
+    /// The history began after this revision.
+    start: Revision,
     /// Whether a restart of kube-apiserver can change the kind's objects with no sign in the store.
     may_change_at_restart: bool,
     /// Whether watchers may have resumed from before the history began.
@@ -116,6 +112,7 @@ pub async fn follow(
     news.drain(..last_loss.unwrap_or(0));
     let created_at = (definition.as_ref()).map(|it| definition::created_at(it, &view));
     let defined_at = defined_at.max(created_at.unwrap_or_default().0);
+    *shown.defined_at.lock() = Revision(defined_at);
     if !view.has_state || !(view.floor..=view.revision()).contains(&start) {
         return Ending::Broken;
     }
@@ -126,32 +123,35 @@ pub async fn follow(
     let may_change_at_restart =
         is_converted_by_webhook || ip_families::may_be_defaulted(admitter.collection(), &view.head);
     let is_same_era = |latest: &tidemark_mirror::View| latest.indexes.era == view.indexes.era;
+    // Revisions of a replaced history would mean something else to kube-apiserver.
+    let forgotten_below = Revision(match mirror.era() > Era::FIRST {
+        true => i64::MAX,
+        false => defined_at - 1,
+    });
     let mut follower = Follower {
         cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
         matcher: Matcher::new(history, admitter.clone(), &view, start),
         shown: shown.clone(),
         settings,
-        admitter,
-        keys,
+        sources: Sources {
+            mirror: mirror.clone(),
+            archive,
+            admitter,
+            keys,
+            is_shown_by_watches,
+        },
         definition,
         permit: Permit::new(defaults_keys, defaults),
         held_ticks: None,
-        archive,
         failed_fetches: 0,
         fetches: FuturesUnordered::new(),
         admitting: None,
         looking_back: None,
-        replay: None,
-        replayed_through: None,
-        is_shown_by_watches,
+        replays_from: forgotten_below,
+        start,
         may_change_at_restart,
         has_looked_back: false,
-        // Revisions of a replaced history would mean something else to kube-apiserver.
-        forgotten_below: Revision(if mirror.era() > Era::FIRST {
-            i64::MAX
-        } else {
-            defined_at - 1
-        }),
+        forgotten_below,
         attempts: 0,
         loss: None,
         refused_since: None,
@@ -165,7 +165,9 @@ pub async fn follow(
     };
     follower.matcher.name(Vec::new(), stored);
     drop(view);
-    follower.matcher.limit_past(Revision(defined_at.max(1) - 1));
+    follower
+        .matcher
+        .limit_past(Revision(defined_at.max(1) - 1), Expiry::Redefined);
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
     let give_up = follower.shown.give_up.clone();
     let ending = tokio::select! {
@@ -174,7 +176,7 @@ pub async fn follow(
         never = packing => match never {},
     };
     if matches!(ending, Ending::Broken | Ending::Redefined) {
-        let resource = follower.admitter.collection().resource();
+        let resource = follower.sources.admitter.collection().resource();
         tracing::warn!(
             resource,
             ?ending,
@@ -228,7 +230,6 @@ impl Follower {
                 }
                 listed = outcome(&mut self.admitting) => self.matcher.take_list(listed),
                 past = outcome(&mut self.looking_back) => self.take_past(past),
-                replayed = next_of(&mut self.replay) => self.take_replayed(replayed),
                 _ = ticks.tick() => self.tick()?,
             }
             tokio::task::coop::consume_budget().await;
@@ -249,7 +250,12 @@ impl Follower {
         }
         self.held_ticks = is_held.then_some(0);
         let read = self.cursor.read_through(through, |event| {
-            events.extend(self.keys.contains(&event.record.key).then(|| event.clone()));
+            events.extend(
+                self.sources
+                    .keys
+                    .contains(&event.record.key)
+                    .then(|| event.clone()),
+            );
             Flow::More
         });
         read.or(Err(Ending::Broken))?;
@@ -280,7 +286,8 @@ impl Follower {
                 self.matcher.take_event(version)
             }
             Showing::Listed(list) => {
-                let (admitter, stored) = (self.admitter.clone(), self.matcher.stored().clone());
+                let (admitter, stored) =
+                    (self.sources.admitter.clone(), self.matcher.stored().clone());
                 self.admitting =
                     Some(run_pooled(async move { admitter.list(list, &stored) }).boxed());
                 self.refused_since = None;
@@ -304,20 +311,18 @@ impl Follower {
             Past::Named {
                 floor,
                 events,
-                is_oldest,
+                shown,
+                exhausted,
             } => {
-                if let Some(last) = events.last().filter(|_| self.is_shown_by_watches) {
-                    let last = self
-                        .replay
-                        .as_ref()
-                        .map_or(last.revision, |(_, last)| *last);
-                    self.replay = Some((self.archive.replay(floor.0), last));
-                    self.replayed_through = None;
-                    self.matcher.replay_after(Some(floor));
-                }
                 self.matcher.name_past(floor, events);
-                if is_oldest {
-                    self.matcher.limit_past(floor);
+                self.matcher.take_replayed(shown);
+                match exhausted {
+                    Some(Witness::Store) => {
+                        let why = self.shown.mirror.why_too_old(floor - 1);
+                        self.matcher.limit_past(floor, why);
+                    }
+                    Some(Witness::ApiServer) => self.replays_from = floor,
+                    None => {}
                 }
             }
             Past::Remembered { floor, revisions } => {
@@ -327,35 +332,10 @@ impl Follower {
             // Nor does it help that the kind was quiet. kube-apiserver vouches for that from the very
             // revision at which it started, which its predecessor may have handed out.
             Past::Unlike(below) => {
-                self.matcher.limit_past(below);
+                self.matcher.limit_past(below, Expiry::Redefined);
                 self.forgotten_below = self.forgotten_below.max(below);
             }
             Past::Unanswered => {}
-        }
-    }
-
-    fn take_replayed(&mut self, replayed: Option<Replayed>) {
-        let last = self.replay.as_ref().map(|(_, last)| last.0);
-        let is_over = match replayed {
-            Some(Replayed::Version(version)) => {
-                let is_last = Some(version.revision) >= last;
-                self.replayed_through = Some(version.revision);
-                self.matcher.take_version(version);
-                is_last
-            }
-            // Its time ran out at a busy kube-apiserver, and going on costs far less than fetches.
-            None | Some(Replayed::Through(_))
-                if let Some(((stream, _), after)) =
-                    self.replay.as_mut().zip(self.replayed_through.take()) =>
-            {
-                *stream = self.archive.replay(after);
-                false
-            }
-            _ => true,
-        };
-        if is_over {
-            self.replay = None;
-            self.matcher.replay_after(None);
         }
     }
 
@@ -366,10 +346,12 @@ impl Follower {
             floor: view.floor,
             quiet_from: quiet.from,
             lowest: self.matcher.lowest(),
+            why_no_lower: self.matcher.why_no_lower(),
             forgotten_below: match quiet.may_be_longer {
                 true => self.forgotten_below,
                 false => Revision(i64::MAX),
             },
+            needs_etcd_below: self.replays_from.min(self.matcher.past_floor()),
             attempts: self.attempts,
         };
         let is_refused = (self.refused_since).is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED);
@@ -408,8 +390,10 @@ impl Follower {
                 break;
             }
             for want in wants.into_iter().flatten() {
-                let (archive, collection) =
-                    (self.archive.clone(), self.admitter.collection().clone());
+                let (archive, collection) = (
+                    self.sources.archive.clone(),
+                    self.sources.admitter.collection().clone(),
+                );
                 self.fetches.push(Box::pin(async move {
                     let object = collection.name_of(&want.key);
                     let namespace = String::from_utf8_lossy(object.namespace);
@@ -422,18 +406,37 @@ impl Follower {
 
     fn look_back(&self, wanted: Revision) -> Option<BoxFuture<'static, Past>> {
         let (matcher, known) = (&self.matcher, self.matcher.past_floor());
+        let mut otherwise = None;
         if wanted < known && matcher.lowest() < known {
-            let (mirror, wanted) = (self.shown.mirror.clone(), wanted.max(matcher.lowest()));
-            let looking = past::in_store(mirror, self.keys.clone(), wanted, known);
-            return Some(match self.may_change_at_restart {
-                true => past::if_alike(self.archive.clone(), wanted, looking).boxed(),
-                false => looking.boxed(),
-            });
+            let wanted = wanted.max(matcher.lowest());
+            let reader = self.shown.mirror.past_reader(wanted);
+            if !reader.is_near() && self.replays_from < known {
+                // A replay must end at a revision that the store has passed.
+                return Some(match known == self.start {
+                    true => self.ask_witness(Witness::Store, known - 1),
+                    false => self.ask_witness(Witness::ApiServer, wanted),
+                });
+            } else if reader.is_granted() {
+                return Some(self.ask_witness(Witness::Store, wanted));
+            }
+            // This wish may have hidden others that can be met, so all readers have to ask again.
+            otherwise = Some(std::future::ready(Past::Unanswered).boxed());
         }
-        let (quiet, archive) = (matcher.quiet(), self.archive.clone());
+        let (quiet, archive) = (matcher.quiet(), self.sources.archive.clone());
         let may_be_quiet =
             quiet.may_be_longer && (self.forgotten_below..quiet.from - 1).contains(&wanted);
-        may_be_quiet.then(|| past::at_apiserver(archive, wanted, quiet.from - 1).boxed())
+        (may_be_quiet.then(|| past::at_apiserver(archive, wanted, quiet.from - 1).boxed()))
+            .or(otherwise)
+    }
+
+    fn ask_witness(&self, witness: Witness, wanted: Revision) -> BoxFuture<'static, Past> {
+        let (sources, known) = (self.sources.clone(), self.matcher.past_floor());
+        let limit = self.settings.window_limit(self.matcher.stored().bytes());
+        let looking = sources.ask(witness, wanted, known, limit);
+        match self.may_change_at_restart {
+            true => past::if_alike(self.sources.archive.clone(), wanted, looking).boxed(),
+            false => looking.boxed(),
+        }
     }
 
     fn tick(&mut self) -> Result<(), Ending> {
@@ -467,7 +470,7 @@ impl Follower {
         let old = old.map_or(self.aged, |(_, revision)| *revision);
         let floor = self.matcher.floor_by_size(limit, old).max(aged);
         self.ages.push_back((now, view.revision()));
-        self.matcher.trim(floor);
+        self.matcher.trim(floor, &self.shown.trimmed);
     }
 }
 
@@ -479,11 +482,4 @@ async fn outcome<T>(work: &mut Option<BoxFuture<'static, T>>) -> T {
     let outcome = running.await;
     *work = None;
     outcome
-}
-
-async fn next_of<T>(replay: &mut Option<(BoxStream<'static, T>, Revision)>) -> Option<T> {
-    match replay {
-        Some((stream, _)) => stream.next().await,
-        None => std::future::pending().await,
-    }
 }

@@ -10,12 +10,15 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidemark_gateway::{Ending, Unfetched, Version};
 use tidemark_history::{History, Key, KeyRange, Revision};
-use tidemark_mirror::{Event, Index, Record, Snapshot, View};
+use tidemark_kube::Expiry;
+use tidemark_mirror::{Event, Index, Record, Snapshot, Trimmed, View};
 
 use super::admit::{Admitter, Listed};
 use super::quiet::Quiet;
+use super::replayed::ShownVersions;
 
 /// An event that the watch has not shown after this many ticks is fetched by itself, unless the
 /// watch is still bringing earlier ones. Fetches would only slow a busy kube-apiserver further.
@@ -27,8 +30,9 @@ const MAX_PENDING_EVENTS: usize = 500_000;
 /// How long kube-apiserver may be away, or too busy to show one event. Starting over would cost it a list,
 /// and every watcher one too.
 pub const BUSY_TICKS: usize = 1200;
-/// The most events from before its start that a history takes on. Each may cost two fetches.
-pub const MAX_PAST_EVENTS: usize = 50_000;
+/// The most events from before its start that a history takes on. Each that kube-apiserver no longer
+/// replays costs a fetch or two.
+pub const MAX_PAST_EVENTS: usize = 300_000;
 /// What an event that waits takes besides its object.
 pub const EVENT_OVERHEAD_BYTES: usize = 384;
 /// Even with a small window, this much may wait for the other source.
@@ -67,6 +71,7 @@ pub struct Matcher {
     past_floor: Revision,
     /// The window cannot be extended below this.
     lowest: Revision,
+    why_no_lower: Expiry,
     quiet: Quiet,
     shown: BTreeMap<Id, Shown>,
     /// The revisions at which the watch has shown an event, until the store has confirmed them.
@@ -75,8 +80,6 @@ pub struct Matcher {
     watched_after: Option<Revision>,
     /// The revision of the watch's latest event, and the ticks since, until it is overdue itself.
     last_watched: Option<(Revision, usize)>,
-    /// A replay will show every event of `past` after this revision.
-    replayed_after: Option<Revision>,
     /// While a list is awaited, a revision that it will not be older than.
     list_from: Option<Revision>,
     /// The list, until the history has reached its revision.
@@ -113,6 +116,7 @@ impl Matcher {
         let mut index = Index::assemble(admitter.catalog.clone(), Vec::new());
         index.era = mirror.indexes.era;
         history.restart(History::without_state(mirror.identity, start, index));
+        history.keep_track_of_forgotten();
         Self {
             history,
             admitter,
@@ -121,12 +125,12 @@ impl Matcher {
             past: VecDeque::new(),
             past_floor: start,
             lowest: Revision(0),
+            why_no_lower: Expiry::Window,
             quiet: Quiet::after(start),
             shown: BTreeMap::new(),
             claims: VecDeque::new(),
             watched_after: None,
             last_watched: None,
-            replayed_after: None,
             list_from: Some(start),
             listed: None,
             is_supplied: false,
@@ -175,6 +179,10 @@ impl Matcher {
         self.lowest
     }
 
+    pub fn why_no_lower(&self) -> Expiry {
+        self.why_no_lower
+    }
+
     /// Every event after this revision is in the window, or on its way there.
     pub fn past_floor(&self) -> Revision {
         self.past_floor
@@ -216,13 +224,15 @@ impl Matcher {
             .for_each(|event| self.past.push_front(event));
         self.past_floor = floor;
         if let Some(excess) = self.past.len().checked_sub(MAX_PAST_EVENTS + 1) {
-            self.limit_past(self.past[excess].revision);
+            self.limit_past(self.past[excess].revision, Expiry::Window);
         }
     }
 
     /// Gives up on the events up to `revision`.
-    pub fn limit_past(&mut self, revision: Revision) {
-        self.lowest = self.lowest.max(revision);
+    pub fn limit_past(&mut self, revision: Revision, why: Expiry) {
+        if revision > self.lowest {
+            (self.lowest, self.why_no_lower) = (revision, why);
+        }
         self.past_floor = self.past_floor.max(revision.min(self.draft().floor));
         self.past.retain(|event| event.revision > revision);
     }
@@ -248,10 +258,6 @@ impl Matcher {
         (self.watched_after, self.searched) = (revision, (0, 0));
     }
 
-    pub fn replay_after(&mut self, revision: Option<Revision>) {
-        (self.replayed_after, self.searched) = (revision, (0, 0));
-    }
-
     pub fn want_window(&mut self) {
         if !std::mem::replace(&mut self.is_window_wanted, true) {
             self.searched = (0, 0);
@@ -269,8 +275,18 @@ impl Matcher {
         self.take_version(version);
     }
 
+    /// Takes versions of the past that has been named.
+    pub fn take_replayed(&mut self, ShownVersions { admitted, raw }: ShownVersions) {
+        for record in admitted {
+            self.shown
+                .entry(id_of(&record))
+                .or_insert(Shown::Admitted(record));
+        }
+        raw.into_iter().for_each(|it| self.take_version(it));
+    }
+
     /// Takes a version or a deletion that may be of use.
-    pub fn take_version(&mut self, version: Version) {
+    fn take_version(&mut self, version: Version) {
         let id = (Revision(version.revision), self.admitter.key(&version));
         let view = self.draft();
         if id.0 > view.revision() || !view.has_state || !self.past.is_empty() {
@@ -293,7 +309,7 @@ impl Matcher {
                 let needs =
                     |event: &&Event| event.versions().any(|it| it.mod_revision == want.revision);
                 if let Some(event) = self.past.iter().rfind(needs) {
-                    self.limit_past(event.revision);
+                    self.limit_past(event.revision, Expiry::Compacted);
                 }
             }
             Err(Unfetched::Compacted) => return Err(Ending::Broken),
@@ -512,12 +528,8 @@ impl Matcher {
     fn want_of(&self, event: &Event, is_for_past: bool) -> Option<Want> {
         let overdue = (self.named_at_ticks.len() > OVERDUE_TICKS).then(|| self.named_at_ticks[0]);
         let overdue = overdue.map(|it| self.last_watched.map_or(it, |(last, _)| it.min(last)));
-        let coming_after = match is_for_past {
-            true => self.replayed_after,
-            false => self
-                .watched_after
-                .map(|after| overdue.map_or(after, |it| it.max(after))),
-        };
+        let coming_after = (self.watched_after.filter(|_| !is_for_past))
+            .map(|after| overdue.map_or(after, |it| it.max(after)));
         let is_coming = |revision| coming_after.is_some_and(|after| revision > after);
         let want = |stored: &Arc<Record>, at| {
             let is_open = !is_coming(stored.mod_revision) && !self.asked.contains(&id_of(stored));
@@ -560,7 +572,7 @@ impl Matcher {
             is_answering && !self.past.is_empty(),
         );
         if self.past_stalled_ticks > STALLED_TICKS {
-            self.limit_past(self.draft().floor);
+            self.limit_past(self.draft().floor, Expiry::FetchFailed);
         }
         let has_waited_enough =
             self.stalled_ticks > BUSY_TICKS || self.refused_ticks > STALLED_TICKS;
@@ -597,7 +609,7 @@ impl Matcher {
     }
 
     /// Drops the window's events up to `floor`, but none that a list will have to be brought past.
-    pub fn trim(&mut self, floor: Revision) {
+    pub fn trim(&mut self, floor: Revision, trimmed: &Mutex<Trimmed>) {
         let view = self.history.draft();
         let floor = floor
             .min(self.list_from.unwrap_or(floor))
@@ -605,8 +617,9 @@ impl Matcher {
         if floor > view.floor {
             self.quiet
                 .note_trimmed(view.events(view.floor, floor).map(|it| it.revision));
+            trimmed.lock().note(view, floor);
             self.history.trim(floor);
-            self.limit_past(floor);
+            self.limit_past(floor, Expiry::Window);
             self.has_changed = true;
         }
     }

@@ -11,6 +11,7 @@ mod kinds;
 mod matcher;
 mod past;
 mod quiet;
+mod replayed;
 #[cfg(test)]
 mod resume_tests;
 #[cfg(test)]
@@ -22,10 +23,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_history::{History, HistoryId, Reader, Revision};
-use tidemark_kube::{Catalog, Read, Verb};
+use tidemark_kube::{Catalog, Expiry, Read, Verb};
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
-use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Mirror, Need, View, Watch};
+use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Mirror, Need, Trimmed, View, Watch};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -79,8 +80,11 @@ struct Reach {
     quiet_from: Revision,
     /// The window cannot be extended below this.
     lowest: Revision,
+    why_no_lower: Expiry,
     /// Below this, kube-apiserver cannot show the kind to have been quiet either.
     forgotten_below: Revision,
+    /// Only etcd can name the events below this revision, and does so only for enough readers.
+    needs_etcd_below: Revision,
     /// Counts the attempts that have ended, after each of which the waiters ask again.
     attempts: u64,
 }
@@ -97,6 +101,9 @@ pub struct Shown {
     wanted_past: Mutex<Option<Revision>>,
     is_window_wanted: AtomicBool,
     holds: Holds,
+    /// See [`tidemark_gateway::Supply::defined_at`].
+    defined_at: Mutex<Revision>,
+    trimmed: Mutex<Trimmed>,
     /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
     /// own events, but not by those of the others.
     nudge: Notify,
@@ -122,12 +129,16 @@ impl Shown {
                 floor: Revision(i64::MAX),
                 quiet_from: Revision(i64::MAX),
                 lowest: Revision(0),
+                why_no_lower: Expiry::Window,
                 forgotten_below: Revision(0),
+                needs_etcd_below: Revision(0),
                 attempts: 0,
             }),
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
             holds: Holds::default(),
+            defined_at: Mutex::default(),
+            trimmed: Mutex::default(),
             nudge: Notify::new(),
             give_up: CancellationToken::new(),
             has_stopped: CancellationToken::new(),
@@ -159,8 +170,10 @@ impl Shown {
     fn end(&self) {
         self.standing.send_replace(Standing::Ended);
         let never = Revision(i64::MAX);
-        self.reach
-            .send_modify(|reach| (reach.lowest, reach.forgotten_below) = (never, never));
+        self.reach.send_modify(|reach| {
+            (reach.lowest, reach.forgotten_below) = (never, never);
+            reach.why_no_lower = Expiry::StartedOver;
+        });
     }
 
     /// Waits for a view of the mirror's present era. A fresh one is as far as the mirror's barrier.
@@ -215,7 +228,11 @@ impl Shown {
 
     /// `view`, or a later one with a floor at or below `revision`, if that can be had.
     async fn back_to(&self, view: Arc<View>, revision: Revision) -> Result<Arc<View>, Refusal> {
-        if view.floor <= revision {
+        // The window may begin before the definition did, since the kind is located first.
+        let (asked, floor) = (revision, *self.defined_at.lock() - 1);
+        if asked < floor {
+            return Err(Refusal::TooOld { asked, floor });
+        } else if view.floor <= revision {
             return Ok(view);
         }
         let era = view.indexes.era;
@@ -235,6 +252,10 @@ impl Shown {
             let reach = *changes.borrow_and_update();
             let is_settled = reach.quiet_from <= revision + 1 || revision < reach.forgotten_below;
             if reach.floor <= revision || revision < reach.lowest && is_settled {
+                return self.history.view();
+            }
+            let reader = self.mirror.past_reader(revision.max(reach.lowest));
+            if revision < reach.needs_etcd_below && is_settled && !reader.await_grant().await {
                 return self.history.view();
             }
             {
@@ -285,8 +306,18 @@ impl Source for Shown {
         (self.history.watch_in_group(None, topic, after, can_follow)).into()
     }
 
-    fn was_quiet_from(&self, _: &View, _: &Read, revision: Revision) -> bool {
-        self.reach.borrow().quiet_from <= revision
+    fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
+        let is_kind_quiet = self.reach.borrow().quiet_from <= revision;
+        is_kind_quiet || self.trimmed.lock().is_quiet_from(view, read, revision)
+    }
+
+    fn why_too_old(&self, revision: Revision) -> Expiry {
+        let reach = *self.reach.borrow();
+        match revision < reach.lowest {
+            _ if revision + 1 < *self.defined_at.lock() => Expiry::Redefined,
+            true => reach.why_no_lower,
+            false => self.mirror.why_too_old(revision),
+        }
     }
 
     async fn fetch_events_of(&self, view: &View) {

@@ -1,22 +1,32 @@
 //! Finds out what happened to a kind before its history began, for watchers that resume.
+//!
+//! The store names a short past, for all kinds at once. A long one would hold up etcd's writes, so
+//! kube-apiserver replays it, and etcd names only what that has forgotten.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidemark_gateway::{Archive, Replayed};
+use tidemark_gateway::{Archive, Replayed, replay};
 use tidemark_history::{KeyRange, Revision, Topic};
-use tidemark_mirror::{Event, Mirror};
+use tidemark_mirror::{Event, Index, Mirror};
+use tidemark_net::threads::run_pooled;
+use tokio::time::Instant;
+
+use super::admit::Admitter;
+use super::replayed::{ShownVersions, Unlinked};
 
 const RETRY: Duration = Duration::from_millis(250);
 
 /// What was found out about the revisions after `floor`.
 pub enum Past {
-    /// The store's events. It has no older ones if `is_oldest`.
+    /// The events, and those of their versions that kube-apiserver has shown.
     Named {
         floor: Revision,
         events: Vec<Event>,
-        is_oldest: bool,
+        shown: ShownVersions,
+        /// Whoever was asked, if they have no older ones.
+        exhausted: Option<Witness>,
     },
     /// The revisions of the events, as kube-apiserver remembers them.
     Remembered {
@@ -29,6 +39,24 @@ pub enum Past {
     Unlike(Revision),
     /// kube-apiserver did not answer, so those who still wait have to ask again.
     Unanswered,
+}
+
+/// Who can name a kind's past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    Store,
+    ApiServer,
+}
+
+/// Where one kind's past comes from.
+#[derive(Clone)]
+pub struct Sources {
+    pub mirror: Arc<Mirror>,
+    pub archive: Arc<dyn Archive>,
+    pub admitter: Admitter,
+    pub keys: KeyRange,
+    /// Otherwise a replay only names the versions, and each has to be fetched.
+    pub is_shown_by_watches: bool,
 }
 
 /// The outcome of `looking`, if a watcher at `wanted` holds objects as they are shown now. It does if
@@ -49,29 +77,103 @@ pub async fn if_alike(
     }
 }
 
-/// The store's events under `keys` from after `wanted`, or as far back as it has them, up to `through`.
-pub async fn in_store(
-    mirror: Arc<Mirror>,
-    keys: KeyRange,
-    wanted: Revision,
-    through: Revision,
-) -> Past {
-    let mut asked = wanted;
-    let view = loop {
-        let (view, oldest) = (mirror.reach_back(asked).await, mirror.oldest());
-        // The mirror fetches nothing for a revision that is too old, though it has later ones to give.
-        if !(asked < oldest && oldest < view.floor.min(through)) {
-            break view;
+impl Sources {
+    /// The events from after `wanted`, or as far back as `witness` has them, up to `through`.
+    pub async fn ask(
+        self,
+        witness: Witness,
+        wanted: Revision,
+        through: Revision,
+        max_bytes: usize,
+    ) -> Past {
+        let began = Instant::now();
+        let (floor, events, shown) = match witness {
+            Witness::Store => {
+                let (floor, events) = self.in_store(wanted, through).await;
+                let shown = self.show(&events, max_bytes).await;
+                (floor, events, shown)
+            }
+            Witness::ApiServer => {
+                let replayed = self.replayed(wanted, through, max_bytes).await;
+                replayed.unwrap_or_else(|| (through, Vec::new(), ShownVersions::default()))
+            }
+        };
+        let resource = self.admitter.collection().resource();
+        tracing::debug!(resource, ?witness, %wanted, %floor, %through, events = events.len(), took = ?began.elapsed(), "looked back");
+        let exhausted = (floor > wanted).then_some(witness);
+        Past::Named {
+            floor,
+            events,
+            shown,
+            exhausted,
         }
-        asked = oldest;
-    };
-    let floor = view.floor.clamp(wanted, through);
-    let events = view.events_on(Topic::of_range(&keys), floor, through);
-    let events = events.filter(|event| keys.contains(&event.record.key));
-    Past::Named {
-        floor,
-        events: events.cloned().collect(),
-        is_oldest: floor > wanted,
+    }
+
+    async fn in_store(&self, wanted: Revision, through: Revision) -> (Revision, Vec<Event>) {
+        let (mirror, mut asked) = (&self.mirror, wanted);
+        let view = loop {
+            let (view, oldest) = (mirror.reach_back(asked).await, mirror.oldest());
+            // The mirror fetches nothing for a revision that is too old, though it has later ones to give.
+            if !(asked < oldest && oldest < view.floor.min(through)) {
+                break view;
+            }
+            asked = oldest;
+        };
+        let floor = view.floor.clamp(wanted, through);
+        let events = view.events_on(Topic::of_range(&self.keys), floor, through);
+        let events = events.filter(|event| self.keys.contains(&event.record.key));
+        (floor, events.cloned().collect())
+    }
+
+    /// As many of the versions that the store's `events` wrote as kube-apiserver still replays.
+    async fn show(&self, events: &[Event], max_bytes: usize) -> ShownVersions {
+        let mut shown = ShownVersions::default();
+        if let Some((first, last)) = events.first().zip(events.last())
+            && self.is_shown_by_watches
+        {
+            // The last event ends the replay, which spares it the wait for a bookmark.
+            let (after, through) = (first.revision.0 - 1, last.revision.0 - 1);
+            let replay = replay(self.archive.clone(), after, through, max_bytes).await;
+            let changes = replay.changes.into_iter().chain(replay.next);
+            shown.raw.extend(changes.map(|it| it.version));
+        }
+        shown
+    }
+
+    /// The events by kube-apiserver's word. The store adds what the first change of each key replaced.
+    async fn replayed(
+        &self,
+        wanted: Revision,
+        through: Revision,
+        max_bytes: usize,
+    ) -> Option<(Revision, Vec<Event>, ShownVersions)> {
+        let replay = replay(self.archive.clone(), wanted.0, through.0, max_bytes).await;
+        let (admitter, floor) = (self.admitter.clone(), Revision(replay.floor));
+        let (unlinked, shown) =
+            run_pooled(async move { Unlinked::new(&admitter, replay.changes) }).await;
+        let before = self
+            .mirror
+            .versions_at(&unlinked.keys(), floor)
+            .await
+            .ok()?;
+        let (stored, keys) = (self.mirror.history().view().head.clone(), self.keys.clone());
+        let index = Index::assemble(self.admitter.catalog.clone(), Vec::new());
+        let linking = run_pooled(async move {
+            let written = stored
+                .range(&keys)
+                .filter(|it| (floor + 1..=through).contains(&it.mod_revision));
+            unlinked.link(&index, before.into_iter().flatten(), written)
+        });
+        let Some(events) = linking.await else {
+            let resource = self.admitter.collection().resource();
+            tracing::warn!(
+                resource,
+                "kube-apiserver's past lacks a change that etcd has, and is not used"
+            );
+            return None;
+        };
+        let shown = self.is_shown_by_watches.then_some(shown);
+        Some((floor, events, shown.unwrap_or_default()))
     }
 }
 
@@ -83,12 +185,12 @@ pub async fn at_apiserver(archive: Arc<dyn Archive>, wanted: Revision, through: 
     'attempts: for after in [wanted, wanted + 1] {
         // The revision that the second attempt skips may hold an event.
         let mut revisions = Vec::from_iter((after > wanted).then_some(after));
-        let mut replay = archive.replay(after.0);
+        let mut replay = archive.replay(after.0, None);
         while let Some(replayed) = replay.next().await {
             match replayed {
                 Replayed::TooOld => continue 'attempts,
-                Replayed::Version(it) if it.revision <= through.0 => {
-                    revisions.push(Revision(it.revision))
+                Replayed::Change(it) if it.version.revision <= through.0 => {
+                    revisions.push(Revision(it.version.revision))
                 }
                 Replayed::Through(revision) if revision < through.0 => {}
                 _ => {

@@ -63,7 +63,7 @@ impl Archive for StartedAtFive {
         unreachable!("a quiet past needs no version")
     }
 
-    fn replay(&self, revision: i64) -> BoxStream<'static, Replayed> {
+    fn replay(&self, revision: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
         let answer = match revision < 5 {
             true => Replayed::TooOld,
             false => Replayed::Through(10),

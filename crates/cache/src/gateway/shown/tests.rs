@@ -618,7 +618,9 @@ fn whatever_comes_in_whatever_order_the_history_is_exact_and_catches_up() {
                         .max(Revision(1));
                     matcher.name_past(floor, cluster.events(floor, matcher.past_floor()));
                 }
-                22 if random.random_ratio(1, 4) => matcher.trim(matcher.draft().floor + 2),
+                22 if random.random_ratio(1, 4) => {
+                    matcher.trim(matcher.draft().floor + 2, &Default::default())
+                }
                 23 => matcher.tick().unwrap(),
                 _ => {}
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tidemark_history::{Flow, Revision};
-use tidemark_kube::Status;
+use tidemark_kube::{Expiry, Status};
 use tidemark_mirror::selection::SCAN_STEP;
 use tidemark_mirror::{Record, Watch};
 
@@ -237,7 +237,11 @@ impl Follower {
         }
         read.map_err(|too_old| {
             let position = cursor.position().max(*start);
-            Failure::Overtaken(Status::too_old(position, too_old.floor + 1))
+            let cause = match cursor.is_orphaned() {
+                true => Expiry::StartedOver,
+                false => Expiry::SlowReader,
+            };
+            Failure::Overtaken(Status::too_old(cause, position, too_old.floor + 1))
         })
     }
 

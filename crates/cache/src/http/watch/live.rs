@@ -180,7 +180,7 @@ impl Watcher {
             ) => {
                 // A list would succeed by now, and some clients make one only after a 410.
                 let status = match self.follower.has_healed() {
-                    true => Status::expired(status.message),
+                    true => Status::expired(tidemark_kube::Expiry::UnreadableValue, status.message),
                     false => status,
                 };
                 self.call().api.metrics.count_refusal(&status);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use http::Response;
 use tidemark_history::Revision;
-use tidemark_kube::Status;
+use tidemark_kube::{Expiry, Status};
 use tidemark_mirror::source::{Age, Refusal};
 use tidemark_mirror::{Unproven, View};
 use tokio::time::sleep;
@@ -101,10 +101,15 @@ async fn pass_barrier(call: &Call, lagging: &View) -> Result<Found, Status> {
 
 fn too_old(call: &Call, from: Revision, cause: Cause) -> Status {
     match cause {
-        Cause::Forgotten(floor) => Status::too_old(from, floor + 1),
-        Cause::Unreached => Status::expired(format!(
-            "too old resource version: the store has not reached {from}, so it is from another history"
-        )),
+        Cause::Forgotten(floor) => {
+            Status::too_old(call.source.why_too_old(from - 1), from, floor + 1)
+        }
+        Cause::Unreached => Status::expired(
+            Expiry::OtherHistory,
+            format!(
+                "too old resource version: the store has not reached {from}, so it is from another history"
+            ),
+        ),
         Cause::Redefined => call.redefined_since(from),
     }
 }

@@ -1,0 +1,156 @@
+package suite
+
+import (
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/fields"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/kubernetes/scheme"
+	"k8s.io/client-go/tools/cache"
+
+	"tidemark/compat/internal/fleet"
+	"tidemark/compat/internal/harness"
+)
+
+// movingPods enter and leave selectors by label and by field, with some of their writes.
+type movingPods struct{ fleet.Population }
+
+func (p movingPods) Object(pod, serial int) fleet.Stored {
+	object := p.Population.Object(pod, serial).(*corev1.Pod)
+	object.Spec.Containers[0].Env = nil
+	object.Labels["tier"] = []string{"web", "db"}[(pod+serial)/3%2]
+	if (pod+serial)%7 == 0 {
+		object.Status.Phase = corev1.PodFailed
+	}
+	return object
+}
+
+// Each selects the pods that mark the end of a stretch of writes.
+var outageSelectors = []metav1.ListOptions{
+	{}, {LabelSelector: "tier=web"}, {FieldSelector: "status.phase!=Failed"}, {FieldSelector: "spec.nodeName!=" + fleet.NodeName(0)},
+	{LabelSelector: "tier!=db", FieldSelector: "status.phase!=Failed"}, {FieldSelector: "metadata.namespace=default"},
+}
+
+// eventsUntil gives, for each selector, every event after a revision up to that of the pod named last.
+func eventsUntil(t *testing.T, api kubernetes.Interface, after int64, last string) [][]string {
+	var watchers errgroup.Group
+	events := make([][]string, len(outageSelectors))
+	for i, options := range outageSelectors {
+		watchers.Go(func() error {
+			options.ResourceVersion = fmt.Sprint(after)
+			for ctx := harness.Context(t); ; {
+				watch, err := api.CoreV1().Pods("").Watch(ctx, options)
+				if err != nil {
+					return err
+				}
+				for event := range watch.ResultChan() {
+					pod, isPod := event.Object.(*corev1.Pod)
+					if !isPod {
+						return fmt.Errorf("%v: %v", options, event.Object)
+					}
+					encoded, _ := pod.Marshal()
+					events[i] = append(events[i], fmt.Sprintln(event.Type, pod.Name, pod.ResourceVersion, crc32.ChecksumIEEE(encoded)))
+					if options.ResourceVersion = pod.ResourceVersion; pod.Name == last {
+						watch.Stop()
+						return nil
+					}
+				}
+			}
+		})
+	}
+	require.NoError(t, watchers.Wait())
+	return events
+}
+
+// Watchers get exactly what kube-apiserver sends, and informers see every write once, whoever names the past.
+func TestGatewayResumesAfterALongOutage(t *testing.T) {
+	for name, forgets := range map[string]bool{"that kube-apiserver remembers": false, "of which kube-apiserver has forgotten half": true} {
+		t.Run(name, func(t *testing.T) {
+			z, server := startShown(t)
+			clientOf := func(url string) kubernetes.Interface {
+				config := fleet.Observed(z.AdminConfig(url))
+				config.QPS, config.ContentType = -1, runtime.ContentTypeProtobuf
+				return kubernetes.NewForConfigOrDie(config)
+			}
+			direct, through := clientOf(z.URL()), clientOf(z.cache)
+			pods := movingPods{fleet.Population{Seed: uint64(time.Now().UnixNano()), Pods: 3000, Nodes: 30}}
+			t.Log("seed", pods.Seed)
+			protobuf, _ := runtime.SerializerInfoForMediaType(scheme.Codecs.SupportedMediaTypes(), runtime.ContentTypeProtobuf)
+			writer := fleet.NewWriter(pods, pods.Seed, harness.EtcdClient(t, z.Store, z.Store.Endpoints()...), protobuf.Serializer)
+			require.NoError(t, writer.Load(t.Context()))
+			var readers []*fleet.Reader
+			_, byNode := pods.Keys()
+			for node, keys := range byNode {
+				source := cache.NewListWatchFromClient(through.CoreV1().RESTClient(), "pods", "", fields.OneTermEqualSelector("spec.nodeName", fleet.NodeName(node)))
+				readers = append(readers, fleet.Follow(t.Context(), source, &corev1.Pod{}, &writer.Ledger, keys))
+			}
+			requireExact := func(since time.Time) {
+				for _, reader := range readers {
+					harness.Eventually(t, func() error {
+						if _, isFresh := reader.FreshAt(since, time.Now()); !isFresh {
+							return fmt.Errorf("an informer is not fresh")
+						}
+						return reader.Check()
+					})
+				}
+			}
+			requireExact(time.Time{})
+			// client-go lists again if a watch breaks within a second of its initial state.
+			time.Sleep(3 * time.Second)
+
+			stopped, first := time.Now(), writer.Ledger.Newest()
+			server.Stop(syscall.SIGKILL)
+			expected, revision := make([][]string, len(outageSelectors)), first
+			for _, mark := range []string{"middle", "last"} {
+				stop := writer.Churn(t.Context(), 3000)
+				require.Eventually(t, func() bool { return writer.Ledger.Newest() > revision+22_000 }, harness.Patience, 20*time.Millisecond)
+				_, err := stop()
+				require.NoError(t, err)
+				z.write("POST", inDefault+"pods", `{"metadata":{"name":"`+mark+`","labels":{"tier":"web"}},"spec":{"containers":[{"name":"c","image":"i"}]}}`)
+				for i, events := range eventsUntil(t, direct, revision, mark) {
+					expected[i] = append(expected[i], events...)
+				}
+				if forgets && mark == "middle" {
+					z.APIServers[0].Stop(syscall.SIGKILL)
+					z.APIServers[0].Launch().Await()
+					z.awaitOK(z.URL() + inDefault + "pods?resourceVersion=0")
+				}
+				revision, err = strconv.ParseInt(z.revision(), 10, 64)
+				require.NoError(t, err)
+			}
+
+			stop := writer.Churn(t.Context(), 300)
+			server.Launch().Await()
+			for i, events := range eventsUntil(t, through, first, "last") {
+				require.Equal(t, len(expected[i]), len(events), outageSelectors[i])
+				for nth := range events {
+					require.Equal(t, expected[i][nth], events[nth], outageSelectors[i])
+				}
+			}
+			_, err := stop()
+			require.NoError(t, err)
+			requireExact(stopped)
+			for _, reader := range readers {
+				require.False(t, reader.LoadedSince(stopped), "an informer listed again")
+			}
+			_, quiet := fetch(t, z.client, "GET", fmt.Sprint(z.cache, "/api/v1/secrets?watch=1&timeoutSeconds=1&resourceVersion=", first), "")
+			assert.Empty(t, quiet)
+			_, metrics := fetch(t, z.client, "GET", z.cache+"/metrics", "")
+			assert.NotContains(t, metrics, "tidemark_cache_expired_total{")
+			fromEtcd, _ := strconv.Atoi(regexp.MustCompile(`\ntidemark_cache_backfilled_events_total (\d+)`).FindStringSubmatch(metrics)[1])
+			assert.Equal(t, forgets, fromEtcd > 2000, "%d events came from etcd", fromEtcd)
+		})
+	}
+}

@@ -1,0 +1,86 @@
+//! Turns a replay by kube-apiserver into events, each with the version that it replaced.
+//! Nothing here touches a socket or a clock.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tidemark_gateway::{Change, Version};
+use tidemark_history::{Key, Revision};
+use tidemark_mirror::{Event, Index, Record};
+
+use super::admit::Admitter;
+
+/// The changes of a replay, which do not yet say what they replaced.
+pub struct Unlinked {
+    /// A version or a tombstone for each, oldest first.
+    records: Vec<Arc<Record>>,
+}
+
+/// What a replay has shown, for the matcher.
+#[derive(Default)]
+pub struct ShownVersions {
+    pub admitted: Vec<Arc<Record>>,
+    pub raw: Vec<Version>,
+}
+
+impl Unlinked {
+    /// Decodes `changes` on all cores.
+    pub fn new(admitter: &Admitter, changes: Vec<Change>) -> (Self, ShownVersions) {
+        let record = |Change {
+                          version,
+                          is_deletion,
+                      }: &Change| match is_deletion {
+            true => Arc::new(Record::tombstone(
+                admitter.key(version),
+                Revision(version.revision),
+            )),
+            false => admitter.unshared(version),
+        };
+        let records: Vec<_> = changes.par_iter().with_min_len(1024).map(record).collect();
+        let deletions = changes.into_iter().filter(|it| it.is_deletion);
+        let shown = ShownVersions {
+            admitted: records
+                .iter()
+                .filter(|it| !it.is_tombstone())
+                .cloned()
+                .collect(),
+            raw: deletions.map(|it| it.version).collect(),
+        };
+        (Self { records }, shown)
+    }
+
+    /// The keys that changed, each once.
+    pub fn keys(&self) -> Vec<Key> {
+        let keys: HashSet<_> = self.records.iter().map(|it| &it.key).collect();
+        keys.into_iter().cloned().collect()
+    }
+
+    /// The events, given the versions that the changed keys had `before` them. `written` are any
+    /// versions that are known to have been written in the replay's range. It gives `None` if either
+    /// shows that the replay lacks a change.
+    pub fn link<'a>(
+        self,
+        index: &Index,
+        before: impl IntoIterator<Item = Arc<Record>>,
+        mut written: impl Iterator<Item = &'a Arc<Record>>,
+    ) -> Option<Vec<Event>> {
+        let replayed: HashSet<_> = self
+            .records
+            .iter()
+            .map(|it| (it.mod_revision, &it.key))
+            .collect();
+        written
+            .all(|it| replayed.contains(&(it.mod_revision, &it.key)))
+            .then_some(())?;
+        let mut state: HashMap<_, _> = before.into_iter().map(|it| (it.key.clone(), it)).collect();
+        let events = self.records.into_iter().map(|record| {
+            let previous = match record.is_tombstone() {
+                true => Some(state.remove(&record.key)?),
+                false => state.insert(record.key.clone(), record.clone()),
+            };
+            Some(Event::new(index, record, previous))
+        });
+        events.collect()
+    }
+}
