@@ -329,6 +329,12 @@ class Cluster:
         time.sleep(2)  # Its checks have to pass a few times.
         need(process.poll() is None, f"HAProxy did not start: {self.log('haproxy')[-300:]}")
 
+    def build_flood(self) -> None:
+        """Call it before anything is timed."""
+        own = {name: str(self.dir / name.lower()) for name in ("GOCACHE", "GOPATH", "XDG_CONFIG_HOME")}
+        env = os.environ | own | {"CGO_ENABLED": "0", "GOTOOLCHAIN": "local"}
+        run("go", "build", "-o", "flood", HERE / "flood.go", cwd=self.dir, env=env)
+
 
 def urls(servers: list[Server]) -> str:
     return ",".join(server.url for server in servers)
@@ -357,6 +363,29 @@ def grpc_call(port: int, method: str, message: bytes, content_type: str = "appli
     done = subprocess.run(argv, input=b"\0" + len(message).to_bytes(4, "big") + message, capture_output=True)
     statuses = (re.search(pattern, done.stderr) for pattern in (rb"HTTP/2 (\d+)", rb"grpc-status: (\d+)"))
     return GrpcAnswer(*(int(found[1]) if found else None for found in statuses), done.stdout)
+
+
+class Flood:
+    """The clients of flood.go, which share a certificate that is issued for them. `options` are its flags."""
+
+    def __init__(self, cluster: Cluster, user: str, role: str = "reader", **options: object) -> None:
+        self.cluster, self.user = cluster, user
+        if not (cluster.dir / f"pki/{user}.crt").exists():
+            run(TIDEMARK, "certs", "--dir", cluster.dir / "pki", f"--{role}", user)
+        argv = flags(ca="pki/ca.crt", cert=f"pki/{user}.crt", key=f"pki/{user}.key", **options)
+        self.process = cluster.spawn(user, "env", "GOMAXPROCS=4", "./flood", *argv, stdout=subprocess.PIPE)
+
+    def finish(self, may_starve: bool = False) -> Flood:
+        """Waits for its end. A flood whose requests were wrong, or of which nothing was served, has tested nothing."""
+        output = self.process.communicate(timeout=90)[0]
+        need(self.process.returncode == 0, f"the flood failed: {self.cluster.log(self.user)[-300:]}")
+        report = json.loads(output)
+        self.outcomes: dict[str, int] = report["outcomes"]
+        self.median: float = report.get("median_seconds", math.inf)
+        print(f"  {self.user}: {self.outcomes}")
+        need(not any(outcome.startswith("invalid") for outcome in self.outcomes), f"the flood's requests are wrong: {self.outcomes}")
+        need(may_starve or "served" in self.outcomes, f"nothing of the flood was served: {self.outcomes}")
+        return self
 
 
 def workload(pods: int, writes: int, agents: int, controllers: int = 0, lists: int = 0, more: str = "") -> str:
