@@ -38,6 +38,11 @@ groups:
         expr: increase(tidemark_raft_state_mismatches_total[15m]) > 0 or increase(tidemark_store_wrong_states_total[15m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has found that the members' states differ"}
+      - alert: TidemarkMemberSick
+        # A sick member tries its clients again from time to time.
+        expr: avg_over_time(tidemark_raft_sick[5m]) > 0.5
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.cause }} of {{ $labels.instance }} makes it far slower than the other members; mend its machine, or run `tidemark member replace`"}
       - alert: TidemarkOutdatedMember
         expr: tidemark_raft_outdated_members > 0
         labels: {severity: page}

@@ -107,6 +107,18 @@ tests:
           - exp_labels: {severity: page, instance: told}
             exp_annotations: {summary: told has found that the members' states differ}
 
+  - name: MemberSick names the cause, outlasts the member's tries, and ignores a short fault
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_raft_sick{instance="thin", cause="link"}', values: "0 1 1 1 1 0"}
+      - {series: 'tidemark_raft_sick{instance="healed", cause="disk"}', values: "0 0 0 1 0 0"}
+    alert_rule_test:
+      - alertname: TidemarkMemberSick
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: thin, cause: link}
+            exp_annotations: {summary: "The link of thin makes it far slower than the other members; mend its machine, or run `tidemark member replace`"}
+
   - name: OutdatedMember fires where a member is refused
     interval: 1m
     input_series:

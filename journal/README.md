@@ -79,6 +79,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
 | [split-revisions](split-revisions.md) | Why a watch from a revision of several events is too old |
 | **Store** | |
+| [sick-members](sick-members.md) | Finding a member that is only slow, and replacing it as leader |
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
 | [recovery](recovery.md) | Starting from a disk that may be old |

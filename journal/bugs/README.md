@@ -232,6 +232,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Outage or memory
 
 - [A cache stayed slow after its link had recovered](pace_never_recovers.md)
+- [A leader with a thin link went on leading](thin_leader_keeps_leading.md)
 - [A distant edge could not serve a controller](remote_edge_starves_controller.md)
 - [A Python watcher that worked steadily was dropped as stalled](steady_python_watcher_is_dropped.md)
 - [Behind a balancer over etcd, a chained cache served no resume](balanced_etcd_strands_chained_cache.md)

@@ -39,5 +39,5 @@ pub use machine::{Chunk, Chunks, Coverage, Digester, MAX_CHUNK_BYTES, StateMachi
 pub use node::{Node, Patience};
 pub use runner::{Runner, found, found_after};
 pub use service::{PeerHandler, PeerService};
-pub use status::{Member, MemberId, Phase, Progress, Status};
+pub use status::{Member, MemberId, Phase, Progress, Sickness, Status};
 pub use storage::begin_founding;

@@ -1,9 +1,12 @@
 //! Prometheus metrics.
 
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+
+use crate::Sickness;
 
 #[derive(Clone)]
 pub struct Metrics {
@@ -24,6 +27,7 @@ pub struct Metrics {
     pub recovering: Gauge,
     pub outdated_members: Gauge,
     pub paused: Gauge,
+    sick: Family<[(&'static str, &'static str); 1], Gauge>,
 }
 
 impl Default for Metrics {
@@ -31,7 +35,7 @@ impl Default for Metrics {
         let recovering = Gauge::default();
         recovering.set(1);
         let latency = || Histogram::new(exponential_buckets(0.000_125, 2.0, 17));
-        Self {
+        let metrics = Self {
             fsync_seconds: latency(),
             commit_seconds: latency(),
             apply_seconds: latency(),
@@ -49,11 +53,26 @@ impl Default for Metrics {
             recovering,
             outdated_members: Gauge::default(),
             paused: Gauge::default(),
-        }
+            sick: Family::default(),
+        };
+        metrics.set_sickness(None);
+        metrics
     }
 }
 
 impl Metrics {
+    pub fn set_sickness(&self, sickness: Option<Sickness>) {
+        let causes = [
+            ("processor", Sickness::Processor),
+            ("link", Sickness::Link),
+            ("disk", Sickness::Disk),
+        ];
+        for (label, cause) in causes {
+            let gauge = self.sick.get_or_create(&[("cause", label)]);
+            gauge.set((sickness == Some(cause)).into());
+        }
+    }
+
     pub fn register(self, registry: &mut Registry) {
         let raft = registry.sub_registry_with_prefix("tidemark_raft");
         raft.register(
@@ -115,6 +134,11 @@ impl Metrics {
             "outdated_members",
             "Members that this one refuses, because their release is too old",
             self.outdated_members,
+        );
+        raft.register(
+            "sick",
+            "Whether this member is far slower than a majority of the others, by cause",
+            self.sick,
         );
         raft.register("term", "The current term", self.term);
         raft.register(

@@ -51,6 +51,27 @@ impl fmt::Display for Phase {
     }
 }
 
+/// Why a member is far slower than a majority of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sickness {
+    /// It is short of processor time.
+    Processor,
+    /// Its network link is thin, loses packets or delays them.
+    Link,
+    /// Its syncs are slow.
+    Disk,
+}
+
+impl fmt::Display for Sickness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Processor => "it is short of processor time",
+            Self::Link => "its network link is slow or loses packets",
+            Self::Disk => "its disk is slow to sync",
+        })
+    }
+}
+
 /// The part of a member's state that changes rarely.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -83,6 +104,8 @@ pub struct Status {
     /// The members that run a release before 0.5.0, each with a sentence for the operator. This
     /// member takes them for being down.
     pub outdated_members: BTreeMap<MemberId, String>,
+    /// Why this member is sick. It lasts for a while after the last symptom.
+    pub sickness: Option<Sickness>,
 }
 
 impl Status {

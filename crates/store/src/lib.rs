@@ -16,6 +16,7 @@ mod member;
 mod metrics;
 mod operator;
 mod process;
+mod referrals;
 mod replica;
 pub mod restore;
 mod retention;

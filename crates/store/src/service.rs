@@ -36,6 +36,7 @@ use tonic::{Request, Response, Status};
 use crate::admission::{Admission, Reserved, Size, live_bytes};
 use crate::expiry::Countdowns;
 use crate::member::Member;
+use crate::referrals::Referrals;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 use crate::{alarm, backup, wrong_state};
@@ -63,6 +64,7 @@ pub(crate) struct Requests {
     lease_ids: Mutex<SmallRng>,
     run_id: u64,
     substitutes: Arc<Substitutes>,
+    referrals: Referrals,
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
     proposals: TaskTracker,
     stopping: CancellationToken,
@@ -86,6 +88,7 @@ impl Service {
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
             run_id: SmallRng::seed_from_u64(!seed).random(),
             substitutes,
+            referrals: Referrals::default(),
             proposals: TaskTracker::new(),
             stopping: CancellationToken::new(),
             aside_until: Mutex::new(Instant::now()),
@@ -410,6 +413,7 @@ impl Store for Requests {
         if state.is_read_only {
             errors.push(Error::ReadOnly.to_string());
         }
+        errors.extend((status.sickness).map(|it| format!("tidemark: this member is sick: {it}")));
         errors.extend(status.outdated_members.into_values());
         let memory_bytes = (live_bytes(&state) + state.view.window_bytes) as i64;
         Ok(pb::StatusResponse {
@@ -516,6 +520,16 @@ impl Requests {
         self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
     }
 
+    /// Whether a write would be quicker through another member. None waits for this member's disk, and
+    /// all pass the leader.
+    fn is_worse_than_others(&self) -> bool {
+        let status = self.member.status.borrow();
+        !status.is_leader()
+            && status
+                .sickness
+                .is_some_and(|it| it != tidemark_consensus::Sickness::Disk)
+    }
+
     /// This member may lag behind a delete that was confirmed, so it catches up before it refuses a
     /// write for what the store holds.
     async fn admit(
@@ -557,6 +571,9 @@ impl Requests {
         patience: Patience,
         request: pb::TxnRequest,
     ) -> Result<TxnOutcome, Status> {
+        if self.is_worse_than_others() {
+            self.referrals.refuse_once(&request)?;
+        }
         let started = Instant::now();
         let _under_way = self.proposals.token();
         let _waiting = self

@@ -100,7 +100,12 @@ impl<R: Send + 'static> Engine<R> {
             (Some(_), _) => ELECTION_TICKS as usize,
             (None, _) => 1,
         };
-        wait + turn + self.random.random_range(0..2)
+        // A member that is well should win, if it can.
+        let deference = self
+            .health
+            .sickness()
+            .map_or(0, |_| ELECTION_TICKS as usize);
+        wait + turn + deference + self.random.random_range(0..2)
     }
 
     /// Shortens the wait for a leader whose process seems gone. If that is wrong, the others still
@@ -109,6 +114,12 @@ impl<R: Send + 'static> Engine<R> {
         if self.leader() == Some(peer) && self.election.awaited.take().is_some() {
             self.raft.election_elapsed = 0;
         }
+    }
+
+    /// Goes on as if the leader were known to be dead.
+    pub(super) fn abandon_leader(&mut self) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+        self.election.awaited = None;
     }
 
     /// Asks the most advanced live voter to take over. Returns whether there is one.
@@ -201,6 +212,7 @@ impl<R: Send + 'static> Engine<R> {
             {
                 return;
             }
+            MsgAppend | MsgHeartbeat | MsgSnapshot if self.health.is_deposed(from, term) => return,
             MsgAppendResponse if message.reject && term == self.raft.term => {
                 self.prepare_for_rejection(&message)
             }

@@ -7,6 +7,7 @@ mod cached_log;
 mod comparison;
 mod election;
 mod generations;
+mod health;
 mod lagging;
 mod lifecycle;
 mod link;
@@ -40,6 +41,7 @@ use self::cached_log::CachedLog;
 use self::comparison::Comparison;
 use self::election::Election;
 use self::generations::Generations;
+use self::health::Health;
 use self::lifecycle::Readiness;
 use self::members::Changes;
 use self::overrule::{Answers, Inquiry};
@@ -177,6 +179,7 @@ pub struct Engine<R: Send + 'static> {
     orders: Orders,
 
     election: Election,
+    health: Health,
     writes: Writes,
     proposals: Proposals<R>,
     reads: Reads,
@@ -258,6 +261,7 @@ impl<R: Send + 'static> Engine<R> {
             orders: Orders::default(),
             comparison: Comparison::default(),
             election: Election::default(),
+            health: Health::default(),
             writes,
             proposals: Proposals::default(),
             reads: Reads::default(),
@@ -396,6 +400,7 @@ impl<R: Send + 'static> Engine<R> {
         self.reports_due |= self.now.is_multiple_of(HEARTBEAT_TICKS);
         self.tick_peers();
         self.reconsider_trust();
+        self.tick_health();
         self.tick_election();
         self.tick_proposals();
         self.tick_reads();

@@ -288,6 +288,7 @@ impl<R: Send + 'static> Engine<R> {
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
             disputes: Some(self.disputes.clone()),
+            vitals: Some(self.vitals()),
             receiving_from: Vec::from_iter(self.peers.iter().filter_map(|(id, peer)| {
                 (self.now < peer.part_heard_at? + ELECTION_TICKS).then_some(*id)
             })),
@@ -467,6 +468,7 @@ impl<R: Send + 'static> Engine<R> {
                 self.adopt_membership(membership);
             }
             self.note_followers_report(&report);
+            self.note_vitals(&report);
             if self.is_leader() && needs_term > self.raft.term {
                 self.renew_term();
             }

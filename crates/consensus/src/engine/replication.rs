@@ -122,7 +122,12 @@ impl Writes {
 
     /// Whether a write has waited for the disk for an election timeout.
     pub fn has_stalled(&self, now: u64) -> bool {
-        (self.unsynced.front()).is_some_and(|oldest| now >= oldest.since + ELECTION_TICKS)
+        self.ticks_waited(now) >= ELECTION_TICKS
+    }
+
+    /// For how many ticks the oldest write has waited for the disk.
+    pub fn ticks_waited(&self, now: u64) -> u64 {
+        (self.unsynced.front()).map_or(0, |oldest| now - oldest.since)
     }
 
     pub fn drop_held_for(&mut self, peer: MemberId) {

@@ -19,5 +19,6 @@ mod refilling;
 mod replaced_processes;
 mod replication;
 mod resolving;
+mod sickness;
 mod slow_links;
 mod versions;

@@ -30,6 +30,8 @@ struct Inner {
     redirects: Mutex<BTreeMap<(usize, usize), usize>>,
     /// What each connection carries in a second to a machine, or to any.
     rates: Mutex<BTreeMap<Option<usize>, usize>>,
+    /// The same, from a machine.
+    sending_rates: Mutex<BTreeMap<usize, usize>>,
     random: Mutex<StdRng>,
 }
 
@@ -44,6 +46,7 @@ impl Network {
             listeners: Mutex::default(),
             cuts: Mutex::default(),
             rates: Mutex::default(),
+            sending_rates: Mutex::default(),
             redirects: Mutex::default(),
             random,
         }))
@@ -65,6 +68,10 @@ impl Network {
 
     pub fn limit_towards(&self, machine: usize, bytes_per_second: usize) {
         self.0.rates.lock().insert(Some(machine), bytes_per_second);
+    }
+
+    pub fn limit_from(&self, machine: usize, bytes_per_second: usize) {
+        (self.0.sending_rates.lock()).insert(machine, bytes_per_second);
     }
 
     pub fn heal(&self) {
@@ -153,7 +160,8 @@ impl Network {
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
             self.travel(from, to).await;
             let rate_of = |machine| self.0.rates.lock().get(&machine).copied();
-            let rate = rate_of(Some(to)).or(rate_of(None));
+            let sending_rate = self.0.sending_rates.lock().get(&from).copied();
+            let rate = sending_rate.or(rate_of(Some(to))).or(rate_of(None));
             if let Some(rate) = rate {
                 tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
             }
