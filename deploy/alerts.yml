@@ -61,6 +61,12 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot prove freshness, and refuses consistent reads"}
+      - alert: TidemarkSickCache
+        # One bad moment costs a cache its full weight for about a minute and a half.
+        expr: tidemark_cache_sick == 1
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is far later than the other caches because of its {{ $labels.cause }}"}
       - alert: TidemarkStrayMember
         expr: tidemark_cache_stray_members > 0
         for: 1m

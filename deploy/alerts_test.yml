@@ -150,6 +150,19 @@ tests:
           - exp_labels: {severity: ticket, instance: forgotten}
             exp_annotations: {summary: "The --collections of forgotten differ from the store's; run tidemark collections apply, or restart it without them"}
 
+  - name: SickCache names the cause, and ignores one bad moment
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_cache_sick{instance="recovered", cause="processor"}', values: "0 0 0 0 1 1 1 1 1"}
+      - {series: 'tidemark_cache_sick{instance="lossy", cause="link"}', values: "0 1x7"}
+      - {series: 'tidemark_cache_sick{instance="lossy", cause="feed"}', values: "0x8"}
+    alert_rule_test:
+      - alertname: TidemarkSickCache
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: lossy, cause: link}
+            exp_annotations: {summary: lossy is far later than the other caches because of its link}
+
   - name: StrayMember ignores the moment in which a restore is voted on
     interval: 30s
     input_series:

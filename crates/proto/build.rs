@@ -9,6 +9,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "election.proto",
             "health.proto",
             "lock.proto",
+            "peers.proto",
             "probe.proto",
             "slices.proto",
             "tidemark.proto",

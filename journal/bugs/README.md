@@ -315,6 +315,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of a busy etcd, a cache that was paused for about 15 s refuses reads for up to a minute more](paused_cache_never_catches_etcd.md)
 - [On a thin link, catching up with etcd in segments took twice as long](segments_crowd_thin_link.md)
 - [A starved cache kept its watchers without any proof](starved_cache_keeps_watchers.md)
+- [A sick cache kept its clients](sick_cache_keeps_clients.md)
+- [A pause of the store sent watchers from cache to cache](store_pause_scatters_watchers.md)
 - [An edge held all damaged values once for each node](damaged_values_multiply_on_edge.md)
 - [One client's stalled lists froze an edge's passed-on reads](stalled_lists_freeze_edge.md)
 - [Cancelled Txns kept a member's cores busy for minutes](cancelled_reads_stop_edges.md)

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::gateway::ShownKinds;
-use crate::handoff::HandOff;
+use crate::handoff::{HandOff, Shedding};
 use crate::http::FullCaches;
 use crate::{HttpApi, Report, Settings};
 
@@ -20,6 +20,8 @@ use crate::{HttpApi, Report, Settings};
 pub struct Cache {
     pub(crate) mirror: Arc<Mirror>,
     pub(crate) hand_off: Arc<HandOff>,
+    /// What it tells a balancer.
+    pub shedding: Shedding,
     /// Empty unless the cache stands in front of kube-apiserver.
     pub(crate) shown_kinds: Arc<ShownKinds>,
     http: Arc<HttpApi>,
@@ -62,6 +64,7 @@ impl Cache {
         )?;
         let shown_kinds = Arc::<ShownKinds>::default();
         let hand_off = Arc::new(HandOff::new(mirror.clone(), shown_kinds.clone()));
+        let shedding = Shedding::new(&settings, mirror.run_id());
         let http = HttpApi::new(
             settings,
             mirror.clone(),
@@ -72,6 +75,7 @@ impl Cache {
         let cache = Arc::new(Self {
             mirror,
             hand_off,
+            shedding,
             shown_kinds,
             http: Arc::new(http),
         });
@@ -100,6 +104,7 @@ impl Cache {
     pub(crate) fn report(&self) -> Report {
         let mut report = self.mirror.report();
         self.shown_kinds.amend(&mut report);
+        report.sickness = self.shedding.sickness();
         report
     }
 

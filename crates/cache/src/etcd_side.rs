@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::Router;
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder};
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
 use tidemark_kv::{StoreKind, Timelines};
+use tidemark_load::Board;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Index, Need};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -192,6 +194,10 @@ impl Backend for EtcdSide {
     /// The caches behind this one read the record of definitions through it.
     fn shortcut_for(&self, key: &[u8]) -> Option<OwnedSemaphorePermit> {
         HttpApi::is_own_key(key).then(|| self.shortcut())?
+    }
+
+    fn board(&self) -> Arc<Mutex<Board>> {
+        self.cache.mirror.exchange.board.clone()
     }
 
     fn authority(&self) -> Authority {

@@ -20,6 +20,7 @@ mod tallies;
 mod timing;
 
 pub use cache::{Cache, Dialers};
+pub use handoff::Shedding;
 pub use options::{Gzip, Options, Settings};
 pub use server::run;
 pub use tidemark_mirror::{Report, Unproven};

@@ -1,13 +1,15 @@
 //! What the cache reports to Prometheus.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use tidemark_kube::Status;
+use tidemark_load::{Advice, Cause};
 use tidemark_mirror::restores::Verdict;
 
 use crate::Cache;
@@ -15,6 +17,7 @@ use crate::expiries::Expiries;
 use crate::tallies::Tallies;
 
 type CounterBy = Family<[(&'static str, &'static str); 1], Counter>;
+type GaugeBy = Family<[(&'static str, &'static str); 1], Gauge<f64, AtomicU64>>;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -38,6 +41,24 @@ impl Metrics {
     }
 }
 
+/// The cache's delay from each cause, and whether that has made it sick.
+fn by_cause(advice: Option<Advice>) -> (GaugeBy, GaugeBy) {
+    let pressure = advice.map(|it| it.report.pressure).unwrap_or_default();
+    let (delays, sick) = (GaugeBy::default(), GaugeBy::default());
+    for (cause, name, delay) in [
+        (Cause::Feed, "feed", pressure.feed_lag),
+        (Cause::Queue, "processor", pressure.queue_delay),
+        (Cause::Link, "link", pressure.link_delay),
+    ] {
+        let is_sick = advice.is_some_and(|it| it.sickness == Some(cause));
+        delays
+            .get_or_create(&[("cause", name)])
+            .set(delay.as_secs_f64());
+        sick.get_or_create(&[("cause", name)]).set(is_sick.into());
+    }
+    (delays, sick)
+}
+
 /// Reads a cache's figures at each scrape.
 pub struct Exporter(pub Arc<Cache>);
 
@@ -52,6 +73,8 @@ impl Collector for Exporter {
         let (now, total) = (self.0.report(), &self.0.http().metrics);
         let (mirror, sums) = (self.0.mirror.metrics(), total.tallies.sums());
         let gauge = |value: usize| ConstGauge::new(value as u64);
+        let step = self.0.shedding.latest();
+        let (delays, sick) = by_cause(step.map(|it| it.advice));
         let metrics: &[(&str, &str, &dyn EncodeMetric)] = &[
             (
                 "revision",
@@ -72,6 +95,31 @@ impl Collector for Exporter {
                 "pace_bytes_per_second",
                 "The most that large answers and crowds' changes may take of the link.",
                 &ConstGauge::new(self.0.http().scheduler.rate()),
+            ),
+            (
+                "delay_seconds",
+                "How late the answers are, by cause.",
+                &delays,
+            ),
+            (
+                "sick",
+                "1 for the cause, from when the cache falls far behind its peers until it has its full weight again.",
+                &sick,
+            ),
+            (
+                "weight",
+                "The part of an equal share of clients that the cache takes.",
+                &ConstGauge::new(step.map_or(1.0, |it| it.advice.report.weight)),
+            ),
+            (
+                "peers",
+                "Other caches of its pool that it hears of.",
+                &gauge(step.map_or(0, |it| it.peers)),
+            ),
+            (
+                "moved_connections",
+                "Connections closed so that their clients go to other caches.",
+                &self.0.shedding.moved,
             ),
             ("objects", "Keys held.", &gauge(now.objects)),
             (

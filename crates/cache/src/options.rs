@@ -108,6 +108,13 @@ pub struct Settings {
     /// evens out the load behind a balancer
     #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = positive_duration)]
     pub rebalance_period: Duration,
+    /// A name for the caches that share this one's balancer, if the store has others behind another.
+    /// A cache that is sick or has too many clients gives them only to its own pool
+    #[arg(long, default_value = "default", value_name = "NAME")]
+    pub pool: String,
+    /// Whether it stands in front of kube-apiserver.
+    #[arg(skip)]
+    pub is_gateway: bool,
     /// Which clients that accept gzip get it, on large answers
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,

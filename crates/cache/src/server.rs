@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use futures::future::{join, try_join};
 use http::request::Parts;
+use hyper::ext::ReasonPhrase;
 use prometheus_client::registry::Registry;
 use serde_json::json;
 use tidemark_gateway::Gateway;
@@ -16,12 +18,14 @@ use tidemark_mirror::Need;
 use tidemark_mirror::restores::Verdict;
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::metrics::Exporter;
 use crate::timing::READINESS_TIMEOUT;
 use crate::{Cache, Dialers, HttpApi, Options, Unproven, gateway};
 
 const STATUS_PATH: &str = "/tidemark/status";
+const WEIGHT_PATH: &str = "/weight";
 const OWN_PATHS: [&str; 5] = ["/metrics", "/livez", "/readyz", "/healthz", STATUS_PATH];
 
 /// Runs one cache until `told_to_stop`.
@@ -63,6 +67,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     // A gateway checks for each kind that kube-apiserver's objects lie under the prefix.
     settings.mirror.allow_empty_prefix |= options.gateway.kubeconfig.is_some();
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
+    settings.is_gateway = options.gateway.kubeconfig.is_some();
     let (cache, upkeep) = Cache::new(settings, catalog, dialers, rand::random())?;
     let gateway = gateway::start(&options, &security, &cache)?;
 
@@ -88,6 +93,19 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         steering.clone(),
         told_to_stop.clone(),
     );
+    let _shedding = AbortOnDropHandle::new(tokio::spawn({
+        let (cache, gateway) = (cache.clone(), gateway.clone());
+        let (steering, told_to_stop) = (steering.clone(), told_to_stop.clone());
+        async move {
+            let can_serve = || {
+                !told_to_stop.is_cancelled()
+                    && cache.mirror.definitions().check_ready().is_ok()
+                    && gateway.as_ref().is_none_or(|it| it.check_ready().is_ok())
+            };
+            let link_delay = || cache.http().scheduler.link_delay();
+            cache.shed(&steering, link_delay, can_serve).await
+        }
+    }));
     let stopping = async {
         told_to_stop.cancelled().await;
         if gateway.is_some() {
@@ -142,15 +160,16 @@ fn http_routes(
         }
     };
     let own = monitoring::routes(registry, readiness).route(STATUS_PATH, get(status));
-    match gateway {
-        Some(gateway) => HttpRoutes {
-            router: gateway::routes(gateway, own, steering),
-            reads: None,
-        },
-        None => HttpRoutes {
-            router: own,
-            reads: Some(cache.http().clone()),
-        },
+    let reads = gateway.is_none().then(|| cache.http().clone());
+    let router = match gateway {
+        Some(gateway) => gateway::routes(gateway, own, steering.clone()),
+        None => own,
+    };
+    HttpRoutes {
+        router,
+        reads,
+        cache,
+        steering,
     }
 }
 
@@ -161,12 +180,22 @@ struct HttpRoutes {
     /// A cache on its own answers every other path than [`OWN_PATHS`] from this. Going through the
     /// router would take a fifth as long again as a resumed watch does.
     reads: Option<Arc<HttpApi>>,
+    cache: Arc<Cache>,
+    steering: Steering,
 }
 
 impl Service for HttpRoutes {
     fn respond(&self, request: Request) -> Responding {
-        let is_read = |_: &&_| !OWN_PATHS.contains(&request.uri().path());
-        let Some(api) = self.reads.as_ref().filter(is_read).cloned() else {
+        let path = request.uri().path();
+        if path == WEIGHT_PATH {
+            return Box::pin(std::future::ready(Ok(weight(&self.cache))));
+        }
+        let is_client = !OWN_PATHS.contains(&path);
+        if is_client {
+            let peer: &Peer = request.extensions().get().expect("the server adds it");
+            self.steering.count_as_client(&peer.connection);
+        }
+        let Some(api) = self.reads.as_ref().filter(|_| is_client).cloned() else {
             return self.router.respond(request);
         };
         let (mut request, body) = request.into_parts();
@@ -176,6 +205,13 @@ impl Service for HttpRoutes {
             Ok(api.respond(peer, &request).await)
         })
     }
+}
+
+/// HAProxy's `agent-check` reads only the first line, and takes from it the word that ends in `%`.
+fn weight(cache: &Cache) -> Response {
+    let percent = format!("{}%", cache.shedding.percent_for_balancer());
+    let reason = ReasonPhrase::try_from(percent.as_bytes()).expect("it is printable");
+    (Extension(reason), percent + "\n").into_response()
 }
 
 fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
@@ -196,12 +232,14 @@ async fn check_ready(
     gateway: Option<Arc<Gateway>>,
     is_stopping: bool,
 ) -> Result<(), String> {
+    cache.hand_off.note_check();
     if is_stopping {
         return Err("the cache is stopping".to_owned());
     }
     if cache.hand_off.is_evacuating() {
         return Err("the cache is sending its watchers to others".to_owned());
     }
+    cache.shedding.check_ready()?;
     // etcd's clients need no definitions.
     let definitions = cache.mirror.definitions();
     if !cache.http().serves_etcd() || !cache.mirror.has_window() {

@@ -70,16 +70,19 @@ pub const DEFINITIONS_PATIENCE: Duration = Duration::from_secs(1);
 pub const EVACUATION_PERIOD: Duration = Duration::from_secs(3);
 /// Keeps a client that is sent on, and brought straight back, from spinning.
 pub const MIN_SEND_ON_PAUSE: Duration = Duration::from_millis(25);
-/// Right after a surge of resumes, every watcher reconnects within this time.
-pub const SHORTEST_REBALANCE_ROUND: Duration = Duration::from_secs(20);
-/// The clients of a cache that has failed arrive within this time.
-pub const SURGE_SECONDS: usize = 10;
-/// A number of watchers that has held for at least this long is the cache's usual one.
-pub const STEADY_SECONDS: usize = 4;
-/// By this age a surge's rounds are as long as the routine ones.
-pub const LONGEST_SURGE: Duration = Duration::from_secs(600);
-/// The one round of a fleet that has returned to a new cache. It is slow, so that the fleet recovers first.
-pub const ROUND_AFTER_STARTUP: Duration = Duration::from_secs(180);
+/// How long a watcher waits at a cache that has no proof, if the balancer knew of none better. Another
+/// cache may have recovered by then. Up to a quarter is added at random.
+pub const WAIT_FOR_PROOF: Duration = Duration::from_secs(15);
+/// The same if nobody checks the cache's health.
+pub const LONGEST_UNCHECKED_WAIT: Duration = Duration::from_secs(10);
+/// A balancer that asks less often than this cannot be relied on to know how the cache is.
+pub const BALANCER_SILENCE: Duration = Duration::from_secs(3);
+/// How often the cache measures its load, and moves connections.
+pub const SHEDDER_STEP: Duration = Duration::from_millis(100);
+/// With no proof for this long it refuses consistent reads, so its peers do not count on it.
+pub const UNREADY_STALENESS: Duration = Duration::from_secs(3);
+/// For so long a sick cache sees to it that a connection which it has dismissed is not stuck.
+pub const LONGEST_DEPARTURE: Duration = Duration::from_secs(10);
 /// Watchers that all left at once would queue at the next cache, or overflow its port.
 pub const DEPARTURE_GAP: Duration = Duration::from_micros(250);
 /// However many watchers there are, all have been told to leave after this long.
@@ -107,8 +110,6 @@ const _: () = {
     assert!(millis(CLOSING_GRACE) < millis(SERVER_DRAIN_TIMEOUT));
     // Nearly all of the time is left for the write itself.
     assert!(10 * millis(ADVANCE_GRACE) < millis(ADVANCE_TIMEOUT));
-    // A watcher learns of a round only when its bookmark is due, and leaves in the round's second half.
-    assert!(2 * millis(BOOKMARK_INTERVAL) < millis(SHORTEST_REBALANCE_ROUND));
     // A client that is sent on is held for the silent lifetime, and still gets a second try.
     assert!(2 * millis(MIN_SILENT_LIFETIME) < millis(EVACUATION_PERIOD));
 };

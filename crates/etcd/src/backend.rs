@@ -6,8 +6,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
 use tidemark_kv::{Error, StoreKind, Timelines, TxnOutcome};
+use tidemark_load::Board;
 use tidemark_net::{FlowId, Policy};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_slices::source::Cataloged;
@@ -164,6 +166,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The operator's say in each call.
     fn policy(&self) -> Option<&dyn Policy> {
         None
+    }
+
+    /// Where the caches that follow this server post their load. It is asked for once.
+    fn board(&self) -> Arc<Mutex<Board>> {
+        Arc::default()
     }
 
     /// Who decides writes.

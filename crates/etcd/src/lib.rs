@@ -22,6 +22,7 @@ mod lock;
 mod metrics;
 mod old_revisions;
 mod pass_on;
+pub mod peers;
 mod records;
 mod refill;
 mod revocable;

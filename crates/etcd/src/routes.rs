@@ -17,7 +17,7 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Head, Reply, shortened};
 use crate::metrics::Kind::{self, Health, Other, Write};
-use crate::{admin, election, health, kv, lease, lock, refill, slices, waiting_line, watch};
+use crate::{admin, election, health, kv, lease, lock, peers, refill, slices, waiting_line, watch};
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
 /// `shutdown`, with an error that makes clients resume elsewhere.
@@ -32,6 +32,7 @@ pub fn routes<B: Backend>(
     let groups = Arc::new(watch::Groups::default());
     let slices = slices::Slices::start(front.clone(), frames.clone());
     let old_starts = Arc::new(watch::OldStarts::new(front.clone()));
+    let board = front.backend.board();
     #[rustfmt::skip]
     let methods = [
         front.method(Other, "/etcdserverpb.KV/Range", kv::range),
@@ -57,6 +58,7 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Maintenance/Snapshot", admin::snapshot),
         front.method(Other, "/etcdserverpb.Maintenance/MoveLeader", admin::move_leader),
         front.method(Other, "/tidemark.v1.Barrier/Probe", kv::probe),
+        front.method(Other, "/tidemark.v1.Peers/Exchange", move |call| peers::exchange(call, board.clone())),
         front.method(Other, "/tidemark.v1.Slices/Follow", move |call| slices::follow(call, slices.clone())),
         front.method(Other, "/tidemark.v1.Refill/Replaced", refill::replaced),
         front.method(Other, "/tidemark.v1.Refill/Split", refill::split),

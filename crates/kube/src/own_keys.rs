@@ -16,9 +16,16 @@ const DEFINITIONS_OF_0_5: &str = "tidemark_definitions1";
 pub const DEFAULTS_OF_0_5: &str = "tidemark_defaults";
 /// The note by which caches judge a restore of etcd.
 pub const RESTORE_NOTE: &str = "tidemark_etcd_history";
+/// In front of etcd, each cache reports its load in one key. Its pool and its id follow.
+pub const LOAD_REPORTS: &str = "tidemark_load_";
 /// What the keys start with that have no slash, and so lie under no prefix.
-pub const OUTSIDE_PREFIXES: [&str; 4] =
-    [LISTINGS, DEFINITIONS_OF_0_5, DEFAULTS_OF_0_5, RESTORE_NOTE];
+pub const OUTSIDE_PREFIXES: [&str; 5] = [
+    LISTINGS,
+    DEFINITIONS_OF_0_5,
+    DEFAULTS_OF_0_5,
+    RESTORE_NOTE,
+    LOAD_REPORTS,
+];
 /// In a record, this stands for the revision of the write that stores it, which its writer cannot know.
 pub const THIS_WRITE: i64 = i64::MAX;
 

@@ -8,4 +8,4 @@ mod fair;
 mod shed;
 
 pub use fair::{FairQueue, FlowId, Limits, Priority, Request, RetryAfter, Running, Ticket};
-pub use shed::{Advice, Cause, Pressure, Report, Shedder};
+pub use shed::{Advice, Board, Cause, Load, Peers, Post, Pressure, Report, Shedder, Side};

@@ -5,10 +5,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tidemark_load::{Advice, Cause, Pressure, Report, Shedder};
+use tidemark_load::{Advice, Cause, Load, Peers, Pressure, Shedder};
 
 const STEPS_PER_SECOND: usize = 10;
+const STEP: Duration = Duration::from_millis(100);
 /// How old the peers' reports, and what the balancer knows, are.
 const REPORT_STEPS: usize = 7;
 const CLIENTS: usize = 6000;
@@ -20,14 +22,18 @@ const GOAL: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Balancer {
+    WeightedRandom,
     WeightedLeastConnections,
     LeastConnectionsAmongReady,
     RandomAmongReady,
     /// A client always comes back to the same cache.
     Sticky,
+    /// Each cache has a balancer of its own, which holds its clients while it is not ready.
+    OneForEach,
 }
 
-const HEEDING: [Balancer; 3] = [
+const HEEDING: [Balancer; 4] = [
+    Balancer::WeightedRandom,
     Balancer::WeightedLeastConnections,
     Balancer::LeastConnectionsAmongReady,
     Balancer::RandomAmongReady,
@@ -53,7 +59,7 @@ struct Cache {
     connections: usize,
     /// In seconds of one client.
     backlog: f64,
-    past: VecDeque<(Report, Advice)>,
+    past: VecDeque<Advice>,
 }
 
 struct Fleet {
@@ -79,9 +85,9 @@ struct Outcome {
 fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet> {
     let now = Instant::now();
     let fleet = |(balancer, seed)| Fleet {
-        caches: Vec::from_iter((0..caches).map(|_| Cache {
+        caches: Vec::from_iter((0..caches).map(|number| Cache {
             health: Health::Well,
-            shedder: Shedder::new(now),
+            shedder: Shedder::new(now, number as u64),
             connections: CLIENTS / caches,
             backlog: 0.0,
             past: VecDeque::new(),
@@ -93,25 +99,31 @@ fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet>
         now,
         dialing: Vec::new(),
     };
-    let seeded = |balancer: &Balancer| (0..3).map(|seed| (*balancer, seed)).collect::<Vec<_>>();
+    let seeds = std::env::var("MODEL_SEEDS").map_or(3, |it| it.parse().unwrap());
+    let seeded = |balancer: &Balancer| (0..seeds).map(|seed| (*balancer, seed)).collect::<Vec<_>>();
     let mut fleets = Vec::from_iter(balancers.iter().flat_map(seeded).map(fleet));
     fleets.iter_mut().for_each(|fleet| _ = fleet.run(10));
     fleets
 }
 
 impl Cache {
-    fn heard(&self) -> Option<&(Report, Advice)> {
+    fn heard(&self) -> Option<&Advice> {
         let is_alive = !matches!(self.health, Health::Dead);
         self.past.front().filter(|_| is_alive)
     }
 
-    fn work(&mut self, capacity: f64, random: &mut SmallRng) -> Pressure {
+    fn work(&mut self, capacity: f64, random: &mut SmallRng) -> Load {
+        let processor = match self.health {
+            Health::Slow(share) => capacity * share,
+            _ => capacity,
+        };
         let capacity = match self.health {
             Health::Slow(share) | Health::Thin(share) => capacity * share,
             _ => capacity,
         };
-        let excess = self.connections as f64 * random.random_range(0.8..1.2) - capacity;
-        self.backlog += excess / STEPS_PER_SECOND as f64;
+        let offered = self.connections as f64 * random.random_range(0.8..1.2);
+        let done = capacity.min(offered + self.backlog * STEPS_PER_SECOND as f64);
+        self.backlog += (offered - done) / STEPS_PER_SECOND as f64;
         self.backlog = self.backlog.clamp(0.0, LONGEST_DELAY * capacity);
         let waiting = self.backlog / capacity;
         let [feed, queue, link] = match self.health {
@@ -122,10 +134,15 @@ impl Cache {
         };
         let mut measure =
             |it: f64| Duration::from_secs_f64((it + 0.005) * random.random_range(0.9..1.1));
-        Pressure {
-            feed_lag: measure(feed),
-            queue_delay: measure(queue),
-            link_delay: measure(link),
+        Load {
+            pressure: Pressure {
+                feed_lag: measure(feed),
+                queue_delay: measure(queue),
+                link_delay: measure(link),
+            },
+            utilization: done / processor,
+            connections: self.connections,
+            is_ready: true,
         }
     }
 }
@@ -134,17 +151,26 @@ impl Fleet {
     fn dial(&mut self, left: usize) {
         let open = (0..self.caches.len()).filter_map(|number| {
             let cache = &self.caches[number];
-            let advice = cache.heard()?.1;
+            let advice = cache.heard()?;
             let weight = match self.balancer {
-                Balancer::WeightedLeastConnections => advice.weight,
+                Balancer::WeightedRandom | Balancer::WeightedLeastConnections
+                    if advice.report.weight > 0.0 =>
+                {
+                    advice.weight_for_balancer.max(0.01)
+                }
                 _ => f64::from(u8::from(advice.wants_clients)),
             };
-            (weight > 0.0).then(|| (number, (cache.connections + 1) as f64 / weight))
+            (weight > 0.0).then(|| (number, (cache.connections + 1) as f64 / weight, weight))
         });
         let open = Vec::from_iter(open);
         let chosen = match self.balancer {
             Balancer::Sticky => left,
+            Balancer::OneForEach if open.iter().any(|it| it.0 == left) => left,
+            Balancer::OneForEach => return self.dialing.push(left),
             _ if open.is_empty() => return self.dialing.push(left),
+            Balancer::WeightedRandom => {
+                open.choose_weighted(&mut self.random, |it| it.2).unwrap().0
+            }
             Balancer::RandomAmongReady => open[self.random.random_range(..open.len())].0,
             _ => open.iter().min_by(|a, b| a.1.total_cmp(&b.1)).unwrap().0,
         };
@@ -155,41 +181,42 @@ impl Fleet {
     fn run(&mut self, seconds: usize) -> Outcome {
         let (mut outcome, steps) = (Outcome::default(), seconds * STEPS_PER_SECOND);
         for _ in 0..steps {
-            self.now += Duration::from_secs(1) / STEPS_PER_SECOND as u32;
+            self.now += STEP;
             for left in std::mem::take(&mut self.dialing) {
                 self.dial(left);
             }
             let part = |clients: usize| clients as f64 / (CLIENTS * steps) as f64;
             outcome.late += part(self.dialing.len());
-            let heard = Vec::from_iter(self.caches.iter().map(|it| Some(it.heard()?.0)));
+            let heard = Vec::from_iter(self.caches.iter().map(|it| Some(it.heard()?.report)));
             for (number, cache) in self.caches.iter_mut().enumerate() {
                 if let Health::Dead = cache.health {
                     self.dialing
                         .extend(vec![number; std::mem::take(&mut cache.connections)]);
-                    (cache.shedder, cache.backlog) = (Shedder::new(self.now), 0.0);
+                    (cache.shedder, cache.backlog) =
+                        (Shedder::new(self.now, self.random.random()), 0.0);
                     cache.past.clear();
                     continue;
                 }
-                let pressure = cache.work(self.capacity, &mut self.random);
-                let delay =
-                    (pressure.feed_lag + pressure.queue_delay + pressure.link_delay).as_secs_f64();
+                let load = cache.work(self.capacity, &mut self.random);
+                let delay = load.pressure.delay().as_secs_f64();
                 outcome.late += part(if delay > GOAL { cache.connections } else { 0 });
                 outcome.mean_delay += part(cache.connections) * delay;
                 let mut peers = heard.clone();
                 peers.remove(number);
-                let peers =
-                    Vec::from_iter(peers.into_iter().flatten().filter(|_| self.is_shedding));
-                let advice = (cache.shedder).step(self.now, pressure, cache.connections, &peers);
+                let peers = Peers {
+                    as_of: self.now - STEP * REPORT_STEPS as u32,
+                    reports: peers
+                        .into_iter()
+                        .flatten()
+                        .filter(|_| self.is_shedding)
+                        .collect(),
+                };
+                let advice = cache.shedder.step(self.now, &load, &peers);
                 cache.connections -= advice.connections_to_move;
                 outcome.moved += advice.connections_to_move;
                 self.dialing
                     .extend(vec![number; advice.connections_to_move]);
-                let report = Report {
-                    pressure,
-                    connections: cache.connections,
-                    weight: advice.weight,
-                };
-                cache.past.push_back((report, advice));
+                cache.past.push_back(advice);
                 if cache.past.len() > REPORT_STEPS {
                     cache.past.pop_front();
                 }
@@ -238,7 +265,7 @@ fn ten_seconds_into_a_sickness_the_fleets_p99_is_well_and_the_cause_is_named() {
         {
             fleet.set(0..1, health);
             fleet.run(10);
-            assert_eq!(fleet.caches[0].heard().unwrap().1.sickness, Some(cause));
+            assert_eq!(fleet.caches[0].heard().unwrap().sickness, Some(cause));
             assert!(fleet.run(15).late < 0.01);
             // Its tries for more clients become rare.
             assert!(fleet.run(900).late < 0.01);
@@ -259,7 +286,7 @@ fn a_healed_cache_gets_its_share_back_slowly_however_long_it_was_sick() {
                 let outcome = fleet.run(back_within);
                 assert!(outcome.late < 0.001 && outcome.moved < CLIENTS);
                 fleet.assert_even_and_at_rest();
-                assert_eq!(fleet.caches[0].heard().unwrap().1.sickness, None);
+                assert_eq!(fleet.caches[0].heard().unwrap().sickness, None);
             }
         }
     }
@@ -324,6 +351,16 @@ fn clients_follow_when_the_sickness_changes_machines() {
 }
 
 #[test]
+fn nobody_is_moved_for_a_cache_that_the_clients_could_have_chosen_and_did_not() {
+    for mut fleet in fleets(&[Balancer::Sticky], 3, 0.4) {
+        fleet.caches.iter_mut().for_each(|it| it.connections = 0);
+        fleet.run(10);
+        fleet.caches[0].connections = 2000;
+        assert_eq!(fleet.run(600).moved, 0);
+    }
+}
+
+#[test]
 fn moves_that_gain_nothing_become_rare() {
     for mut fleet in fleets(&[Balancer::Sticky], 3, 0.4) {
         (fleet.caches[0].connections, fleet.caches[1].connections) = (1000, 3000);
@@ -358,10 +395,68 @@ fn a_slow_cache_keeps_what_it_can_carry_if_the_others_need_that() {
 }
 
 #[test]
-fn with_no_room_to_spare_a_slow_cache_still_costs_no_more_than_a_dead_one() {
+fn with_no_room_to_spare_shedding_is_no_worse_than_none() {
     for (utilization, speed) in [(0.8, 0.5), (0.9, 0.25)] {
         let slow = mean_delays(utilization, Health::Slow(speed), true);
+        let unaided = mean_delays(utilization, Health::Slow(speed), false);
         let dead = mean_delays(utilization, Health::Dead, true);
-        assert!(slow.iter().zip(dead).all(|(slow, dead)| *slow <= dead));
+        assert!(slow.iter().zip(unaided).all(|(it, other)| *it <= other));
+        assert!(slow.iter().zip(dead).all(|(it, other)| *it <= other));
+    }
+}
+
+/// No report shows how full a link is, so the peers offer room that they do not have.
+#[test]
+fn where_all_links_are_nearly_full_shedding_is_no_worse_than_none() {
+    let outcomes = |is_shedding| {
+        fleets(&HEEDING, 3, 0.2).into_iter().map(move |mut fleet| {
+            fleet.is_shedding = is_shedding;
+            fleet.set(0..3, Health::Thin(0.26));
+            fleet.set(0..1, Health::Thin(0.16));
+            fleet.run(900).mean_delay
+        })
+    };
+    for (with, without) in outcomes(true).zip(outcomes(false)) {
+        assert!(with <= without, "{with} against {without}");
+    }
+}
+
+#[test]
+fn a_sick_cache_takes_back_the_clients_that_can_reach_no_other() {
+    for mut fleet in fleets(&[Balancer::OneForEach], 3, 0.4) {
+        fleet.set(0..1, Health::Lagging);
+        let is_shut_out = |_: &usize| {
+            fleet.run(1);
+            fleet.dialing.len() > CLIENTS / 100
+        };
+        let shut_out = Vec::from_iter((0..1800).filter(is_shut_out));
+        assert!(shut_out.len() < 1800 / 50, "{shut_out:?}");
+    }
+}
+
+#[test]
+fn a_cache_that_hears_nothing_new_of_its_peers_takes_its_trouble_for_everybodys() {
+    for fleet in fleets(&HEEDING[..1], 3, 0.4) {
+        let Fleet {
+            mut caches,
+            mut random,
+            now,
+            capacity,
+            ..
+        } = fleet;
+        let reports = Vec::from_iter(caches[1..].iter().map(|it| it.past[0].report));
+        let (peers, cache) = (
+            Peers {
+                as_of: now,
+                reports,
+            },
+            &mut caches[0],
+        );
+        cache.health = Health::Lagging;
+        for step in 1..300 {
+            let load = cache.work(capacity, &mut random);
+            let advice = cache.shedder.step(now + STEP * step, &load, &peers);
+            assert_eq!((advice.report.weight, advice.sickness), (1.0, None));
+        }
     }
 }

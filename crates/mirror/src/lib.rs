@@ -15,6 +15,7 @@ mod ingest;
 mod metrics;
 mod mirror;
 mod need;
+mod peers;
 mod phase;
 mod proof;
 mod reach;
@@ -44,6 +45,7 @@ pub use index::{Event, Index, IndexPart, Record, Snapshot, View, foreign_topic, 
 pub use metrics::Metrics;
 pub use mirror::Mirror;
 pub use need::Need;
+pub use peers::Exchange;
 pub use report::Report;
 pub use settings::Settings;
 pub use timing::{BACKFILL_TIMEOUT, IDLE_WATCHER_GRACE};

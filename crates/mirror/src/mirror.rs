@@ -20,10 +20,10 @@ use crate::index::{Index, View};
 use crate::proof::Prefix;
 use crate::reach::Reach;
 use crate::slices::Slices;
-use crate::timing::duration_of;
+use crate::timing::{HEARTBEAT, duration_of};
 use crate::trimmed::Trimmed;
 use crate::upstream::{OldStates, Upstream, versions_at};
-use crate::{Era, Keeper, Metrics, Record, Report, Settings, upkeep};
+use crate::{Era, Exchange, Keeper, Metrics, Record, Report, Settings, upkeep};
 
 /// Upstream's keys under one prefix, or on an edge the slices of them that its readers use.
 pub struct Mirror {
@@ -34,6 +34,8 @@ pub struct Mirror {
     pub(crate) trimmed: Mutex<Trimmed>,
     /// When the window was last lost to compaction, within the present history.
     pub(crate) window_lost: watch::Sender<Option<Instant>>,
+    /// How this cache and its peers learn each other's load.
+    pub exchange: Exchange,
     old_states: Arc<OldStates>,
     first_run_id: u64,
 }
@@ -62,6 +64,7 @@ impl Mirror {
             first_run_id: SmallRng::seed_from_u64(!seed).random(),
             old_states: Arc::new(OldStates::new(upstream.clone())),
             upstream,
+            exchange: Exchange::default(),
             reach: Reach::default(),
             holds: Holds::default(),
             trimmed: Mutex::default(),
@@ -173,6 +176,12 @@ impl Mirror {
     /// Whether it is filled, and has proven itself fresh within this long.
     pub fn is_current_within(&self, limit: Duration) -> bool {
         self.is_filled() && duration_of(self.upstream.proof.staleness()) <= limit
+    }
+
+    /// How far it is behind the store, beyond the pause between two probes and the length of its link.
+    pub fn feed_lag(&self) -> Duration {
+        let staleness = duration_of(self.upstream.proof.staleness().saturating_sub(HEARTBEAT));
+        staleness.saturating_sub(self.upstream.members.round_trip())
     }
 
     /// Whether it serves nothing because the objects lie elsewhere than under its prefix.

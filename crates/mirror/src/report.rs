@@ -59,6 +59,9 @@ pub struct Report {
     /// What to do about its file, if that differs from the store's record of collections.
     #[serde(default)]
     pub collections_differ: Option<String>,
+    /// Why it is later than its peers, and what it does about that. The cache fills this in.
+    #[serde(default)]
+    pub sickness: Option<String>,
 }
 
 impl Report {
@@ -111,6 +114,7 @@ impl Report {
             members: members.learned(),
             collections_refused: mirror.definitions().refusal(),
             collections_differ: mirror.definitions().difference(),
+            sickness: None,
         }
     }
 }

@@ -27,6 +27,7 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(learn_members(upstream.clone()));
     tasks.spawn(watch_for_restores(upstream.clone()));
     tasks.spawn(crate::definitions::keep_recorded(mirror.clone()));
+    tasks.spawn(crate::peers::keep_exchanging(mirror.clone()));
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });
     tasks.spawn(crate::ingest::run(mirror, history));

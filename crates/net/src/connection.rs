@@ -73,6 +73,10 @@ pub(crate) struct Shared {
     pub wire: Wire,
     /// It has carried a request that a shutdown waits for.
     pub is_awaited: AtomicBool,
+    /// It is open on a port, and has yet to be counted as a client's.
+    pub is_uncounted: AtomicBool,
+    /// See [`Connection::is_moved`].
+    pub is_moved: AtomicBool,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
     /// Whose authorities the client's certificate must go on satisfying, if the port demands one.
@@ -114,6 +118,8 @@ impl Connection {
             remote: address.filter(is_remote).map(|it| it.ip()),
             wire: Wire::default(),
             is_awaited: AtomicBool::new(false),
+            is_uncounted: AtomicBool::new(false),
+            is_moved: AtomicBool::new(false),
             destination: OnceLock::new(),
             judge: OnceLock::new(),
         });

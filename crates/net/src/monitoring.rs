@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use axum::Router;
 use axum::routing::get;
@@ -22,7 +22,7 @@ use crate::capacity::CAPACITY;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What a client without a certificate may ask. `/health` is etcd's name for readiness.
-pub(crate) const HEALTH_PATHS: [&str; 4] = ["/livez", "/readyz", "/healthz", "/health"];
+pub(crate) const HEALTH_PATHS: [&str; 5] = ["/livez", "/readyz", "/healthz", "/health", "/weight"];
 
 static STARTED: LazyLock<(SystemTime, Instant)> =
     LazyLock::new(|| (SystemTime::now(), Instant::now()));
@@ -104,12 +104,10 @@ impl Collector for Process {
             "Time since the process started.",
             &ConstGauge::new(STARTED.1.elapsed().as_secs_f64()),
         )?;
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        let cpu_seconds = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
         emit(
             "process_cpu_seconds",
             "User and system CPU time.",
-            &ConstCounter::new(cpu_seconds),
+            &ConstCounter::new(processor_time().as_secs_f64()),
         )?;
         if let Some(bytes) = resident_bytes() {
             emit(
@@ -166,6 +164,12 @@ fn encode_expiry(encoder: &mut DescriptorEncoder) -> std::fmt::Result {
         }
     }
     Ok(())
+}
+
+/// What all threads of this process have used so far.
+pub fn processor_time() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 fn resident_bytes() -> Option<u64> {

@@ -1,5 +1,6 @@
-//! Lets a service act on all the connections of its port at once.
+//! Lets a service count the clients of its port, and send some or all of them away.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -27,20 +28,67 @@ pub struct Steering {
 #[derive(Debug, Default)]
 struct Open {
     connections: Slab<Connection>,
+    /// Those that have been counted as clients' and not been moved, by their IDs.
+    clients: BTreeMap<u64, Connection>,
     /// What a connection that is accepted now starts as.
     state: State,
 }
 
 /// A connection's place among the open ones, until it is dropped.
-pub(crate) struct Registered(Arc<Mutex<Open>>, usize);
+pub struct Registered(Arc<Mutex<Open>>, usize);
 
 impl Drop for Registered {
     fn drop(&mut self) {
-        self.0.lock().connections.remove(self.1);
+        let mut open = self.0.lock();
+        let connection = open.connections.remove(self.1);
+        if !connection.shared.is_uncounted.swap(false, Relaxed) {
+            open.clients.remove(&connection.id());
+        }
+    }
+}
+
+impl Connection {
+    /// Whether it was picked to go to another server. Such moves are spread over time already, so its
+    /// streams should end together and at once.
+    pub fn is_moved(&self) -> bool {
+        self.shared.is_moved.load(Relaxed)
     }
 }
 
 impl Steering {
+    /// Call for each request, except for health checks and the like.
+    pub fn count_as_client(&self, connection: &Connection) {
+        let is_uncounted = &connection.shared.is_uncounted;
+        if is_uncounted.load(Relaxed) {
+            let mut open = self.open.lock();
+            if is_uncounted.swap(false, Relaxed) {
+                open.clients
+                    .insert(connection.id(), connection.of_stream(0));
+            }
+        }
+    }
+
+    /// How many open connections have been counted as clients', and not been moved.
+    pub fn clients(&self) -> usize {
+        self.open.lock().clients.len()
+    }
+
+    /// Asks the client that has been here longest to resume elsewhere.
+    pub fn move_oldest_client(&self) -> Option<Connection> {
+        let (_, connection) = self.open.lock().clients.pop_first()?;
+        connection.shared.is_moved.store(true, Relaxed);
+        connection.close_gracefully();
+        Some(connection)
+    }
+
+    /// Ends all streams of the client that came last, which is the likeliest to be waiting still.
+    pub fn dismiss_newest_client(&self) -> Option<Connection> {
+        let (_, connection) = self.open.lock().clients.pop_last()?;
+        connection.shared.is_moved.store(true, Relaxed);
+        connection.dismiss();
+        Some(connection)
+    }
+
     /// Asks every open connection to close, so that its client dials again. The port stays open.
     pub fn send_clients_away(&self) {
         self.advance_all(State::Dismissed);
@@ -73,7 +121,9 @@ impl Steering {
         open.connections.iter().map(|(_, it)| it.clone()).collect()
     }
 
-    pub(crate) fn register(&self, connection: &Connection) -> Registered {
+    /// Takes in a connection. [`serve`](crate::serve) does so for those of its listener.
+    pub fn register(&self, connection: &Connection) -> Registered {
+        connection.shared.is_uncounted.store(true, Relaxed);
         let mut open = self.open.lock();
         connection.advance_to(open.state);
         Registered(

@@ -164,6 +164,7 @@ impl Machine {
             shutdown: shutdown.clone(),
             signs: signs.clone(),
             etcd_log: self.etcd_log,
+            steering: Default::default(),
         };
         let disk = self
             .scenario

@@ -72,6 +72,9 @@ pub enum Emphasis {
     Restores,
     /// An operator overrules one member, and later chooses between the histories.
     Overrules,
+    /// Many watchers reach three caches or edges through a balancer. The only fault is that one of those
+    /// has a slow processor, a thin link or loss for a while.
+    SickCache,
 }
 
 impl Emphasis {
@@ -222,6 +225,9 @@ impl Scenario {
         if emphasis.forks() {
             scenario.allow_for_forks();
         }
+        if emphasis == Emphasis::SickCache {
+            scenario.add_balancer(random);
+        }
         let may_have_edges = matches!(
             emphasis,
             Emphasis::Definitions | Emphasis::Restores | Emphasis::Overrules
@@ -230,6 +236,24 @@ impl Scenario {
             scenario.add_edges(random);
         }
         scenario
+    }
+
+    fn add_balancer(&mut self, random: &mut StdRng) {
+        let (full, edges) = pick(random, &[(3, 0), (1, 3)]);
+        self.caches.end = self.caches.start + full + edges;
+        self.edges = self.caches.start + full..self.caches.end;
+        self.is_chained &= edges == 0;
+        (self.membership, self.forgetting) = (Membership::Fixed, None);
+        self.fault_time = Duration::from_secs(150)..Duration::from_secs(150);
+        self.rebalance_period = Duration::from_secs(600);
+        (self.pods, self.large_objects) = (12, 0.0);
+        (self.tick, self.write_pause) = (Duration::from_millis(4), Duration::from_millis(500));
+    }
+
+    /// The caches behind the balancer, if there is one.
+    pub fn balanced(&self) -> Range<Host> {
+        let count = 3 * usize::from(self.emphasis == Emphasis::SickCache);
+        self.caches.end - count..self.caches.end
     }
 
     fn allow_for_forks(&mut self) {

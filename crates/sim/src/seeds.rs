@@ -27,6 +27,7 @@ const ETCD_SEEDS: Range<u64> = 8000..8060;
 const ETCD_RESTORE_SEEDS: Range<u64> = 9000..9060;
 const RESTORE_SEEDS: Range<u64> = 10_000..10_040;
 const OVERRULE_SEEDS: Range<u64> = 11_000..11_060;
+const SICK_CACHE_SEEDS: Range<u64> = 12_000..12_018;
 const REPLAYED_SEEDS: Range<u64> = 0..58;
 
 #[test]
@@ -101,6 +102,12 @@ fn the_promises_hold_across_restores_of_the_store() {
 fn the_promises_hold_across_overrules() {
     let test = "the_promises_hold_across_overrules";
     check_seeds(test, Emphasis::Overrules, OVERRULE_SEEDS);
+}
+
+#[test]
+fn a_sick_cache_gives_its_watchers_away_and_gets_them_back() {
+    let test = "a_sick_cache_gives_its_watchers_away_and_gets_them_back";
+    check_seeds(test, Emphasis::SickCache, SICK_CACHE_SEEDS);
 }
 
 /// What so many seeds must reach, or else the test has stopped testing it.

@@ -22,7 +22,7 @@ use rand::rngs::StdRng;
 use tidemark_cache::{Cache, Settings};
 use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_kube::Catalog;
-use tidemark_net::{Caller, Peer, serve_stream};
+use tidemark_net::{Caller, Peer, Steering, serve_stream};
 use tidemark_proto::etcdserverpb::StatusRequest;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_store::{FirstRevision, Limits};
@@ -58,6 +58,7 @@ pub struct Boot {
     pub shutdown: CancellationToken,
     pub signs: Arc<Signs>,
     pub etcd_log: EtcdLog,
+    pub steering: Steering,
 }
 
 /// What a member shows of itself, so that faults can be aimed.
@@ -147,16 +148,30 @@ impl Boot {
             Cache::new(settings, catalog, self.network.dialer(self.host), self.seed)?;
         let etcd_side =
             cache.etcd_routes(Vec::new(), &mut Registry::default(), self.shutdown.clone());
+        // The ledger has no place for the keys with which caches in front of etcd share their load.
+        if !scenario.emphasis.is_on_etcd() {
+            let (cache, steering) = (cache.clone(), self.steering.clone());
+            let (network, host) = (self.network.clone(), self.host);
+            tokio::spawn(async move {
+                cache
+                    .shed(&steering, || network.link_delay(host), || true)
+                    .await
+            });
+        }
+        if scenario.balanced().contains(&self.host) {
+            tokio::spawn(answer_balancer(
+                cache.clone(),
+                self.network.clone(),
+                self.host,
+            ));
+        }
+        let steering = self.steering.clone();
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
             let (mut request, body) = request.into_parts();
             tidemark_cache::HttpApi::listen_to_edge(&mut request, body);
-            cache
-                .http()
-                .respond(
-                    request.extensions.get().expect("the server adds it"),
-                    &request,
-                )
-                .await
+            let peer: &Peer = request.extensions.get().expect("the server adds it");
+            steering.count_as_client(&peer.connection);
+            cache.http().respond(peer, &request).await
         });
         let serving = futures::future::join(
             self.serve(ETCD_PORT, etcd_side, &self.shutdown),
@@ -219,7 +234,9 @@ impl Boot {
             };
             let (connection, shutdown) = (peer.connection.clone(), shutdown.clone());
             let conversation = serve_stream(stream, service.clone(), peer);
+            let registered = self.steering.register(&connection);
             connections.spawn(async move {
+                let _registered = registered;
                 let mut conversation = std::pin::pin!(conversation);
                 if shutdown
                     .run_until_cancelled(&mut conversation)
@@ -234,6 +251,14 @@ impl Boot {
         drop(listener);
         connections.close();
         _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
+    }
+}
+
+async fn answer_balancer(cache: Arc<Cache>, network: Network, host: Host) {
+    loop {
+        sleep(Duration::from_millis(250)).await;
+        let weight = cache.shedding.percent_for_balancer();
+        (network.balancer).set_weight(host, cache.shedding.check_ready().map_or(0, |()| weight));
     }
 }
 

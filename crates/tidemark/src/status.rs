@@ -396,6 +396,7 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
         report.revisions.explanation().map(str::to_owned),
         report.collections_refused.clone(),
         report.collections_differ.clone(),
+        report.sickness.clone(),
     ];
     let strays = report
         .strays

@@ -1,14 +1,16 @@
 //! Hands watchers over to other caches.
 //!
-//! A cache knows neither the other caches nor the balancer. All it can do is end a watch cleanly
-//! and close the connection, after which the client dials again. [`policy`] decides when, from
-//! plain facts. This module gathers those facts from the mirror and the clock.
+//! All that a cache can do is end a watch cleanly and close the connection, after which the client
+//! dials again. [`policy`] decides when all watchers must go, because the cache has nothing for them.
+//! This module gathers its facts from the mirror and the clock. [`shedding`] moves some connections,
+//! because other caches would serve them sooner.
 
 mod policy;
-mod surge;
+mod shedding;
+mod utilization;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,19 +19,22 @@ use tidemark_mirror::Mirror;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use self::policy::{Condition, Policy};
-pub use self::policy::{Reason, Resume, Stay};
+use self::policy::Condition;
+pub use self::policy::{Reason, Resume};
+pub use self::shedding::Shedding;
 use crate::gateway::ShownKinds;
+use crate::timing::{BALANCER_SILENCE, DEPARTURE_GAP, LONGEST_DRAIN};
 
 /// What both front ends ask before they serve a resume, and while they serve a watch.
 pub struct HandOff {
     mirror: Arc<Mirror>,
     shown_kinds: Arc<ShownKinds>,
     window_lost: watch::Receiver<Option<Instant>>,
-    policy: Mutex<Policy>,
     keeps_watchers: AtomicBool,
-    /// No watch is moved to even out the load before it is this old.
-    shortest_stay_seconds: AtomicU64,
+    /// As of the last tick.
+    watchers: AtomicUsize,
+    /// When `/readyz` was last asked.
+    checked: Mutex<Option<Instant>>,
 }
 
 impl HandOff {
@@ -38,9 +43,9 @@ impl HandOff {
             window_lost: mirror.window_lost(),
             mirror,
             shown_kinds,
-            policy: Mutex::default(),
             keeps_watchers: AtomicBool::new(false),
-            shortest_stay_seconds: u64::MAX.into(),
+            watchers: AtomicUsize::new(0),
+            checked: Mutex::default(),
         }
     }
 
@@ -52,20 +57,17 @@ impl HandOff {
         }
     }
 
-    /// Why this watch should leave now, if it should.
-    pub fn reason_to_leave(&self, stay: &Stay) -> Option<Reason> {
-        if self.is_untroubled()
-            && stay.began.elapsed() < Duration::from_secs(self.shortest_stay_seconds.load(Relaxed))
-        {
-            return None;
+    /// Why a watch that got its first view at `began` should leave now, if it should.
+    pub fn reason_to_leave(&self, began: Instant) -> Option<Reason> {
+        match self.is_untroubled() {
+            true => None,
+            false => self.condition().reason_to_leave(began),
         }
-        let condition = self.condition();
-        self.policy.lock().reason_to_leave(&condition, stay)
     }
 
     /// The time over which the watchers leave when all their connections are told to close.
     pub fn drain_time(&self) -> Duration {
-        self.policy.lock().drain_time()
+        (DEPARTURE_GAP * self.watchers.load(Relaxed) as u32).min(LONGEST_DRAIN)
     }
 
     /// Whether the cache has just lost its window, and is sending its watchers to others.
@@ -79,9 +81,14 @@ impl HandOff {
         _ = lost.wait_for(|lost| *lost >= Some(arrived)).await;
     }
 
-    /// Call for each resume that is served, before its watch is opened.
-    pub fn note_resume(&self, connection: u64) {
-        self.policy.lock().surges.note_resume(connection);
+    /// Completes once the cache has a proof of freshness again.
+    pub async fn back_in_touch(&self) {
+        _ = self.mirror.in_touch().wait_for(|it| *it).await;
+    }
+
+    /// Call for each health check.
+    pub fn note_check(&self) {
+        *self.checked.lock() = Some(Instant::now());
     }
 
     /// While the store is known to be down for everybody, no other cache has more for a watcher.
@@ -91,17 +98,8 @@ impl HandOff {
 
     /// Call once in each tick.
     pub fn tick(&self) {
-        let watchers = self.watchers();
-        let mut policy = self.policy.lock();
-        let now = Instant::now();
-        policy.tick(now, watchers);
-        let round = policy.surges.round(now);
-        let shortest_stay = round.map_or(u64::MAX, |round| round.length.as_secs() / 2);
-        self.shortest_stay_seconds.store(shortest_stay, Relaxed);
-    }
-
-    fn watchers(&self) -> usize {
-        self.shown_kinds.watchers(self.mirror.history().cursors())
+        let watchers = self.shown_kinds.watchers(self.mirror.history().cursors());
+        self.watchers.store(watchers, Relaxed);
     }
 
     /// Whether it has never lost its window and is not cut off. Every resume and bookmark asks, so
@@ -119,6 +117,11 @@ impl HandOff {
             floor: mirror.has_window().then(|| mirror.history().view().floor),
             store_revision: mirror.probed_revision(),
             is_cut_off: mirror.is_cut_off() && !self.keeps_watchers.load(Relaxed),
+            feed_lag: mirror.feed_lag(),
+            is_checked: self
+                .checked
+                .lock()
+                .is_some_and(|at| at.elapsed() < BALANCER_SILENCE),
         }
     }
 }

@@ -1,187 +1,247 @@
 //! Decides how many clients a cache should have, by comparing how late it is with its peers.
 //!
-//! A cache is *sick* while it is far later than most of the peers that are trusted with as much as it
-//! is. So if all are equally late nobody moves, and the quickest cache always keeps its full weight.
-//! [`weight`] lowers a sick cache's weight quickly and raises it slowly. [`moves`] closes the
-//! connections that a cache has beyond its weight's share.
+//! A cache is *sick* while it is far later than most of the peers that carry as much as it does. It
+//! then gives away as many clients as the others have room for. So if all are late nobody moves, and
+//! the quickest cache always keeps its full weight. [`weight`] lowers a sick cache's weight quickly
+//! and raises it slowly. [`moves`] closes the connections that a cache has beyond its weight's share.
 
+mod board;
 mod moves;
+mod report;
 mod weight;
 
 use std::time::{Duration, Instant};
 
-use moves::{Counts, Moves, Urgency};
-use weight::{Fill, Standing, Weight};
+pub use board::{Board, Post, Side};
+use moves::{Moves, Urgency, Wish};
+use report::{Capacity, NOTICEABLE_DELAY};
+pub use report::{Cause, Load, Pressure, Report};
+use weight::{Facts, Standing, Weight};
 
-/// No client notices less, so no cache is sick for it.
-const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 /// How many times later than its peers a sick cache is. Healthy ones differ by less in a storm.
 const SICK_FACTOR: u32 = 4;
 /// A cache lacks clients if it has less than this part of its share.
 const NEARLY_ALL: f64 = 0.9;
-/// A healthy cache may lack this many more by chance.
+/// A weight has been tried once about this part of its clients have come.
+const MOST_OF: f64 = 0.8;
+/// A healthy cache may lack this many clients by chance.
 const CHANCE: f64 = 20.0;
+/// The part of its weight that a cache shows the balancer while a peer lacks clients.
+const GIVING_WAY: f64 = 1.0 / 8.0;
+/// Clients are moved to even out the load only while the peers' reports are this recent.
+const RECENT: Duration = Duration::from_secs(2);
 
-/// How late a cache's answers are, by cause. Each must count what is still waiting, since a cache
-/// that finishes nothing has no finished work to measure.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Pressure {
-    /// From a commit until the cache has applied it, beyond what the path from the store always takes.
-    pub feed_lag: Duration,
-    /// The wait for a core. A single client's backlog must not count, or it could empty the cache.
-    pub queue_delay: Duration,
-    /// From a write until a typical client has acknowledged it, beyond the path's round trip.
-    pub link_delay: Duration,
-}
-
-/// The largest part of a sick cache's delay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    /// See [`Pressure::feed_lag`].
-    Feed,
-    /// See [`Pressure::queue_delay`].
-    Queue,
-    /// See [`Pressure::link_delay`].
-    Link,
-}
-
-/// What a cache tells the others behind the same balancer, about twice a second.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Report {
-    /// How late it is.
-    pub pressure: Pressure,
-    /// Those of its clients, without any that it has begun to close.
-    pub connections: usize,
-    /// From its latest [`Advice`].
-    pub weight: f64,
+/// What a cache has last heard of the others in its pool.
+#[derive(Clone, Debug)]
+pub struct Peers {
+    /// When these were their latest reports.
+    pub as_of: Instant,
+    /// Without the caches that were gone by then.
+    pub reports: Vec<Report>,
 }
 
 /// What a cache should do now.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Advice {
-    /// For the balancer and the peers, from 0 to 1.
-    pub weight: f64,
+    /// For the peers.
+    pub report: Report,
+    /// From 0 to 1. Unlike the report's, it favours a cache that has yet to get its share.
+    pub weight_for_balancer: f64,
     /// For a balancer that has only a health check. It is true for at least one cache.
     pub wants_clients: bool,
     /// How many connections to end cleanly, so that their clients resume elsewhere.
     pub connections_to_move: usize,
-    /// Why the weight was last lowered, until it is whole again.
+    /// Whether those clients are served badly here, and do not only even out the load.
+    pub is_urgent: bool,
+    /// Why the cache is sick, or was when it lost the weight that it has yet to regain.
     pub sickness: Option<Cause>,
 }
 
 /// One cache's memory between its steps.
 pub struct Shedder {
+    id: u64,
+    capacity: Capacity,
     weight: Weight,
     moves: Moves,
     sickness: Option<Cause>,
-}
-
-impl Pressure {
-    fn delay(&self) -> Duration {
-        self.feed_lag + self.queue_delay + self.link_delay
-    }
-
-    fn cause(&self) -> Cause {
-        if self.feed_lag >= self.queue_delay.max(self.link_delay) {
-            Cause::Feed
-        } else if self.queue_delay >= self.link_delay {
-            Cause::Queue
-        } else {
-            Cause::Link
-        }
-    }
+    /// The pool's connections lately. Those that are between two caches are in nobody's report.
+    usual_connections: f64,
+    /// The IDs of the peers that were ready before this cache had clients, and have got none since. They
+    /// probably stand behind no balancer of its own.
+    unreached: Vec<u64>,
+    started: Instant,
+    stepped: Instant,
 }
 
 fn is_far_later(delay: Duration, other: Duration) -> bool {
     delay > NOTICEABLE_DELAY.max(other * SICK_FACTOR)
 }
 
-impl Fill {
-    fn of(connections: usize, share: f64) -> Self {
-        match connections as f64 {
-            it if it < (share * NEARLY_ALL).floor() => Self::Lacking,
-            it if it > (share / NEARLY_ALL).ceil() => Self::Excess,
-            _ => Self::AtShare,
-        }
-    }
+fn lacks_clients(connections: usize, share: f64) -> bool {
+    (connections as f64) < (share * NEARLY_ALL).floor()
 }
 
 impl Shedder {
-    /// For a cache that has just started, with its full weight.
-    pub fn new(now: Instant) -> Self {
+    /// A cache with fewer connections keeps its full weight. It could not tell whether they arrive
+    /// at its peers, or have nowhere else to go.
+    pub const FEWEST_CONNECTIONS: usize = 10;
+
+    /// For a cache that has just started, with its full weight. See [`Report::id`].
+    pub fn new(now: Instant, id: u64) -> Self {
         Self {
-            weight: Weight::new(now),
+            id,
+            capacity: Capacity::default(),
+            weight: Weight::default(),
             moves: Moves::new(now),
             sickness: None,
+            usual_connections: 0.0,
+            unreached: Vec::new(),
+            started: now,
+            stepped: now,
         }
     }
 
-    /// Call it several times a second. `peers` are the latest reports of the other caches that can
-    /// serve, without those that have been silent for a few seconds.
-    pub fn step(
-        &mut self,
-        now: Instant,
-        pressure: Pressure,
-        connections: usize,
-        peers: &[Report],
-    ) -> Advice {
-        let all_connections = connections + peers.iter().map(|it| it.connections).sum::<usize>();
+    /// Call it about ten times a second.
+    pub fn step(&mut self, now: Instant, load: &Load, heard: &Peers) -> Advice {
+        let elapsed = now - std::mem::replace(&mut self.stepped, now);
+        let peers = self.stand_ins(now, load, &heard.reports);
+        let all = (load.connections + peers.iter().map(|it| it.connections).sum::<usize>()) as f64;
+        self.usual_connections =
+            all.max(self.usual_connections * 0.98_f64.powf(elapsed.as_secs_f64()));
         let peers_weight: f64 = peers.iter().map(|it| it.weight).sum();
-        let share_of = |weight: f64, own_weight: f64| {
-            all_connections as f64 * weight / (own_weight + peers_weight).max(1.0)
-        };
-        let own_share = |weight| share_of(weight, weight);
+        let share_of = |weight: f64, own: f64| all * weight / (own + peers_weight).max(1.0);
 
-        let (delay, standing) = (pressure.delay(), self.standing(pressure.delay(), peers));
-        let fill = Fill::of(connections, own_share(self.weight.get()));
-        self.weight.step(now, standing, fill, delay);
+        let share_so_far = share_of(self.weight.get(), self.weight.get());
+        let facts = Facts {
+            standing: self.standing(now, load, &peers),
+            peers_as_of: heard.as_of,
+            delay: load.pressure.delay(),
+            is_link_late: load.pressure.is_link_late(),
+            is_untried: (load.connections as f64) < MOST_OF * share_so_far - 2.0,
+            has_excess: load.connections as f64 > (share_so_far / NEARLY_ALL).ceil(),
+            lowest: self.lowest_weight(load, &peers, all, peers_weight),
+        };
+        self.weight.step(now, elapsed, &facts);
         let weight = self.weight.get();
-        if weight == 1.0 {
-            self.sickness = None;
-        } else if standing == Standing::Sick {
-            self.sickness = Some(pressure.cause());
+        if !self.weight.is_sick() {
+            self.sickness.take_if(|_| weight == 1.0);
+        } else if self.sickness.is_none() || self.weight.was_lowered_at(now) {
+            self.sickness = Some(load.pressure.cause());
         }
 
-        let is_lacking = |peer: &Report| {
+        let is_lacking = |peer: &&Report| {
             let chance = if peer.weight == 1.0 { CHANCE } else { 0.0 };
-            let lacks = Fill::of(peer.connections, share_of(peer.weight, weight) - chance);
-            lacks == Fill::Lacking && peer.pressure.delay() <= NOTICEABLE_DELAY
+            lacks_clients(peer.connections, share_of(peer.weight, weight) - chance)
+                && peer.is_ready
+                && !peer.pressure.is_late()
+                && now - heard.as_of < RECENT
         };
         // A peer that is still on trial is no measure of sickness, but may be the only place to go.
-        let is_refuge = |peer: &Report| {
-            peer.weight < 1.0 && is_lacking(peer) && is_far_later(delay, peer.pressure.delay())
-        };
-        let urgency = if (weight < 1.0 && self.weight.must_shed(now)) || peers.iter().any(is_refuge)
-        {
-            Urgency::AtOnce
-        } else if peers.iter().any(is_lacking) {
-            Urgency::Gradually
+        let is_refuge =
+            |peer: &Report| peer.weight < 1.0 && is_far_later(facts.delay, peer.pressure.delay());
+        let lacking = Vec::from_iter(peers.iter().filter(is_lacking).copied());
+        let (urgency, receivers) = if self.weight.must_shed(now) {
+            (Urgency::AtOnce, &peers)
+        } else if lacking.iter().any(is_refuge) {
+            (Urgency::AtOnce, &lacking)
+        } else if lacking.is_empty() {
+            (Urgency::NotNow, &lacking)
         } else {
-            Urgency::NotNow
+            (Urgency::Gradually, &lacking)
         };
-        let counts = Counts {
-            own: connections,
-            own_share: own_share(weight) as usize,
-            of_emptiest_peer: peers.iter().map(|it| it.connections).min().unwrap_or(0),
+        let mut share = share_of(weight, weight);
+        if urgency == Urgency::AtOnce {
+            // Or it would shrink with each client that is on its way.
+            share *= self.usual_connections / all.max(1.0);
+        }
+        let wish = Wish {
+            urgency,
+            connections: load.connections,
+            share: share as usize,
+            receivers,
+        };
+        let connections_to_move = self.moves.step(now, elapsed, &wish, heard);
+        let is_shedding = peers.iter().any(|it| it.weight < 1.0);
+        let capacity = self.capacity.step(now, elapsed, load, is_shedding);
+        let weight_for_balancer = if lacks_clients(load.connections, wish.share as f64) {
+            1.0
+        } else if lacking.is_empty() || self.capacity.is_filling(load) {
+            weight
+        } else {
+            weight * GIVING_WAY
         };
         Advice {
-            weight,
-            wants_clients: weight == 1.0 || connections < counts.own_share,
-            connections_to_move: self.moves.step(now, urgency, counts),
+            weight_for_balancer,
+            report: Report {
+                id: self.id,
+                pressure: load.pressure,
+                connections: load.connections - connections_to_move,
+                capacity,
+                weight,
+                is_ready: load.is_ready,
+            },
+            wants_clients: weight == 1.0 || load.connections < wish.share,
+            connections_to_move,
+            is_urgent: urgency == Urgency::AtOnce,
             sickness: self.sickness,
         }
     }
 
-    fn standing(&self, delay: Duration, peers: &[Report]) -> Standing {
-        // A peer with less weight is quick only because it carries less.
-        let equals = peers.iter().filter(|peer| peer.weight >= self.weight.get());
+    /// The peers that could take this cache's clients.
+    fn stand_ins(&mut self, now: Instant, load: &Load, peers: &[Report]) -> Vec<Report> {
+        let is_new = load.connections < Self::FEWEST_CONNECTIONS || now - self.started < RECENT;
+        let is_unreached = |peer: &&Report| {
+            let is_idle = peer.connections < Self::FEWEST_CONNECTIONS / 2;
+            is_idle
+                && peer.is_ready
+                && peer.weight == 1.0
+                && (is_new || self.unreached.contains(&peer.id))
+        };
+        self.unreached = peers.iter().filter(is_unreached).map(|it| it.id).collect();
+        // Caches that start together compare themselves before any of them is ready.
+        let can_stand_in =
+            |peer: &Report| peer.is_ready >= load.is_ready && !self.unreached.contains(&peer.id);
+        peers.iter().copied().filter(can_stand_in).collect()
+    }
+
+    fn standing(&self, now: Instant, load: &Load, peers: &[Report]) -> Standing {
+        // A peer with far fewer clients may be quick only for that, or be out of the clients' reach.
+        let is_loaded = |peer: &&Report| SICK_FACTOR as usize * peer.connections > load.connections;
+        let loaded = peers.iter().filter(is_loaded);
+        if loaded.clone().all(|peer| peer.weight < 1.0) || self.moves.has_stranded_clients(now) {
+            return Standing::Indispensable;
+        }
+        let equals = loaded.filter(|peer| peer.weight >= self.weight.get());
         let mut delays = Vec::from_iter(equals.map(|peer| peer.pressure.delay()));
         delays.sort_unstable();
-        match delays.get(delays.len().saturating_sub(1) / 2) {
-            _ if peers.iter().all(|peer| peer.weight < 1.0) => Standing::Indispensable,
-            Some(&typical) if is_far_later(delay, typical) => Standing::Sick,
-            Some(&typical) if is_far_later(typical, delay) => Standing::Needed,
-            _ => Standing::Well,
+        let (delay, typical) = (load.pressure.delay(), delays[(delays.len() - 1) / 2]);
+        if is_far_later(delay, typical) {
+            Standing::Sick
+        } else if is_far_later(typical, delay) {
+            Standing::Needed
+        } else {
+            Standing::Well
         }
+    }
+
+    /// The weight at which the peers would be full. All late caches share their room.
+    fn lowest_weight(&self, load: &Load, peers: &[Report], all: f64, peers_weight: f64) -> f64 {
+        if self.weight.get() == 1.0 && load.connections < Self::FEWEST_CONNECTIONS {
+            return 1.0;
+        }
+        let own = load.connections as f64;
+        let (mut room, mut late) = (all - self.usual_connections, own);
+        for peer in peers {
+            if peer.pressure.is_late() {
+                late += peer.connections as f64;
+            } else if peer.weight == 1.0 {
+                room += peer.capacity as f64 - peer.connections as f64;
+            }
+        }
+        if room <= 0.0 {
+            return self.weight.get();
+        }
+        let kept = own * (1.0 - room / late.max(1.0)).max(0.0);
+        kept * peers_weight / (self.usual_connections - kept).max(1.0)
     }
 }

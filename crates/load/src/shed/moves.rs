@@ -1,20 +1,25 @@
 //! How many connections to close, so that a cache comes down to its share.
 //!
-//! A balancer that hashes, or none at all, brings the same clients straight back. So moves are made
-//! in rounds, and a round that gained nothing is followed by ever longer pauses.
+//! A balancer that hashes, or none at all, brings the same clients straight back. And the peers may
+//! stand behind another balancer. So moves are made in rounds, and a round whose clients did not arrive
+//! at the peers is followed by ever longer pauses.
 
 use std::time::{Duration, Instant};
+
+use super::{Peers, Report, Shedder};
 
 /// The part of its connections that a cache moves in a second.
 const RATE_AT_ONCE: f64 = 1.0;
 const RATE_GRADUALLY: f64 = 0.02;
 /// While a crowd of clients arrives, every peer's last report looks low.
 const SETTLING: Duration = Duration::from_secs(2);
-/// Long enough for moved clients to come back, if they are going to.
+/// Long enough for moved clients to arrive somewhere.
 const ROUND: Duration = Duration::from_secs(5);
-/// A round has gained something if one client stayed away for this many moves.
+/// A round has gained something if one client arrived for this many moves.
 const MOVES_PER_GAIN: usize = 5;
 const LONGEST_PAUSE: Duration = Duration::from_secs(640);
+/// Even a slow health check has taken effect before the pauses are this long.
+const HOPELESS_PAUSE: Duration = Duration::from_secs(80);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
@@ -23,90 +28,143 @@ pub enum Urgency {
     AtOnce,
 }
 
-/// Numbers of connections.
-#[derive(Clone, Copy)]
-pub struct Counts {
-    pub own: usize,
-    pub own_share: usize,
-    pub of_emptiest_peer: usize,
+/// What a cache would like to do with its clients.
+pub struct Wish<'a> {
+    pub urgency: Urgency,
+    pub connections: usize,
+    /// How many of those it should keep.
+    pub share: usize,
+    /// Where the others should go.
+    pub receivers: &'a [Report],
 }
 
 struct Round {
     began: Instant,
-    at_start: Counts,
-    moved: usize,
     urgency: Urgency,
+    /// As they were when it began.
+    receivers: Vec<Report>,
+    /// The most that the cache has had since.
+    connections: usize,
+    moved: usize,
+}
+
+/// The latest round that was judged, if it gained nothing.
+struct Failure {
+    round: Round,
+    pause: Duration,
+    until: Instant,
+    /// Whether the clients seem to have no other cache to go to.
+    has_stranded: bool,
 }
 
 pub struct Moves {
     round: Option<Round>,
-    /// When the pause ends, and how urgent the failed round was. More urgent moves are still tried.
-    paused: (Instant, Urgency),
-    pause: Duration,
+    failure: Option<Failure>,
     /// The moves that have been earned and not made, which is less than one.
     credit: f64,
     /// When there was last no reason to move anybody, and no round.
     last_content: Instant,
-    stepped: Instant,
 }
 
 impl Moves {
     pub fn new(now: Instant) -> Self {
         Self {
             round: None,
-            paused: (now, Urgency::NotNow),
-            pause: ROUND,
+            failure: None,
             credit: 0.0,
             last_content: now,
-            stepped: now,
         }
     }
 
-    pub fn step(&mut self, now: Instant, urgency: Urgency, counts: Counts) -> usize {
-        let excess = counts.own.saturating_sub(counts.own_share);
-        let elapsed = (now - std::mem::replace(&mut self.stepped, now)).min(ROUND / 5);
-        if let Some(round) = self.round.take_if(|round| now - round.began >= ROUND) {
-            // A round that is no longer needed proves nothing: the cache that it filled may have fallen sick.
-            if urgency >= round.urgency && excess > 0 {
-                self.judge(now, &round, counts);
-            }
+    pub fn has_stranded_clients(&self, now: Instant) -> bool {
+        (self.failure.as_ref()).is_some_and(|it| it.has_stranded && now < it.until)
+    }
+
+    pub fn step(&mut self, now: Instant, elapsed: Duration, wish: &Wish, peers: &Peers) -> usize {
+        self.round.take_if(|round| wish.urgency > round.urgency);
+        // A few clients may all come back by chance.
+        let is_too_small = |round: &Round| {
+            [round.urgency, wish.urgency] == [Urgency::Gradually; 2]
+                && round.moved < Shedder::FEWEST_CONNECTIONS
+        };
+        if let Some(round) = self
+            .round
+            .take_if(|it| now - it.began >= ROUND && !is_too_small(it))
+        {
+            self.judge(now, round, wish, peers);
         }
-        if urgency == Urgency::NotNow && self.round.is_none() {
+        if wish.urgency == Urgency::NotNow && self.round.is_none() {
             self.last_content = now;
         }
-        let per_second = match urgency {
-            _ if excess == 0 => return 0,
-            _ if now < self.paused.0 && urgency <= self.paused.1 => return 0,
+        let excess = wish.connections.saturating_sub(wish.share);
+        let per_second = match wish.urgency {
+            _ if excess == 0 || self.is_paused(now, wish) => return 0,
             Urgency::NotNow => return 0,
             Urgency::Gradually if now - self.last_content < SETTLING => return 0,
             Urgency::Gradually => RATE_GRADUALLY,
             Urgency::AtOnce => RATE_AT_ONCE,
         };
-        let round = self.round.get_or_insert(Round {
+        let round = self.round.get_or_insert_with(|| Round {
             began: now,
-            at_start: counts,
+            urgency: wish.urgency,
+            receivers: wish.receivers.to_vec(),
+            connections: 0,
             moved: 0,
-            urgency,
         });
-        self.credit += per_second * round.at_start.own as f64 * elapsed.as_secs_f64();
-        let moves = (self.credit as usize).min(excess);
-        // No client should be moved twice in a round.
-        let moves = moves.min(round.at_start.own - round.moved);
+        round.connections = round.connections.max(wish.connections);
+        self.credit += per_second * round.connections as f64 * elapsed.min(ROUND / 5).as_secs_f64();
+        // A few come back before the balancer knows. If all do, they should not be moved again.
+        let allowance = round.connections + round.connections / 4 + Shedder::FEWEST_CONNECTIONS;
+        let moves = (self.credit as usize)
+            .min(excess)
+            .min(allowance - round.moved);
         self.credit = self.credit.fract();
         round.moved += moves;
-        round.urgency = round.urgency.max(urgency);
         moves
     }
 
-    fn judge(&mut self, now: Instant, round: &Round, counts: Counts) {
-        // Other caches may be sending clients here meanwhile, so what arrived elsewhere counts too.
-        let lost = round.at_start.own.saturating_sub(counts.own);
-        let arrived = (counts.of_emptiest_peer).saturating_sub(round.at_start.of_emptiest_peer);
-        if lost.max(arrived) * MOVES_PER_GAIN >= round.moved {
-            self.pause = ROUND;
-        } else {
-            self.pause = (2 * self.pause).min(LONGEST_PAUSE);
-            self.paused = (now + self.pause, round.urgency);
+    /// More urgent moves are still tried, and so are moves to a cache that has just turned up.
+    fn is_paused(&self, now: Instant, wish: &Wish) -> bool {
+        self.failure
+            .as_ref()
+            .is_some_and(|Failure { round, until, .. }| {
+                let was_tried = |peer: &Report| round.receivers.iter().any(|it| it.id == peer.id);
+                now < *until
+                    && wish.urgency <= round.urgency
+                    && wish.receivers.iter().all(was_tried)
+            })
+    }
+
+    fn judge(&mut self, now: Instant, round: Round, wish: &Wish, peers: &Peers) {
+        let arrivals = round.receivers.iter().map(|before| {
+            let after = peers.reports.iter().find(|it| it.id == before.id)?;
+            Some(after.connections.saturating_sub(before.connections))
+        });
+        // It proves nothing if a receiver has died or fallen sick, or has not been heard since.
+        let Some(arrived) = arrivals.sum::<Option<usize>>() else {
+            return;
+        };
+        let is_urgent = round.urgency == Urgency::AtOnce;
+        if arrived * MOVES_PER_GAIN >= round.moved {
+            self.failure = None;
+        } else if wish.urgency >= round.urgency
+            && peers.as_of >= round.began + ROUND / 2
+            && (!is_urgent || round.connections >= Shedder::FEWEST_CONNECTIONS)
+        {
+            let missing = round.connections.saturating_sub(wish.connections + arrived);
+            let have_vanished = is_urgent && 2 * missing > round.moved.max(round.connections / 2);
+            let shortest = if have_vanished { HOPELESS_PAUSE } else { ROUND };
+            let earlier = self
+                .failure
+                .take()
+                .filter(|it| it.round.urgency == round.urgency);
+            let pause = (2 * earlier.map_or(ROUND, |it| it.pause)).clamp(shortest, LONGEST_PAUSE);
+            self.failure = Some(Failure {
+                round,
+                pause,
+                until: now + pause,
+                has_stranded: is_urgent && pause >= HOPELESS_PAUSE,
+            });
         }
     }
 }

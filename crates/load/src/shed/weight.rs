@@ -5,14 +5,18 @@
 
 use std::time::{Duration, Instant};
 
-use super::NOTICEABLE_DELAY;
-
 /// A shorter delay is a hiccup, and over before any client could have moved.
-const SICK_AFTER: Duration = Duration::from_secs(1);
+const SICK_AFTER: Duration = Duration::from_millis(1500);
+/// A late link counts for this part of the time, since its samples still show a hiccup that is over.
+const LINK_EVIDENCE: f64 = 0.6;
+/// No step counts for more, since a process that was paused has shown nothing in that time.
+const LONGEST_STEP: Duration = Duration::from_millis(500);
+/// How long the peers need to report a trouble that all have.
+const PEERS_NOTICE_AFTER: Duration = Duration::from_millis(750);
 /// How long a balancer may need to learn of a lower weight. Clients that left sooner would come back.
-const SHED_AFTER: Duration = Duration::from_secs(1);
+const SHED_AFTER: Duration = Duration::from_millis(600);
 /// How long a lower weight is given to show an effect, once the clients have left.
-const TRIAL: Duration = Duration::from_millis(500);
+const TRIAL: Duration = Duration::from_secs(1);
 /// A delay that has shrunk to this part during a trial is going away by itself.
 const DRAINING: f64 = 0.8;
 /// The weight of a first try. With three caches it has under 1% of the fleet's clients.
@@ -20,7 +24,11 @@ const LEAST: f64 = 1.0 / 64.0;
 /// Long enough for the clients of one weight to arrive before the next is tried.
 const DOUBLING_PERIOD: Duration = Duration::from_secs(10);
 const DOUBLING_PERIOD_IF_NEEDED: Duration = Duration::from_secs(2);
-const SHORTEST_REST: Duration = Duration::from_secs(10);
+/// A weight that the clients have not followed grows this many times more slowly.
+const UNTRIED_SLOWDOWN: u32 = 4;
+/// By then the peers have got over the arrival of the clients.
+const REST_IF_NEEDED: Duration = Duration::from_secs(10);
+const SHORTEST_REST: Duration = Duration::from_secs(30);
 const LONGEST_REST: Duration = Duration::from_secs(320);
 
 /// How a cache compares with its peers.
@@ -31,118 +39,136 @@ pub enum Standing {
     Well,
     /// They are far later than it is.
     Needed,
-    /// None of them has its full weight.
+    /// None of them can take its place.
     Indispensable,
 }
 
-/// How a cache's connections compare with its weight's share of all.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Fill {
-    Lacking,
-    AtShare,
-    Excess,
+pub struct Facts {
+    pub standing: Standing,
+    /// The time of the reports that `standing` rests on.
+    pub peers_as_of: Instant,
+    pub delay: Duration,
+    pub is_link_late: bool,
+    /// Whether the cache has far fewer clients than its weight's share, or more.
+    pub is_untried: bool,
+    pub has_excess: bool,
+    /// The peers have no room for the clients of a lower weight.
+    pub lowest: f64,
 }
 
 pub struct Weight {
     value: f64,
-    sickness: Option<Sickness>,
+    spell: Option<Spell>,
     lowered: Option<Instant>,
     /// How long it stays as it is after it was lowered.
     rest: Duration,
-    stepped: Instant,
 }
 
-/// One unbroken time of being sick.
-struct Sickness {
+/// A time in which the cache is sick more often than not.
+struct Spell {
     began: Instant,
-    /// Since when the present weight has been on trial, and the delay then.
-    trial: (Instant, Duration),
+    /// By how much it has been, up to [`SICK_AFTER`].
+    evidence: Duration,
+    /// Once it is more than a hiccup: since when the present weight has been on trial, and the delay then.
+    trial: Option<(Instant, Duration)>,
+    /// The part of the weight that the next cut leaves.
+    kept: f64,
+    first_cut: Option<Instant>,
+}
+
+impl Default for Weight {
+    fn default() -> Self {
+        Self {
+            value: 1.0,
+            spell: None,
+            lowered: None,
+            rest: SHORTEST_REST,
+        }
+    }
 }
 
 impl Weight {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            value: 1.0,
-            sickness: None,
-            lowered: None,
-            rest: SHORTEST_REST,
-            stepped: now,
-        }
-    }
-
     pub fn get(&self) -> f64 {
         self.value
     }
 
+    pub fn is_sick(&self) -> bool {
+        self.spell.as_ref().is_some_and(|it| it.trial.is_some())
+    }
+
+    pub fn was_lowered_at(&self, time: Instant) -> bool {
+        self.lowered == Some(time)
+    }
+
     pub fn must_shed(&self, now: Instant) -> bool {
-        let is_known = self.lowered.is_some_and(|at| now - at >= SHED_AFTER);
-        is_known && (self.value == 0.0 || self.sickness.is_some())
+        let cut = self.spell.as_ref().and_then(|it| it.first_cut);
+        let cut = cut.or(self.lowered.filter(|_| self.value == 0.0));
+        cut.is_some_and(|at| now - at >= SHED_AFTER)
     }
 
-    /// A weight changes only once the clients have followed it, or it would run far ahead of its effect.
-    pub fn step(&mut self, now: Instant, standing: Standing, fill: Fill, delay: Duration) {
-        let elapsed = now - std::mem::replace(&mut self.stepped, now);
-        let sickness = self.sickness.take();
-        let rested = self.lowered.map_or(Duration::MAX, |at| now - at);
-        match standing {
-            Standing::Indispensable => self.value = 1.0,
-            Standing::Sick => {
-                let (began, trial) = (now, (now, delay));
-                let sickness = sickness.unwrap_or(Sickness { began, trial });
-                self.sickness = Some(self.stay_sick(now, sickness, fill, delay));
-            }
-            _ if fill == Fill::Lacking || delay > NOTICEABLE_DELAY => {}
-            Standing::Well if rested >= self.rest => self.grow(elapsed, DOUBLING_PERIOD),
-            Standing::Needed if rested >= SHORTEST_REST => {
-                self.grow(elapsed, DOUBLING_PERIOD_IF_NEEDED);
-            }
-            Standing::Well | Standing::Needed => {}
+    pub fn step(&mut self, now: Instant, elapsed: Duration, facts: &Facts) {
+        let elapsed = elapsed.min(LONGEST_STEP);
+        let (rest, period) = match facts.standing {
+            Standing::Indispensable => return (self.value, self.spell) = (1.0, None),
+            Standing::Sick => return self.stay_sick(now, elapsed, facts),
+            Standing::Well => (self.rest, DOUBLING_PERIOD),
+            Standing::Needed => (REST_IF_NEEDED, DOUBLING_PERIOD_IF_NEEDED),
+        };
+        self.spell.take_if(|spell| {
+            spell.evidence = spell.evidence.saturating_sub(elapsed);
+            spell.evidence.is_zero()
+        });
+        if self.spell.is_none() && self.lowered.is_none_or(|at| now - at >= rest) {
+            let slowdown = if facts.is_untried {
+                UNTRIED_SLOWDOWN
+            } else {
+                1
+            };
+            let doublings = elapsed.div_duration_f64(period * slowdown);
+            self.value = (self.value * doublings.exp2()).clamp(LEAST, 1.0);
         }
     }
 
-    fn stay_sick(
-        &mut self,
-        now: Instant,
-        sickness: Sickness,
-        fill: Fill,
-        delay: Duration,
-    ) -> Sickness {
-        let Sickness { began, trial } = sickness;
-        let is_first = self.lowered.is_none_or(|at| at < began);
-        if is_first || fill != Fill::Excess {
-            if now - trial.0 < if is_first { SICK_AFTER } else { TRIAL } {
-                return sickness;
-            }
-            if delay >= trial.1.mul_f64(DRAINING) {
-                let divisor = if is_first || delay < trial.1 {
-                    2.0
-                } else {
-                    4.0
-                };
-                self.lower(now, divisor, is_first);
-            }
+    fn stay_sick(&mut self, now: Instant, elapsed: Duration, facts: &Facts) {
+        let is_relapse = self.lowered.is_some_and(|at| now - at < 2 * LONGEST_REST);
+        let spell = self.spell.get_or_insert(Spell {
+            began: now,
+            evidence: Duration::ZERO,
+            trial: None,
+            // One that was growing was well with a little less. Any other may be of no use at all.
+            kept: if self.value < 1.0 { 0.6 } else { 0.0 },
+            first_cut: None,
+        });
+        let worth = if facts.is_link_late {
+            LINK_EVIDENCE
+        } else {
+            1.0
+        };
+        spell.evidence = SICK_AFTER.min(spell.evidence + elapsed.mul_f64(worth));
+        // The weight would otherwise run far ahead of its effect.
+        if spell.first_cut.is_some() && facts.has_excess {
+            spell.trial = Some((now, facts.delay));
         }
-        let trial = (now, delay);
-        Sickness { began, trial }
-    }
-
-    fn lower(&mut self, now: Instant, divisor: f64, is_first_of_sickness: bool) {
-        match self.lowered.replace(now) {
-            _ if !is_first_of_sickness => {}
-            Some(at) if now - at < 2 * LONGEST_REST => {
-                self.rest = (2 * self.rest).min(LONGEST_REST)
-            }
-            _ => self.rest = SHORTEST_REST,
+        let is_proven =
+            spell.evidence == SICK_AFTER && facts.peers_as_of >= spell.began + PEERS_NOTICE_AFTER;
+        if !is_proven || spell.trial.is_some_and(|(since, _)| now - since < TRIAL) {
+            return;
         }
-        self.value /= divisor;
-        if self.value < LEAST {
-            self.value = 0.0;
+        let earlier = spell.trial.replace((now, facts.delay));
+        let is_draining = earlier.is_some_and(|(_, delay)| facts.delay < delay.mul_f64(DRAINING));
+        let lower = facts.lowest.max(self.value * spell.kept);
+        if is_draining || lower >= 0.9 * self.value {
+            return;
         }
-    }
-
-    fn grow(&mut self, elapsed: Duration, doubling_period: Duration) {
-        // A process that was paused has shown nothing in that time.
-        let doublings = elapsed.min(SICK_AFTER).div_duration_f64(doubling_period);
-        self.value = (self.value * doublings.exp2()).clamp(LEAST, 1.0);
+        if spell.first_cut.is_none() {
+            spell.first_cut = Some(now);
+            self.rest = match is_relapse {
+                true => LONGEST_REST.min(2 * self.rest),
+                false => SHORTEST_REST,
+            };
+        }
+        spell.kept = spell.kept.powi(2);
+        self.value = if lower < LEAST { 0.0 } else { lower };
+        self.lowered = Some(now);
     }
 }

@@ -282,8 +282,14 @@ impl Actor {
     pub(super) async fn watch_http(mut self) {
         let selection = self.selection();
         let mut position = None;
+        if self.scenario.emphasis == Emphasis::SickCache {
+            // Until the balancer has found the caches ready.
+            self.rest(4000..5000).await;
+        }
         loop {
             self.choose_server(self.scenario.caches.clone());
+            let session = self.network.balancer.dial(&mut self.random);
+            self.log.server = session.as_ref().map_or(self.log.server, |it| it.0);
             let floor = self.log.start().floor;
             if let Err(setback) = self.follow_http(&selection, &mut position).await {
                 if let Setback::Unreadable(key) | Setback::Healed(key) = &setback {
@@ -316,7 +322,9 @@ impl Actor {
         position: &mut Option<Position>,
     ) -> Result<(), Setback> {
         let Selection { query, target } = selection;
-        if position.is_none() && self.random.random_bool(0.3) {
+        // Behind the balancer, only the cache ends a watch.
+        let stays = self.scenario.emphasis == Emphasis::SickCache;
+        if position.is_none() && !stays && self.random.random_bool(0.3) {
             let start = self.log.start();
             let revision = self.list(selection, "", Demand::Fresh(start)).await?;
             let source = Source::State;
@@ -324,8 +332,11 @@ impl Actor {
             self.choose_server(self.scenario.caches.clone());
         }
         let (is_slow, seconds) = (
-            self.random.random_bool(0.2),
-            pick(&mut self.random, &[1, 2, 5, 300]),
+            !stays && self.random.random_bool(0.2),
+            pick(
+                &mut self.random,
+                if stays { &[300] } else { &[1, 2, 5, 300] },
+            ),
         );
         let target = format!("{target}&watch=true&timeoutSeconds={seconds}");
         let mut has_begun = position.is_none();

@@ -120,7 +120,7 @@ pub async fn run(stage: Stage, seed: u64) {
     }
     // Each cache needs 32 watchers of the same to have a crowd.
     let crowds = usize::from(scenario.emphasis == Emphasis::Crowds) * 45 * scenario.caches.len();
-    for _ in 0..HTTP_WATCHERS + crowds {
+    for _ in 0..HTTP_WATCHERS + crowds + 30 * scenario.balanced().len() {
         tokio::spawn(actor("HTTP watcher").watch_http());
     }
     for _ in 0..ETCD_WATCHERS {

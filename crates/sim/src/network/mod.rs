@@ -1,10 +1,11 @@
 //! TCP between simulated hosts: ordered bytes that may be late, held up or cut off.
 
+mod balancer;
 mod stream;
 mod window;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,15 @@ use wire::{Connection, Segment};
 
 /// As in the product's dialer.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// As in the product's measure of its link.
+const SAMPLED_WRITES: usize = 100;
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
+/// Linux's.
+const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
+/// 4 KB a second.
+const THIN_LINK_TIME_PER_BYTE: Duration = Duration::from_micros(250);
+const THIN_LINK_QUEUE: Duration = Duration::from_millis(800);
 
 /// h2 forgets a stream that it has reset by the real clock, which would show on a busy machine.
 pub const RESETS_REMEMBERED: Duration = Duration::from_secs(24 * 3600);
@@ -72,11 +82,19 @@ pub enum Harm {
     /// A firewall answers every packet with a reset.
     Resetting,
     Slow(Duration),
+    /// A fifth of the packets are lost, and sent again ever later.
+    Lossy,
+    /// All connections queue for a link that carries a fraction of their bytes.
+    Thin,
 }
 
 /// A handle to the one network of a world.
 #[derive(Clone)]
-pub struct Network(Arc<Mutex<State>>);
+pub struct Network {
+    state: Arc<Mutex<State>>,
+    /// It has no caches, unless one is to fall sick.
+    pub balancer: balancer::Balancer,
+}
 
 struct State {
     weather: Weather,
@@ -86,13 +104,16 @@ struct State {
     listeners: BTreeMap<Address, mpsc::UnboundedSender<Stream>>,
     impairments: Vec<Impairment>,
     unpowered: Vec<Host>,
+    thin_link_free_at: Duration,
+    /// When each server made its latest writes, and how late they were to be.
+    write_delays: BTreeMap<Host, VecDeque<(Duration, Duration)>>,
     /// Every byte that has arrived anywhere, with its time.
     trace: Xxh3,
 }
 
 impl Network {
     pub fn new(weather: Weather, seed: u64) -> Self {
-        Self(Arc::new(Mutex::new(State {
+        let state = Arc::new(Mutex::new(State {
             weather,
             random: StdRng::seed_from_u64(seed),
             connections: BTreeMap::new(),
@@ -100,14 +121,18 @@ impl Network {
             listeners: BTreeMap::new(),
             impairments: Vec::new(),
             unpowered: Vec::new(),
+            thin_link_free_at: Duration::ZERO,
+            write_delays: BTreeMap::new(),
             trace: Xxh3::new(),
-        })))
+        }));
+        let balancer = Default::default();
+        Self { state, balancer }
     }
 
     /// The port is open until the receiver is dropped.
     pub fn listen(&self, host: Host, port: u16) -> mpsc::UnboundedReceiver<Stream> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        self.0.lock().listeners.insert((host, port), sender);
+        self.state.lock().listeners.insert((host, port), sender);
         receiver
     }
 
@@ -119,8 +144,8 @@ impl Network {
         capacity: usize,
         window: Option<Window>,
     ) -> io::Result<Stream> {
-        let id = self.0.lock().open(from, address(url), capacity);
-        self.0.lock().connection(id).window = window;
+        let id = self.state.lock().open(from, address(url), capacity);
+        self.state.lock().connection(id).window = window;
         let stream = Stream::new(self.clone(), id, 0);
         tokio::time::timeout(CONNECT_TIMEOUT, stream.established()).await??;
         Ok(stream)
@@ -158,7 +183,7 @@ impl Network {
 
     /// What a server on `host` makes its connections with.
     pub fn dialer(&self, host: Host) -> tidemark_net::Dialer {
-        let (network, window) = (self.clone(), self.0.lock().weather.stream_window);
+        let (network, window) = (self.clone(), self.state.lock().weather.stream_window);
         tidemark_net::Dialer::obeying(move |url, rule| {
             network.channel_by(rule, host, url, window.map(Window::new))
         })
@@ -166,32 +191,32 @@ impl Network {
 
     /// Hands over whatever is due.
     pub fn deliver(&self) {
-        let arrivals = self.0.lock().deliver();
+        let arrivals = self.state.lock().deliver();
         for (id, listener) in arrivals {
             drop(listener.send(Stream::new(self.clone(), id, 1)));
         }
     }
 
     pub fn impair(&self, impairment: Impairment) {
-        self.0.lock().impairments.push(impairment);
+        self.state.lock().impairments.push(impairment);
     }
 
     /// Holds up one direction of some of a host's connections, while the rest go on.
     pub fn stall_some(&self, host: Host, until: Duration) {
-        self.0.lock().for_some(host, |connection, side| {
+        self.state.lock().for_some(host, |connection, side| {
             connection.pipes[side].stalled_until = until
         });
     }
 
     pub fn reset_some(&self, host: Host) {
-        self.0
+        self.state
             .lock()
             .for_some(host, |connection, _| connection.reset());
     }
 
     /// Call before the host's process is dropped, so that its peers hear nothing of it.
     pub fn cut_power(&self, host: Host) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.unpowered.push(host);
         state
             .connections
@@ -200,12 +225,12 @@ impl Network {
     }
 
     pub fn restore_power(&self, host: Host) {
-        self.0.lock().unpowered.retain(|other| *other != host);
+        self.state.lock().unpowered.retain(|other| *other != host);
     }
 
     /// Ends every impairment and stall.
     pub fn heal(&self) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.impairments.clear();
         let pipes = state
             .connections
@@ -214,8 +239,21 @@ impl Network {
         pipes.for_each(|pipe| pipe.stalled_until = Duration::ZERO);
     }
 
+    /// Stands for what a server learns from its kernel: how late a tenth of its writes are.
+    pub fn link_delay(&self, host: Host) -> Duration {
+        let state = self.state.lock();
+        let writes = state.write_delays.get(&host).into_iter().flatten();
+        let recent = writes.filter(|(at, _)| now() - *at < SAMPLE_LIFETIME);
+        let mut delays = Vec::from_iter(recent.map(|&(at, delay)| delay.min(now() - at)));
+        delays.sort_unstable();
+        delays
+            .get(delays.len() * 9 / 10)
+            .copied()
+            .unwrap_or_default()
+    }
+
     pub fn trace_hash(&self) -> u64 {
-        self.0.lock().trace.digest()
+        self.state.lock().trace.digest()
     }
 }
 
@@ -244,14 +282,31 @@ impl State {
         let hosts = self.connection(id).hosts;
         let mut delay = Duration::ZERO;
         for harm in harms(&self.impairments, hosts[side], hosts[1 - side]) {
-            if let Harm::Slow(extra) = harm {
-                delay += extra;
-            }
+            delay += match (harm, &segment) {
+                (Harm::Slow(extra), _) => extra,
+                (Harm::Lossy, Segment::Data(_)) => {
+                    let losses = (0..3).take_while(|_| self.random.random_bool(0.2));
+                    losses.map(|nth| FIRST_RETRANSMISSION * (1 << nth)).sum()
+                }
+                (Harm::Thin, Segment::Data(bytes)) => {
+                    let queued = self.thin_link_free_at.saturating_sub(now());
+                    let wait =
+                        THIN_LINK_QUEUE.min(queued + THIN_LINK_TIME_PER_BYTE * bytes.len() as u32);
+                    self.thin_link_free_at = now() + wait;
+                    wait
+                }
+                _ => Duration::ZERO,
+            };
         }
         // Closing draws no random number: a dead process's sockets are dropped in the order of
         // tokio's task ids, which all threads share.
         if matches!(segment, Segment::Data(_)) && self.random.random_bool(self.weather.hiccups) {
             delay += Duration::from_millis(self.random.random_range(5..80));
+        }
+        if side == 1 && matches!(segment, Segment::Data(_)) {
+            let recent = self.write_delays.entry(hosts[side]).or_default();
+            recent.push_back((now(), delay));
+            recent.drain(..recent.len().saturating_sub(SAMPLED_WRITES));
         }
         let connection = self.connection(id);
         if let (Some(window), Segment::Data(bytes), 1) = (&connection.window, &segment, side) {

@@ -27,7 +27,7 @@ impl Stream {
 
     pub(super) async fn established(&self) -> io::Result<()> {
         std::future::poll_fn(|cx| {
-            let mut state = self.network.0.lock();
+            let mut state = self.network.state.lock();
             let end = &mut state.connection(self.id).ends[self.side];
             if end.is_established {
                 return Poll::Ready(Ok(()));
@@ -42,7 +42,7 @@ impl Stream {
     }
 
     fn close(&self) {
-        let mut state = self.network.0.lock();
+        let mut state = self.network.state.lock();
         if state.connection(self.id).ends[self.side].error.is_none() {
             state.send(self.id, self.side, Segment::Close);
         }
@@ -52,7 +52,7 @@ impl Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         self.close();
-        let mut state = self.network.0.lock();
+        let mut state = self.network.state.lock();
         let ends = &mut state.connection(self.id).ends;
         let end = &mut ends[self.side];
         end.is_held = false;
@@ -73,7 +73,7 @@ impl AsyncRead for Stream {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut state = self.network.0.lock();
+        let mut state = self.network.state.lock();
         let ends = &mut state.connection(self.id).ends;
         let end = &mut ends[self.side];
         if end.unread.is_empty() && !end.has_seen_close {
@@ -112,7 +112,7 @@ impl AsyncWrite for Stream {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut state = self.network.0.lock();
+        let mut state = self.network.state.lock();
         let connection = state.connection(self.id);
         if let Some(error) = connection.ends[self.side].error {
             return Poll::Ready(Err(error.into()));

@@ -3,6 +3,7 @@
 mod overrule;
 mod restore;
 mod rollback;
+mod sickness;
 mod witness;
 
 use std::ops::Range;
@@ -95,6 +96,7 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     match emphasis {
         Emphasis::EtcdRestores => world.restore_etcd(&mut random)?,
         Emphasis::Restores => world.restore_store(&mut random)?,
+        Emphasis::SickCache => world.sicken_a_cache(&mut random)?,
         Emphasis::Overrules => world.overrule(&mut random)?,
         _ => {}
     }

@@ -361,7 +361,7 @@ async fn a_stopping_cache_bookmarks_its_watchers_and_they_go_on_elsewhere() {
 }
 
 #[tokio::test]
-async fn a_cache_that_stays_cut_off_sends_its_watchers_away_without_an_error() {
+async fn a_cache_that_stays_cut_off_sends_its_watchers_away_and_lets_those_wait_that_come_back() {
     let cluster = Cluster::start(1, 1).await;
     let cache = &cluster.caches[0];
     let mut watch = cache.http().stream(PODS).await;
@@ -373,7 +373,18 @@ async fn a_cache_that_stays_cut_off_sends_its_watchers_away_without_an_error() {
         }
     })
     .await;
-    assert_eq!(cache.http().get(&resume("", revision)).await.status, 429);
+    let missed = cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let (http, path) = (cache.http(), resume("", revision));
+    let mut in_vain = http.watch(&path).await;
+    assert_eq!(in_vain.try_next().await.unwrap(), None);
+    assert_eq!(http.get(PODS).await.status, 429);
+
+    let mut waiting = http.watch(&path).await;
+    cluster.heal();
+    assert_eq!(waiting.try_next().await.unwrap(), None);
+    cache.ready().await;
+    let event = http.watch(&path).await.next_change().await;
+    assert_eq!(summary(&event), change("ADDED", "a", missed));
 }
 
 /// kubernetes#110210.

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 
 use crate::harness::*;
@@ -156,7 +154,6 @@ async fn stalled_watchers_share_a_huge_revision_and_can_finish_it_after_it_left_
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
     load(&store, COUNT, 100).await;
     let http = cache.http();
-    // From now, since a surge of resumes would have the cache end these watches early.
     let from_now = "sendInitialEvents=false&resourceVersionMatch=NotOlderThan";
     let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&{from_now}");
     let mut stalled = join_all((0..300).map(|_| http.watch(&path))).await;
@@ -322,29 +319,4 @@ async fn watchers_that_all_began_on_one_cache_spread_out_and_miss_nothing() {
         _ = patiently("every watcher to move", watchers) => {}
         () = writer => {}
     }
-}
-
-/// Their usual life is five minutes or more, far beyond the test's patience.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_surge_of_resumes_makes_watchers_choose_a_cache_again() {
-    let cluster = Cluster::start(1, 1).await;
-    let http = cluster.caches[0].http();
-    let mut watches = join_all((0..200).map(|_| http.stream(PODS))).await;
-    let (_, start) = watches[0].initial_state().await;
-    // These take long enough for the cache to learn its usual number.
-    for _ in 0..5 {
-        watches[0].try_next().await.unwrap().expect("a bookmark");
-    }
-    let path = format!("{PODS}?watch=true&allowWatchBookmarks=true&resourceVersion={start}");
-    watches.extend(join_all((0..100).map(|_| http.watch(&path))).await);
-    let endings = watches.iter_mut().enumerate().map(async |(nth, watch)| {
-        while let Some(event) = watch.try_next().await.unwrap() {
-            assert_eq!(event["type"], "BOOKMARK");
-        }
-        nth
-    });
-    let endings = FuturesUnordered::from_iter(endings).take(80).collect();
-    let ended: Vec<_> = patiently("the cache to be near its usual number", endings).await;
-    let residents = ended.iter().filter(|&&nth| nth < 200).count();
-    assert!((1..80).contains(&residents), "{ended:?}");
 }

@@ -30,6 +30,7 @@ mod replaced_midway;
 mod restored_etcd;
 mod runbook;
 mod security;
+mod shedding;
 mod slow_members;
 mod starting;
 mod starting_costs;

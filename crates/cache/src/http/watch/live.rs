@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::follower::{Failure, Follower};
 use super::lifecycle::{Action, Input, Lifecycle, Plan};
 use super::output::Unsent;
-use crate::handoff::{Reason, Stay};
+use crate::handoff::Reason;
 use crate::http::Call;
 use crate::http::encoding::Piece;
 use crate::http::objects::CHUNK_BYTES;
@@ -32,7 +32,8 @@ pub struct Watcher {
     next: Next,
     /// What the last step produced beyond one piece.
     unsent: VecDeque<Unsent>,
-    stay: Stay,
+    /// When it got the view that it started from.
+    began: Instant,
     /// The period in which it writes, and the waker that keeps to it, while it is one of a crowd.
     crowd: Option<(Duration, Waker)>,
     /// The state of its connection that it has acted on.
@@ -66,7 +67,7 @@ impl Watcher {
         takes_bookmarks: bool,
     ) -> Self {
         let call = &follower.output.call;
-        let (plan, share) = (plan(call, takes_bookmarks), call.api.random_share());
+        let plan = plan(call, takes_bookmarks);
         let withdrawal = (call.withdrawn.clone()).map(|it| it.0.cancelled_owned().boxed());
         let server_timeout = (call.server_timeout.lock().take()).map(|it| it.length().boxed());
         let (lifecycle, began) = (
@@ -77,10 +78,7 @@ impl Watcher {
             lifecycle,
             next: state.map_or(Next::Start, |state| Next::State(state, false)),
             unsent: VecDeque::new(),
-            stay: Stay {
-                began,
-                share_of_round: takes_bookmarks.then(|| 0.5 + share as f32 / 2.0),
-            },
+            began,
             crowd: None,
             has_heard: State::Open,
             withdrawal,
@@ -97,7 +95,7 @@ impl Watcher {
     }
 
     fn reason_to_leave(&self) -> Option<Reason> {
-        self.call().api.hand_off.reason_to_leave(&self.stay)
+        self.call().api.hand_off.reason_to_leave(self.began)
     }
 
     /// Works on `next` until it has an outcome for the lifecycle. `None` if it has only moved on.
@@ -224,8 +222,11 @@ impl Watcher {
                 && !self.lifecycle.plan().takes_bookmarks
                 && reason.is_none();
             if !may_stay {
-                let api = &self.call().api;
-                let delay = api.jitter(Duration::ZERO..api.hand_off.drain_time());
+                let Call { api, transfer, .. } = self.call();
+                let delay = match transfer.connection.is_moved() {
+                    true => Duration::ZERO,
+                    false => api.jitter(Duration::ZERO..api.hand_off.drain_time()),
+                };
                 return Poll::Ready(Input::Closing(reason, delay));
             }
         }

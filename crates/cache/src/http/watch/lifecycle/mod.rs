@@ -198,8 +198,8 @@ impl Lifecycle {
             }
 
             (State::Leaving(reason), Input::Read(read)) => {
-                // For any other reason, the cache could not get a later revision anyway.
-                let can_advance = matches!(reason, None | Some(Reason::Rebalance));
+                // A cache that has a reason to send all away could not get a later revision anyway.
+                let can_advance = reason.is_none();
                 match read.position {
                     Position::Split(revision) if can_advance && self.plan.takes_bookmarks => {
                         Action::Search(revision).into()

@@ -81,7 +81,7 @@ fn only_a_watch_that_stays_and_takes_bookmarks_waits_for_a_resume_point() {
     let action = |takes_bookmarks, input| Story::new(takes_bookmarks).step(100, input).action;
     assert_eq!(action(true, Input::Woken), Action::ReadToResumePoint);
     assert_eq!(action(false, Input::Woken), READ);
-    assert_eq!(action(true, Input::Due(Some(Reason::Rebalance))), READ);
+    assert_eq!(action(true, Input::Due(Some(Reason::CutOff))), READ);
 }
 
 #[test]
@@ -118,8 +118,12 @@ fn a_quick_run_of_split_revisions_asks_for_no_write() {
 #[test]
 fn a_leaving_watch_finishes_its_revision_and_goes_on_to_a_resume_point() {
     let mut watch = Story::new(true);
-    let leave = Input::Due(Some(Reason::Rebalance));
-    let step = watch.read(4000, leave, Position::InsideRevision);
+    watch.read(
+        4000,
+        Input::Closing(None, Duration::ZERO),
+        Position::Resumable,
+    );
+    let step = watch.read(4000, Input::Due(None), Position::InsideRevision);
     assert_eq!(step, READ.into());
     let step = watch.step(4000, progress(SPLIT));
     assert_eq!(step, Action::Search(Revision(7)).into());
@@ -127,7 +131,8 @@ fn a_leaving_watch_finishes_its_revision_and_goes_on_to_a_resume_point() {
     let step = watch.step(4030, Input::Searched(Some(through)));
     assert_eq!(step, Action::Read { through }.into());
     let step = watch.step(4030, progress(Position::PastSplit));
-    assert_eq!((step.bookmark, step.action), (true, watch.end(4030, true)));
+    // Its connection is closing already.
+    assert_eq!((step.bookmark, step.action), (true, watch.end(4030, false)));
 }
 
 #[test]

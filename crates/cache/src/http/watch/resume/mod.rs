@@ -1,5 +1,6 @@
 //! A watch from a revision that its client names. [`plan()`] decides each step, and this takes it.
 
+mod empty;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -10,15 +11,14 @@ use axum::body::Body;
 use http::Response;
 use tidemark_history::Revision;
 use tidemark_kube::{Expiry, Status};
+use tidemark_mirror::View;
 use tidemark_mirror::source::{Age, Refusal};
-use tidemark_mirror::{Unproven, View};
-use tokio::time::sleep;
 
+use self::empty::{send_on, wait_for_proof};
 use self::plan::{Cause, Facts, Found, Plan, plan};
-use super::{changes_after, content_type};
+use super::changes_after;
 use crate::handoff::Resume;
-use crate::http::{Call, describe, response};
-use crate::timing::MIN_SILENT_LIFETIME;
+use crate::http::Call;
 
 pub async fn resume(
     call: &Arc<Call>,
@@ -43,7 +43,6 @@ pub async fn resume(
         });
         found = match next {
             Plan::Serve(after, start) => {
-                hand_off.note_resume(call.transfer.connection.id());
                 let view = view.expect("a window was found");
                 return changes_after(call, &view, after, start, bookmarks);
             }
@@ -83,7 +82,7 @@ pub async fn resume(
                 Box::pin(pass_barrier(call, view.as_ref().expect("it lags"))).await?
             }
             Plan::SendOn => return Ok(Box::pin(send_on(call, from)).await),
-            Plan::CutOff => return Err(call.refused(Unproven::Stale.into())),
+            Plan::Wait(longest) => return wait_for_proof(call, from, longest),
             Plan::Distrust => return Err(call.distrust(verdict).expect("it is not trusted")),
             Plan::TooOld(cause) => return Err(too_old(call, from, cause)),
         };
@@ -112,16 +111,4 @@ fn too_old(call: &Call, from: Revision, cause: Cause) -> Status {
         ),
         Cause::Redefined => call.redefined_since(from),
     }
-}
-
-/// Ends a watch before it began, and closes its connection. After a 429 client-go would back off
-/// for seconds, but after this it asks again at once.
-///
-/// It gets no bookmark, since this cache cannot tell whether the client has all of its revision.
-async fn send_on(call: &Call, after: Revision) -> Response<Body> {
-    sleep(MIN_SILENT_LIFETIME).await;
-    call.transfer.connection.close_gracefully();
-    let mut response = response(content_type(&call.read.renderer()), Body::empty());
-    describe(&mut response, after, None);
-    response
 }

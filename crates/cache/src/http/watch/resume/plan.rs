@@ -1,5 +1,7 @@
 //! Decides the next step of a resume, from plain facts. It reads no clock and no history.
 
+use std::time::Duration;
+
 use tidemark_history::Revision;
 use tidemark_mirror::Admission;
 use tidemark_mirror::restores::Verdict;
@@ -61,8 +63,8 @@ pub enum Plan {
     AwaitBarrier,
     /// End the watch cleanly, so that the client tries another cache at once.
     SendOn,
-    /// Tell the client to retry later, on another connection. This cache would have no news for it.
-    CutOff,
+    /// This cache has no news for the client. Let it wait for some, for at most this long.
+    Wait(Duration),
     /// Refuse as the verdict on restores says: as too old, or for now.
     Distrust,
     /// The client has to list again.
@@ -95,7 +97,7 @@ pub fn plan(facts: &Facts) -> Plan {
     let unless_handed_off = |plan| match facts.hand_off {
         Resume::Serve => plan,
         Resume::SendOn(_) => Plan::SendOn,
-        Resume::Refuse => Plan::CutOff,
+        Resume::Wait(longest) => Plan::Wait(longest),
     };
     match found {
         Found::Window { head } if head >= from || facts.has_passed_barrier => {

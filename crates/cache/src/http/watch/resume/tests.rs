@@ -8,7 +8,7 @@ use tidemark_mirror::restores::Verdict;
 
 use super::super::follower::Start::{Resumable, Unverified};
 use super::plan::Cause::{Forgotten, Redefined, Unreached};
-use super::plan::Plan::{self, AwaitBarrier, CutOff, Distrust, Fetch, SendOn, Serve, TooOld};
+use super::plan::Plan::{self, AwaitBarrier, Distrust, Fetch, SendOn, Serve, TooOld};
 use super::plan::{Facts, Found, plan};
 use crate::handoff::Resume;
 
@@ -94,7 +94,10 @@ fn the_first_revision_has_no_events_to_count() {
 #[test]
 fn a_client_is_handed_off_before_a_fetch_and_rather_than_told_to_list_again() {
     let send_on = Resume::SendOn(Duration::from_secs(1));
-    for (hand_off, handed_off) in [(send_on, SendOn), (Resume::Refuse, CutOff)] {
+    for (hand_off, handed_off) in [
+        (send_on, SendOn),
+        (Resume::Wait(Duration::MAX), Plan::Wait(Duration::MAX)),
+    ] {
         let rows = [
             (Found::Nothing, handed_off),
             (store(10, false), handed_off),
@@ -125,8 +128,10 @@ fn nothing_is_served_or_first_fetched_while_a_restore_leaves_revisions_in_doubt(
 fn a_cache_hears_of_restores_before_it_fetches_but_not_before_it_hands_off() {
     let rows = [(Found::Nothing, Plan::HearOfRestores)];
     check(|it| it.has_heard_of_restores = false, &rows);
-    let change = |it: &mut Facts| (it.has_heard_of_restores, it.hand_off) = (false, Resume::Refuse);
-    check(change, &[(Found::Nothing, CutOff)]);
+    let change = |it: &mut Facts| {
+        (it.has_heard_of_restores, it.hand_off) = (false, Resume::Wait(Duration::MAX))
+    };
+    check(change, &[(Found::Nothing, Plan::Wait(Duration::MAX))]);
 }
 
 #[test]

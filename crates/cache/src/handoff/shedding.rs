@@ -1,0 +1,169 @@
+//! Runs the [`Shedder`]: gives it the cache's load and its peers', and carries out its advice.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tidemark_load::{Advice, Cause, Load, Pressure, Shedder};
+use tidemark_net::{Connection, Steering};
+use tokio::time::{Instant, sleep_until};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::utilization::Utilization;
+use crate::timing::{BALANCER_SILENCE, LONGEST_DEPARTURE, SHEDDER_STEP, UNREADY_STALENESS};
+use crate::{Cache, Settings};
+
+/// What the shedder last advised, for the balancer and the operator.
+pub struct Shedding {
+    id: u64,
+    pool: String,
+    latest: Mutex<Option<Step>>,
+    /// When a balancer last asked for the weight.
+    weighed: Mutex<Option<Instant>>,
+    pub(crate) moved: Counter,
+}
+
+#[derive(Clone, Copy)]
+pub struct Step {
+    pub advice: Advice,
+    pub peers: usize,
+}
+
+impl Shedding {
+    pub(crate) fn new(settings: &Settings, id: u64) -> Self {
+        let role = match (settings.mirror.edge, settings.is_gateway) {
+            (true, _) => "edge",
+            (_, true) => "gateway",
+            _ => "full",
+        };
+        let prefix = settings.mirror.root().trim_end_matches('/');
+        Self {
+            id,
+            pool: format!("{role}\0{prefix}\0{}", settings.pool),
+            latest: Mutex::default(),
+            weighed: Mutex::default(),
+            moved: Counter::default(),
+        }
+    }
+
+    pub(crate) fn latest(&self) -> Option<Step> {
+        *self.latest.lock()
+    }
+
+    /// Answers a balancer. It is never zero, so that one whose caches are all unready can still use them.
+    pub fn percent_for_balancer(&self) -> u8 {
+        *self.weighed.lock() = Some(Instant::now());
+        let weight = self
+            .latest()
+            .map_or(1.0, |it| it.advice.weight_for_balancer);
+        ((100.0 * weight).round() as u8).max(1)
+    }
+
+    /// A balancer that takes no weights is held to the cache's share by failing its checks.
+    pub fn check_ready(&self) -> Result<(), String> {
+        let is_weighed = self
+            .weighed
+            .lock()
+            .is_some_and(|at| at.elapsed() < BALANCER_SILENCE);
+        let is_full = |it: &Advice| !(it.wants_clients || is_weighed && it.report.weight > 0.0);
+        let advice = self.latest().map(|it| it.advice);
+        advice
+            .filter(is_full)
+            .and_then(describe)
+            .map_or(Ok(()), Err)
+    }
+
+    /// Why the cache is sick or recovering, if it is.
+    pub(crate) fn sickness(&self) -> Option<String> {
+        describe(self.latest()?.advice)
+    }
+
+    fn record(&self, step: Step) {
+        let (now, before) = (step.advice, self.latest.lock().replace(step));
+        let (was_sick, weight) = before.map_or((false, 1.0), |it| {
+            (it.advice.sickness.is_some(), it.advice.report.weight)
+        });
+        match describe(now) {
+            Some(text) if !was_sick || now.report.weight < weight => {
+                tracing::warn!(pressure = ?now.report.pressure, "{text}");
+            }
+            None if was_sick => tracing::info!("the cache is well again, and has its full weight"),
+            _ => {}
+        }
+    }
+}
+
+fn describe(advice: Advice) -> Option<String> {
+    let cause = match advice.sickness? {
+        Cause::Feed => "its feed from the store lags",
+        Cause::Queue => "it lacks processor time",
+        Cause::Link => "its network link is full or loses packets",
+    };
+    let remedy = match advice.report.weight {
+        1.0 => "keeps its clients for now".to_owned(),
+        weight => format!(
+            "takes {:.0}% of its share of clients, and slowly more once it keeps up",
+            (100.0 * weight).floor()
+        ),
+    };
+    Some(format!(
+        "the cache has fallen far behind its peers because {cause}. It {remedy}"
+    ))
+}
+
+impl Cache {
+    /// Keeps the clients of `steering` at this cache's share, for ever. Run it as a task among those that
+    /// serve them, since it measures how long it waits for its turn. `can_serve` adds what only the
+    /// caller knows to the cache's readiness.
+    pub async fn shed(
+        &self,
+        steering: &Steering,
+        link_delay: impl Fn() -> Duration,
+        can_serve: impl Fn() -> bool,
+    ) -> Infallible {
+        let (shedding, mirror) = (&self.shedding, &self.mirror);
+        let pool = xxh3_64(shedding.pool.as_bytes());
+        let mut shedder = Shedder::new(Instant::now().into_std(), shedding.id);
+        let mut utilization = Utilization::new();
+        let mut leaving: Vec<(Instant, Connection)> = Vec::new();
+        loop {
+            let due = Instant::now() + SHEDDER_STEP;
+            sleep_until(due).await;
+            let (peers, now) = (mirror.exchange.peers(), Instant::now());
+            let load = Load {
+                pressure: Pressure {
+                    feed_lag: mirror.feed_lag(),
+                    queue_delay: now - due,
+                    link_delay: link_delay(),
+                },
+                utilization: utilization.since_last_call(),
+                connections: steering.clients(),
+                is_ready: mirror.is_current_within(UNREADY_STALENESS)
+                    && !self.hand_off.is_evacuating()
+                    && can_serve(),
+            };
+            let advice = shedder.step(now.into_std(), &load, &peers);
+            tracing::trace!(utilization = load.utilization, ?advice);
+            mirror.exchange.post(pool, advice.report);
+            let peers = peers.reports.len();
+            shedding.record(Step { advice, peers });
+
+            shedding.moved.inc_by(advice.connections_to_move as u64);
+            for _ in 0..advice.connections_to_move {
+                match advice.is_urgent {
+                    true => leaving.extend(steering.dismiss_newest_client().map(|it| (now, it))),
+                    false => _ = steering.move_oldest_client(),
+                }
+            }
+            // A clean end would wait behind bytes that this link may need a minute for.
+            leaving.retain(|(since, connection)| {
+                let is_stuck = advice.sickness == Some(Cause::Link) && connection.has_backlog();
+                if is_stuck {
+                    connection.abort();
+                }
+                !is_stuck && now - *since < LONGEST_DEPARTURE
+            });
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Caches learn each other's load by way of any upstream, and give clients to one another.
+
+use std::ops::ControlFlow::Continue;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::sleep;
+use tonic::Status;
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+
+/// Two caches, and the position of the first.
+async fn pair(upstream: &str) -> (Cluster, usize) {
+    let (stores, first) = match upstream {
+        "members" => {
+            return (
+                Cluster::builder().stores(3).caches(2).tls().start().await,
+                0,
+            );
+        }
+        "caches" => (3, 2),
+        _ => (1, 0),
+    };
+    let mut cluster = Cluster::start(stores, first).await;
+    for nth in 0..2 {
+        let cache = match upstream {
+            "slices" => cluster.add_edge(0, &[]),
+            "caches" => cluster.add_cache(
+                &cluster.caches[nth].proxied_etcd_url.clone(),
+                &["--pool=last"],
+            ),
+            _ => {
+                let as_etcd = go_between(&cluster, |request| {
+                    match request.uri().path().starts_with("/tidemark.") {
+                        true => refuse(Status::unimplemented("")),
+                        false => Continue(request),
+                    }
+                });
+                cluster.add_cache(&as_etcd.await, &[])
+            }
+        };
+        cache.start();
+    }
+    cluster.ready().await;
+    (cluster, first)
+}
+
+/// Opens watches whose usual life is far beyond a test's patience. Each yields its last bookmark.
+async fn watchers(
+    cache: &Node,
+    count: usize,
+) -> FuturesUnordered<impl Future<Output = i64> + use<>> {
+    let http = cache.http();
+    let watches = join_all((0..count).map(|_| http.stream(PODS))).await;
+    let until_end = async |mut watch: Events| {
+        let (_, mut revision) = watch.initial_state().await;
+        while let Some(event) = watch.try_next().await.unwrap() {
+            assert_eq!(event["type"], "BOOKMARK");
+            revision = revision_of(&event["object"]);
+        }
+        revision
+    };
+    watches.into_iter().map(until_end).collect()
+}
+
+/// The first line of the answer, which is all that HAProxy reads.
+async fn weight(cache: &Node) -> String {
+    let address = cache.url.rsplit('/').next().unwrap();
+    let (mut socket, mut answer) = (
+        tokio::net::TcpStream::connect(address).await.unwrap(),
+        String::new(),
+    );
+    socket
+        .write_all(b"GET /weight HTTP/1.0\r\n\r\n")
+        .await
+        .unwrap();
+    socket.read_to_string(&mut answer).await.unwrap();
+    answer.lines().next().unwrap().to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_cache_is_sent_watchers_whatever_the_upstream_and_they_resume() {
+    let upstreams = ["members", "slices", "caches", "etcd"];
+    join_all(upstreams.map(async |upstream| {
+        let (cluster, first) = pair(upstream).await;
+        let (full, empty) = (&cluster.caches[first], &cluster.caches[first + 1]);
+        empty.kill();
+        let leaving = watchers(full, 120).await.take(10);
+        let is_settled = async || full.metric("tidemark_uptime_seconds").await > 4.0;
+        until("the other cache to be no newcomer", is_settled).await;
+        empty.start();
+        let resuming = leaving.then(async |revision| {
+            let path = format!("{PODS}?watch=true&resourceVersion={revision}");
+            empty.http().watch(&path).await
+        });
+        let moved: Vec<_> = patiently(upstream, resuming.collect()).await;
+        let revision = cluster.stores[0].etcd().put_pod("a", "n1").await;
+        for mut watch in moved {
+            assert_eq!(revision_of(&watch.next_change().await["object"]), revision);
+        }
+    }))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starved_cache_says_so_and_gives_its_watchers_away_until_it_is_the_last() {
+    let (cluster, _) = pair("members").await;
+    let (sick, well) = (&cluster.caches[0], &cluster.caches[1]);
+    let (leaving, _staying) = (watchers(sick, 16).await, watchers(well, 16).await);
+    assert_eq!(weight(sick).await, "HTTP/1.0 200 100%");
+    let starving = async {
+        loop {
+            sick.pause();
+            sleep(Duration::from_millis(700)).await;
+            sick.resume();
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let resuming = leaving.then(async |revision| {
+        let path = format!("{PODS}?watch=true&resourceVersion={revision}");
+        well.http().watch(&path).await
+    });
+    let _moved: Vec<_> = tokio::select! {
+        moved = patiently("all watchers to move", resuming.collect()) => moved,
+        never = starving => never,
+    };
+    sick.resume();
+    assert_eq!(weight(sick).await, "HTTP/1.0 200 1%");
+    assert!(!sick.is_ready().await);
+    assert_eq!(
+        sick.metric("tidemark_cache_sick{cause=\"processor\"}")
+            .await,
+        1.0
+    );
+    let status = cluster.cli(&["status", "--cache-urls", &sick.url]).await;
+    assert!(
+        status.stdout.contains("lacks processor time"),
+        "{}",
+        status.stdout
+    );
+
+    well.kill();
+    sick.ready().await;
+    assert_eq!(sick.metric("tidemark_cache_weight").await, 1.0);
+}
