@@ -101,8 +101,23 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Consistent reads on {{ $labels.instance }} wait over 250 ms"}
+      - alert: TidemarkClientFlood
+        expr: >-
+          rate(tidemark_cache_busiest_client_cpu_seconds_total[2m]) > 0.5
+          or rate(tidemark_cache_busiest_client_bytes_total[2m]) > 50e6
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "One user or program floods {{ $labels.instance }}; find it with `tidemark top`, and cap it with `tidemark limit`"}
+      - alert: TidemarkLimitsRefused
+        expr: tidemark_cache_limits_refused > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot read its limits on clients, and keeps the previous ones; `tidemark status` says why"}
       - alert: TidemarkShedding
-        expr: rate(tidemark_cache_refusals_total{reason="TooManyRequests"}[5m]) > 1
+        expr: >-
+          rate(tidemark_cache_refusals_total{reason="TooManyRequests"}[5m]) > 1
+          unless ignoring (reason) rate(tidemark_cache_refusals_total{reason="TooManyRequests"}[5m])
+          <= ignoring (reason) rate(tidemark_cache_limit_refusals_total[5m]) + 1
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} keeps asking clients to retry"}

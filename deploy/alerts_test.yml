@@ -199,6 +199,41 @@ tests:
           - exp_labels: {severity: page, instance: waiting}
             exp_annotations: {summary: "waiting refuses a server in its upstream; `tidemark status` says what to do"}
 
+  - name: ClientFlood lets a fleet's one relist pass
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_cache_busiest_client_bytes_total{instance="relisted"}', values: "0 0 0 0 0 0 90000000000x6"}
+      - {series: 'tidemark_cache_busiest_client_bytes_total{instance="listed"}', values: "0+6000000000x12"}
+      - {series: 'tidemark_cache_busiest_client_cpu_seconds_total{instance="scanned"}', values: "0+60x12"}
+      - {series: 'tidemark_cache_limits_refused{instance="scanned"}', values: "1x12"}
+    alert_rule_test:
+      - alertname: TidemarkClientFlood
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: listed}
+            exp_annotations: {summary: "One user or program floods listed; find it with `tidemark top`, and cap it with `tidemark limit`"}
+          - exp_labels: {severity: ticket, instance: scanned}
+            exp_annotations: {summary: "One user or program floods scanned; find it with `tidemark top`, and cap it with `tidemark limit`"}
+      - alertname: TidemarkLimitsRefused
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: scanned}
+            exp_annotations: {summary: "scanned cannot read its limits on clients, and keeps the previous ones; `tidemark status` says why"}
+
+  - name: Shedding leaves out what the operator's limits refuse
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_cache_refusals_total{instance="capped", reason="TooManyRequests"}', values: "0+6000x20"}
+      - {series: 'tidemark_cache_limit_refusals_total{instance="capped"}', values: "0+6000x20"}
+      - {series: 'tidemark_cache_refusals_total{instance="full", reason="TooManyRequests"}', values: "0+6000x20"}
+      - {series: 'tidemark_cache_limit_refusals_total{instance="full"}', values: "0+3000x20"}
+    alert_rule_test:
+      - alertname: TidemarkShedding
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: full, reason: TooManyRequests}
+            exp_annotations: {summary: full keeps asking clients to retry}
+
   - name: NoKubeAPIServer waits for the last one
     interval: 1m
     input_series:

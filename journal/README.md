@@ -70,6 +70,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [fair-queue](fair-queue.md) | Sharing a resource among priorities, kinds of caller and principals, by real cost |
+| [operators-limits](operators-limits.md) | What FlowSchemas and the file of limits mean to a cache |
+| [who-uses-the-cache](who-uses-the-cache.md) | Counting every request for `tidemark top`, in bounded memory |
 | [shedder](shedder.md) | How many clients a sick cache should give away, and when it gets them back |
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time (partly superseded by scheduler and own-http2) |
 | [own-http2](own-http2.md) | A watch as a row of its connection, in an HTTP/2 server of our own |

@@ -231,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [A cache undid the limit that a FlowSchema had set](flow_schema_is_ignored.md)
 - [A cache stayed slow after its link had recovered](pace_never_recovers.md)
 - [A leader with a thin link went on leading](thin_leader_keeps_leading.md)
 - [A distant edge could not serve a controller](remote_edge_starves_controller.md)

@@ -13,6 +13,7 @@ use tidemark_kv::{StoreKind, Timelines};
 use tidemark_load::Board;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Index, Need};
+use tidemark_net::Policy;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -198,6 +199,10 @@ impl Backend for EtcdSide {
 
     fn board(&self) -> Arc<Mutex<Board>> {
         self.cache.mirror.exchange.board.clone()
+    }
+
+    fn policy(&self) -> Option<&dyn Policy> {
+        self.cache.http().policy.get().map(AsRef::as_ref)
     }
 
     fn authority(&self) -> Authority {

@@ -14,6 +14,7 @@ mod handoff;
 mod http;
 mod metrics;
 mod options;
+mod oversight;
 mod refused_write;
 mod server;
 mod tallies;

@@ -35,6 +35,10 @@ pub struct Options {
     /// A TOML file that declares further collections and indexes, if the store has no record of them yet
     #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
     pub collections: Option<PathBuf>,
+    /// A TOML file of priorities and limits for clients, which is read again each second. Not with
+    /// --kubeconfig, where kube-apiserver's FlowSchemas apply
+    #[arg(long, value_name = "FILE")]
+    pub limits: Option<PathBuf>,
     /// How the cache behaves.
     #[command(flatten)]
     pub settings: Settings,

@@ -12,6 +12,7 @@ use http::request::Parts;
 use hyper::ext::ReasonPhrase;
 use prometheus_client::registry::Registry;
 use serde_json::json;
+use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
 use tidemark_mirror::Need;
@@ -21,12 +22,20 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::metrics::Exporter;
+use crate::oversight::Oversight;
 use crate::timing::READINESS_TIMEOUT;
-use crate::{Cache, Dialers, HttpApi, Options, Unproven, gateway};
+use crate::{Cache, Dialers, HttpApi, Options, Report, Unproven, gateway};
 
 const STATUS_PATH: &str = "/tidemark/status";
 const WEIGHT_PATH: &str = "/weight";
-const OWN_PATHS: [&str; 5] = ["/metrics", "/livez", "/readyz", "/healthz", STATUS_PATH];
+const OWN_PATHS: [&str; 6] = [
+    "/metrics",
+    "/livez",
+    "/readyz",
+    "/healthz",
+    STATUS_PATH,
+    TOP_PATH,
+];
 
 /// Runs one cache until `told_to_stop`.
 pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
@@ -42,6 +51,11 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     );
     let security = options.security.load()?;
     let catalog = read_catalog(&options)?;
+    anyhow::ensure!(
+        options.limits.is_none() || options.gateway.kubeconfig.is_none(),
+        "--limits cannot be used with --kubeconfig, because kube-apiserver's FlowSchemas apply there: `tidemark limit --flow-schema` prints one"
+    );
+    let clients = Clients::new(options.limits.clone())?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let mut listener = security.bind(options.listen.as_str())?;
     listener.balancers = options.proxy_protocol_from.clone();
@@ -69,10 +83,14 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
     settings.is_gateway = options.gateway.kubeconfig.is_some();
     let (cache, upkeep) = Cache::new(settings, catalog, dialers, rand::random())?;
-    let gateway = gateway::start(&options, &security, &cache)?;
+    let gateway = gateway::start(&options, &security, &cache, clients.clone())?;
+    let oversight = Oversight::new(&options, clients.clone(), gateway.clone())?;
+    _ = cache.http().policy.set(oversight.clone());
+    let _counting = AbortOnDropHandle::new(tokio::spawn(clients.keep_up()));
 
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Exporter(cache.clone())));
+    oversight.register(&mut registry);
     let etcd_routes = cache.etcd_routes(
         options.etcd_advertise_urls.clone(),
         &mut registry,
@@ -89,6 +107,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     let routes = http_routes(
         cache.clone(),
         gateway.clone(),
+        oversight.clone(),
         registry,
         steering.clone(),
         told_to_stop.clone(),
@@ -129,15 +148,14 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         ((), never) = join(stopping, following) => match never {},
         served = try_join(serve(listener, routes, shutdown.clone()), serve_etcd) => served.map(drop),
     };
-    if let Some(gateway) = gateway {
-        gateway.finish().await;
-    }
+    oversight.finish().await;
     outcome
 }
 
 fn http_routes(
     cache: Arc<Cache>,
     gateway: Option<Arc<Gateway>>,
+    oversight: Arc<Oversight>,
     mut registry: Registry,
     steering: Steering,
     told_to_stop: CancellationToken,
@@ -150,16 +168,24 @@ fn http_routes(
         move || check_ready(cache.clone(), gateway.clone(), told_to_stop.is_cancelled())
     };
     let status = {
+        let oversight = oversight.clone();
         let (cache, gateway) = (cache.clone(), gateway.clone());
         async move |Extension(peer): Extension<Peer>, request: Parts| {
-            let mut report = json!(cache.report());
+            let mut report = json!(Report {
+                limits_refused: oversight.limits_refused(),
+                ..cache.report()
+            });
             if let Some(gateway) = &gateway {
                 report["gateway"] = json!(gateway.report_for(&peer, &request).await);
             }
             report.to_string()
         }
     };
+    let top = async move |Extension(peer): Extension<Peer>, uri: http::Uri| {
+        oversight.respond_to_top(&peer, &uri).await
+    };
     let own = monitoring::routes(registry, readiness).route(STATUS_PATH, get(status));
+    let own = own.route(TOP_PATH, get(top));
     let reads = gateway.is_none().then(|| cache.http().clone());
     let router = match gateway {
         Some(gateway) => gateway::routes(gateway, own, steering.clone()),

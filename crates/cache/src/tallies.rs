@@ -4,7 +4,6 @@
 //! rest of a resumed watch. So each thread adds to a shard of its own, and a scrape sums them.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, MutexGuard};
@@ -12,8 +11,7 @@ use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tidemark_kube::{Collection, CollectionId};
-
-const SHARDS: usize = 32;
+use tidemark_net::threads::{SHARDS, own_shard};
 
 #[derive(Default)]
 pub struct Tallies([Shard; SHARDS]);
@@ -49,11 +47,7 @@ pub struct ResponseLabels {
 
 impl Tallies {
     fn own(&self) -> MutexGuard<'_, Counts> {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local! {
-            static SHARD: usize = THREADS.fetch_add(1, Relaxed) % SHARDS;
-        }
-        self.0[SHARD.with(|shard| *shard)].0.lock()
+        self.0[own_shard()].0.lock()
     }
 
     pub fn count_sent(&self, bytes: usize) {

@@ -11,8 +11,8 @@ use tidemark_history::KeyRange;
 use tidemark_kv::Error;
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
 use tidemark_net::{
-    FlowId, Meter, Peer, Permit, Policy, Priority, Queue, RequestInfo, not_serving, not_taken,
-    threads,
+    FlowId, Meter, Peer, Permit, Policy, Priority, Queue, RequestInfo, Usage, not_serving,
+    not_taken, threads,
 };
 use tidemark_proto::{etcdserverpb as pb, v3electionpb, v3lockpb};
 use tokio::runtime::Handle;
@@ -160,7 +160,17 @@ impl<B: Backend> Call<B> {
 
     /// The call's one request.
     pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
-        grpc::decode(self.requests().only(MAX_REQUEST_BYTES).await?)
+        grpc::decode(self.encoded_request().await?)
+    }
+
+    /// The same, as it came.
+    pub async fn encoded_request(&mut self) -> Result<bytes::Bytes, Status> {
+        let encoded = self.requests().only(MAX_REQUEST_BYTES).await?;
+        self.tally.meter().charge(Usage {
+            received: encoded.len(),
+            ..Usage::default()
+        });
+        Ok(encoded)
     }
 
     /// Refuses unless the caller may touch `keys`, and counts the call under their resource.

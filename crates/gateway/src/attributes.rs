@@ -6,6 +6,7 @@
 use http::header::{ACCEPT, UPGRADE};
 use http::request::Parts;
 use http::{HeaderName, Method};
+use tidemark_clients::verb_and_resource;
 
 use crate::memory::{KindName, resource_name};
 use crate::passed_watch::PassedWatch;
@@ -67,7 +68,8 @@ impl Attributes {
         Some(attributes)
     }
 
-    fn from_path(path: &str) -> Option<Self> {
+    /// What the path alone says.
+    pub fn from_path(path: &str) -> Option<Self> {
         let segments: Vec<&str> = path.split('/').skip(1).collect();
         let is_odd = |segment: &&str| matches!(*segment, "" | "." | "..") || segment.contains('%');
         if segments.iter().any(is_odd) {
@@ -239,19 +241,7 @@ pub fn is_watch(request: &Parts) -> bool {
 
 /// The resource that any request is about, such as `leases.coordination.k8s.io`. Empty if none.
 pub fn resource_of(request: &Parts) -> String {
-    let path = resource_path(request);
-    let plural = match *path.strip_prefix(&["watch"]).unwrap_or(&path) {
-        ["namespaces", _, "status" | "finalize"] => "namespaces",
-        ["namespaces", _, plural, ..] | [plural, ..] => plural,
-        [] => return String::new(),
-    };
-    let group = request.uri.path().strip_prefix("/apis/");
-    let name = resource_name(
-        group
-            .and_then(|rest| rest.split('/').next())
-            .unwrap_or_default(),
-        plural,
-    );
+    let name = verb_and_resource(request).1.to_string();
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-".contains(&byte);
     match name.bytes().all(is_plain) {
         true => name,

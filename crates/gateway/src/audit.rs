@@ -5,29 +5,38 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::SystemTime;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use http::header::USER_AGENT;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response};
 use prometheus_client::metrics::counter::Counter;
 use serde_json::{Value, json};
+use tidemark_net::{Account, Peer, RequestInfo, Usage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::attributes::{Attributes, Verb};
+use crate::attributes::Attributes;
+use crate::body::observed;
 use crate::visit::Visit;
 
 pub const AUDIT_ID: HeaderName = HeaderName::from_static("audit-id");
+/// The annotation with the bytes of the answer's body, as they were sent.
+const SIZE: &str = "tidemark/response-bytes";
+/// The status of a request whose client did not wait for the answer.
+const CLIENT_LEFT: u16 = 499;
 /// About 100,000 events: twice the watches of a large fleet that comes back at once.
 const MAX_QUEUED_BYTES: usize = 100 << 20;
 /// As in kube-apiserver's log.
 const MAX_USER_AGENT_BYTES: usize = 1024;
 const MAX_EVENTS_PER_WRITE: usize = 1024;
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
+/// Writes audit events on a thread of its own.
 #[derive(Clone)]
 pub struct AuditLog {
     queue: Sender<Entry>,
@@ -43,11 +52,19 @@ enum Entry {
     Flush(oneshot::Sender<()>),
 }
 
-/// A request whose response has begun. Dropping it logs that the response is complete.
-pub struct Audited {
+/// One request. Dropping it logs that the response is complete.
+struct Audited {
     log: AuditLog,
-    /// The event as a JSON object, without its stage.
+    /// The event as a JSON object, without its stage and its outcome.
     event: String,
+    is_allowed: bool,
+    /// Whether it is a watch whose start has not been logged.
+    owes_start: AtomicBool,
+    /// Of a call on the etcd port.
+    resource: OnceLock<Box<str>>,
+    /// The HTTP status, or zero until there is one.
+    code: AtomicU16,
+    sent_bytes: AtomicUsize,
 }
 
 impl AuditLog {
@@ -73,68 +90,95 @@ impl AuditLog {
         })
     }
 
-    /// Waits until everything that was logged so far has been written.
+    /// Waits until everything that was logged so far has been written, or for two seconds.
     pub async fn flush(&self) {
         let (flushed, is_flushed) = oneshot::channel();
         _ = self.queue.send(Entry::Flush(flushed));
-        _ = is_flushed.await;
+        _ = tokio::time::timeout(FLUSH_PATIENCE, is_flushed).await;
     }
 
-    /// Notes an answer or a refusal, and gives the response the event's ID. `None` if this log
-    /// leaves such requests out.
-    pub fn begin(&self, visit: &Visit, response: &mut Response<Body>) -> Option<Audited> {
-        let Visit {
-            peer,
-            request,
-            read,
-            ..
-        } = visit;
+    /// Notes an answer or a refusal of a gateway, and gives the response the event's ID.
+    pub(crate) fn follow(&self, visit: &Visit, mut response: Response<Body>) -> Response<Body> {
+        let (request, read) = (visit.request, visit.read);
         let is_secret = read.is_some_and(|read| read.group.is_empty() && read.plural == "secrets");
         if self.is_for_secrets_only && !is_secret {
-            return None;
+            return response;
         }
-        let header = |name| {
-            request
-                .headers
-                .get(name)
-                .and_then(|value| value.to_str().ok())
-        };
-        let id_header = audit_id(request);
-        let id = String::from_utf8_lossy(id_header.as_bytes()).into_owned();
-        response.headers_mut().insert(AUDIT_ID, id_header);
+        let (id, method) = (audit_id(request), request.method.as_str().to_lowercase());
+        let mut event = describe(visit.peer, request, &id, visit.arrived, read);
+        event["verb"] = read.map_or(&*method, |read| read.verb.as_str()).into();
+        event["user"] = visit.user.as_deref().map_or(json!({}), |user| json!(user));
+        response.headers_mut().insert(AUDIT_ID, id);
+        let audited = self.audited(&event, visit.is_allowed);
+        audited.answered(response.status().as_u16(), None);
+        match response.body().size_hint().exact() {
+            Some(length) => audited.sent(length as usize),
+            None => return response.map(|body| observed(body, move |bytes| audited.sent(bytes))),
+        }
+        response
+    }
 
-        let agent = header(USER_AGENT.as_str()).unwrap_or_default();
-        let agent = match agent.len() > MAX_USER_AGENT_BYTES {
-            true => format!("{}...TRUNCATED", &agent[..MAX_USER_AGENT_BYTES]),
-            false => agent.to_owned(),
-        };
-        let (forwarded_for, real_ip) = (header("x-forwarded-for"), header("x-real-ip"));
-        let method = request.method.as_str().to_lowercase();
-        let mut event = json!({
-            "kind": "Event", "apiVersion": "audit.k8s.io/v1", "level": "Metadata", "auditID": id,
-            "requestURI": request.uri.path_and_query().map(|uri| uri.as_str()),
-            "verb": read.as_ref().map_or(&*method, |read| read.verb.as_str()),
-            "user": visit.user.as_deref().map_or(json!({}), |user| json!(user)),
-            "sourceIPs": source_addresses(forwarded_for, real_ip, peer.address.ip()),
-            "userAgent": agent,
-            "responseStatus": {"metadata": {}, "code": response.status().as_u16()},
-            "requestReceivedTimestamp": humantime::format_rfc3339_micros(visit.arrived).to_string(),
-        });
-        if let Some(read) = read {
-            event["objectRef"] = object_reference(read);
+    /// For a cache on its own, on either port. `is_allowed` says whether the caller has passed
+    /// authorization.
+    pub fn account(&self, request: &RequestInfo, is_allowed: bool) -> Box<dyn Account> {
+        let (peer, head) = (request.peer, request.head);
+        let read = Attributes::of(head).or_else(|| Attributes::from_path(head.uri.path()));
+        let mut event = describe(
+            peer,
+            head,
+            &audit_id(head),
+            SystemTime::now(),
+            read.as_ref(),
+        );
+        let (verb, user) = (request.verb.rsplit('/').next(), peer.caller.identity());
+        event["verb"] = verb.into();
+        event["user"] = json!({"username": user.name, "groups": user.groups});
+        if request.user != user.name {
+            event["impersonatedUser"] = json!({"username": request.user});
         }
-        if visit.is_allowed {
-            event["annotations"] = json!({"authorization.k8s.io/decision": "allow"});
-        }
-        let audited = Audited {
+        Box::new(self.audited(&event, is_allowed))
+    }
+
+    fn audited(&self, event: &Value, is_allowed: bool) -> Audited {
+        Audited {
             log: self.clone(),
             event: event.to_string(),
-        };
-        if visit.verb() == Verb::Watch && response.status().is_success() {
-            audited.log_stage("ResponseStarted");
+            is_allowed,
+            owes_start: matches!(event["verb"].as_str(), Some("watch" | "Watch")).into(),
+            resource: OnceLock::new(),
+            code: 0.into(),
+            sent_bytes: 0.into(),
         }
-        Some(audited)
     }
+}
+
+/// An event, without its verb, its user and all that its answer decides.
+fn describe(
+    peer: &Peer,
+    request: &Parts,
+    id: &HeaderValue,
+    arrived: SystemTime,
+    read: Option<&Attributes>,
+) -> Value {
+    let header = |name| request.headers.get(name)?.to_str().ok();
+    let agent = header(USER_AGENT.as_str()).unwrap_or_default();
+    let agent = match agent.len() > MAX_USER_AGENT_BYTES {
+        true => format!("{}...TRUNCATED", &agent[..MAX_USER_AGENT_BYTES]),
+        false => agent.to_owned(),
+    };
+    let (forwarded_for, real_ip) = (header("x-forwarded-for"), header("x-real-ip"));
+    let mut event = json!({
+        "kind": "Event", "apiVersion": "audit.k8s.io/v1", "level": "Metadata",
+        "auditID": String::from_utf8_lossy(id.as_bytes()),
+        "requestURI": request.uri.path_and_query().map(|uri| uri.as_str()),
+        "sourceIPs": source_addresses(forwarded_for, real_ip, peer.address.ip()),
+        "userAgent": agent,
+        "requestReceivedTimestamp": humantime::format_rfc3339_micros(arrived).to_string(),
+    });
+    if let Some(read) = read {
+        event["objectRef"] = object_reference(read);
+    }
+    event
 }
 
 /// The one that the client chose, or a new one.
@@ -175,11 +219,58 @@ fn object_reference(read: &Attributes) -> Value {
     named.map(|(key, value)| (key, value.as_str())).collect()
 }
 
+impl Account for Audited {
+    fn charge(&self, usage: Usage) {
+        self.sent(usage.bytes);
+    }
+
+    fn concerns(&self, resource: &str) {
+        self.resource.get_or_init(|| resource.into());
+    }
+
+    fn answered(&self, code: u16, _: Option<&str>) {
+        // gRPC's own table of the HTTP status for each of its codes.
+        const OF_GRPC: [u16; 17] = [
+            200, 499, 500, 400, 504, 404, 409, 403, 429, 400, 409, 400, 501, 500, 503, 500, 401,
+        ];
+        let code = OF_GRPC.get(usize::from(code)).map_or(code, |it| *it);
+        self.code.store(code, Relaxed);
+        if self.owes_start.swap(false, Relaxed) && code < 300 {
+            self.log_stage("ResponseStarted");
+        }
+    }
+}
+
 impl Audited {
+    fn sent(&self, bytes: usize) {
+        // A gRPC stream has its code only at its end.
+        if bytes > 0 && self.code.load(Relaxed) == 0 {
+            self.answered(200, None);
+        }
+        self.sent_bytes.fetch_add(bytes, Relaxed);
+    }
+
     fn log_stage(&self, stage: &str) {
-        let now = humantime::format_rfc3339_micros(SystemTime::now());
+        let code = match self.code.load(Relaxed) {
+            0 => CLIENT_LEFT,
+            code => code,
+        };
+        let mut outcome = json!({
+            "stage": stage,
+            "stageTimestamp": humantime::format_rfc3339_micros(SystemTime::now()).to_string(),
+            "responseStatus": {"metadata": {}, "code": code},
+        });
+        if self.is_allowed && code != 403 {
+            outcome["annotations"]["authorization.k8s.io/decision"] = "allow".into();
+        }
+        if stage == "ResponseComplete" {
+            outcome["annotations"][SIZE] = self.sent_bytes.load(Relaxed).to_string().into();
+        }
+        if let Some(resource) = self.resource.get() {
+            outcome["objectRef"] = json!({"resource": resource});
+        }
         let members = self.event.strip_suffix('}').expect("it is an object");
-        let line = format!("{members},\"stage\":\"{stage}\",\"stageTimestamp\":\"{now}\"}}\n");
+        let line = format!("{members},{}\n", &outcome.to_string()[1..]);
         let bytes = u32::try_from(line.len()).unwrap_or(u32::MAX);
         let room = self.log.room.clone().try_acquire_many_owned(bytes);
         if !room.is_ok_and(|room| self.log.queue.send(Entry::Line(line.into(), room)).is_ok()) {

@@ -6,26 +6,24 @@ use std::task::{Context, Poll, ready};
 use axum::body::Body;
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
-use prometheus_client::metrics::counter::Counter;
 
 /// A body that is passed through frame by frame.
-pub struct Followed<T> {
-    pub body: Body,
-    pub bytes: Option<Counter>,
-    /// Whatever has to last exactly as long as the body.
-    pub _held: T,
+struct Observed<F> {
+    body: Body,
+    count: F,
+}
+
+/// Tells `count` the length of each frame, and keeps it for as long as the body lasts.
+pub fn observed(body: Body, count: impl Fn(usize) + Send + Unpin + 'static) -> Body {
+    Body::new(Observed { body, count })
 }
 
 /// Keeps `held` until `body` has been sent.
 pub fn holding(body: Body, held: impl Send + Unpin + 'static) -> Body {
-    Body::new(Followed {
-        body,
-        bytes: None,
-        _held: held,
-    })
+    observed(body, move |_| _ = &held)
 }
 
-impl<T: Unpin> http_body::Body for Followed<T> {
+impl<F: Fn(usize) + Unpin> http_body::Body for Observed<F> {
     type Data = Bytes;
     type Error = axum::Error;
 
@@ -34,8 +32,8 @@ impl<T: Unpin> http_body::Body for Followed<T> {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        if let (Some(Ok(frame)), Some(bytes)) = (&frame, &self.bytes) {
-            bytes.inc_by(frame.data_ref().map_or(0, Bytes::len) as u64);
+        if let Some(Ok(frame)) = &frame {
+            (self.count)(frame.data_ref().map_or(0, Bytes::len));
         }
         Poll::Ready(frame)
     }

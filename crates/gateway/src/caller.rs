@@ -11,7 +11,7 @@ use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidemark_net::{Chain, FlowId, Identity, Priority, Subject};
+use tidemark_net::{Chain, FlowId, Identity, Priority, Role, Subject};
 
 use crate::refusal::Refusal;
 use crate::rights::BoundObject;
@@ -93,13 +93,19 @@ impl Credential {
         let Self::Bearer(token) = self else {
             return None;
         };
-        let claims = URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
-        let claims: Value = serde_json::from_slice(&claims).ok()?;
-        let account = claims["sub"]
-            .as_str()?
-            .strip_prefix("system:serviceaccount:")?;
-        Some(account.split_once(':')?.0.to_owned())
+        Some(claimed_account(token)?.1)
     }
+}
+
+/// The user name and the namespace of the service account that a token says it is for.
+fn claimed_account(token: &str) -> Option<(String, String)> {
+    let claims = URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
+    let claims: Value = serde_json::from_slice(&claims).ok()?;
+    let name = claims["sub"].as_str()?;
+    let (namespace, _) = name
+        .strip_prefix("system:serviceaccount:")?
+        .split_once(':')?;
+    Some((name.into(), namespace.into()))
 }
 
 fn bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -114,6 +120,26 @@ impl User {
             name: &self.name,
             groups: &self.groups,
         }
+    }
+
+    /// The service account that a request's token says it is for. Nothing is verified.
+    pub fn claimed_in(headers: &HeaderMap) -> Option<Self> {
+        let (name, namespace) = claimed_account(bearer_token(headers)?)?;
+        let all = "system:serviceaccounts";
+        let groups = vec![all.into(), format!("{all}:{namespace}")];
+        Some(
+            Self {
+                name,
+                groups,
+                ..Self::default()
+            }
+            .authenticated(),
+        )
+    }
+
+    /// kube-apiserver allows this group everything, without asking any authorizer.
+    pub fn is_administrator(&self) -> bool {
+        self.groups.iter().any(|it| it == Role::Admin.group())
     }
 
     pub fn is_anonymous(&self) -> bool {

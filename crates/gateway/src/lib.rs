@@ -10,6 +10,7 @@ mod audit;
 mod body;
 mod caller;
 mod fallback;
+mod flow_control;
 mod form;
 mod forward;
 mod gateway;
@@ -35,6 +36,7 @@ mod watch_timeout;
 
 pub use apiservers::{Reach, ServerReport};
 pub use attributes::is_long_running;
+pub use audit::AuditLog;
 pub use body::holding;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};

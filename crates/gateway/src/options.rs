@@ -53,8 +53,8 @@ pub struct Options {
     )]
     pub requestheader_allowed_names: Vec<String>,
     /// Where to append an audit event for each request that the cache answers itself; - is
-    /// standard output [default: only reads of secrets, to standard output]
-    #[arg(long, value_name = "FILE", requires = "kubeconfig")]
+    /// standard output [default: none; with --kubeconfig, reads of secrets go to standard output]
+    #[arg(long, value_name = "FILE", help_heading = None::<&str>)]
     pub audit_log_path: Option<PathBuf>,
     /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration, requires = "kubeconfig")]

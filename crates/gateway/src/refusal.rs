@@ -21,6 +21,8 @@ pub enum Refusal {
     Expired(&'static str),
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),
+    /// The operator's priority level of this name has no seat for the read.
+    LevelIsFull(String),
     /// kube-apiserver gave no review in time. A read is then left to it, as the caller.
     NoReview(String),
     /// The kind was withdrawn from memory or redefined while the read waited.
@@ -58,13 +60,14 @@ impl fmt::Display for Refusal {
                 write!(formatter, "kube-apiserver cannot review the request: {why}")
             }
             Self::RetryLater(why) | Self::OutcomeUnknown(why) => formatter.write_str(why),
+            Self::LevelIsFull(name) => write!(formatter, "the priority level {name} is full"),
             Self::KindChanged => formatter.write_str("the kind has just changed"),
             Self::AuthoritiesChanged => {
                 formatter.write_str("kube-apiserver's client authorities have just changed")
             }
             Self::Unauthorized => formatter.write_str("Unauthorized"),
             Self::Forbidden => formatter.write_str(
-                "this path needs a client certificate, or a token that may get /metrics",
+                "this path needs a client certificate, or a token that may get /metrics; for `tidemark top`, a certificate needs that right too",
             ),
             Self::ContinueExpired => formatter
                 .write_str("the continue token can no longer be used; start a new list without it"),
@@ -81,9 +84,10 @@ impl From<Refusal> for Response<Body> {
     fn from(refusal: Refusal) -> Self {
         let retry_seconds: Option<u16> = match &refusal {
             // At random, so that a fleet does not come back in step.
-            Refusal::RetryLater(_) | Refusal::NoReview(_) | Refusal::KindChanged => {
-                Some(rand::random_range(1..=3))
-            }
+            Refusal::RetryLater(_)
+            | Refusal::LevelIsFull(_)
+            | Refusal::NoReview(_)
+            | Refusal::KindChanged => Some(rand::random_range(1..=3)),
             // A leader has only ten seconds in which to find a cache that can renew its lease.
             Refusal::Unreachable(_) | Refusal::AuthoritiesChanged => Some(1),
             _ => None,
@@ -91,6 +95,7 @@ impl From<Refusal> for Response<Body> {
         let (code, reason) = match &refusal {
             Refusal::Unreachable(_)
             | Refusal::RetryLater(_)
+            | Refusal::LevelIsFull(_)
             | Refusal::NoReview(_)
             | Refusal::AuthoritiesChanged
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),

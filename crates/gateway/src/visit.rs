@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use http::request::Parts;
+use tidemark_clients::Meter;
 use tidemark_net::Peer;
 
 use crate::apiservers::Subjects;
@@ -25,6 +26,8 @@ pub struct Visit<'a> {
     pub user: Option<Arc<User>>,
     /// Whether the user is known to be allowed the read.
     pub is_allowed: bool,
+    /// Counts it, from when memory is first tried.
+    pub meter: Option<Arc<Meter>>,
 }
 
 impl Visit<'_> {

@@ -26,15 +26,18 @@ pub enum Role {
     Admin,
     /// A store: joins Raft, and so holds all the data
     Member,
+    /// Sees who uses the caches, and reads no object
+    Monitor,
 }
 
 impl Role {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
         Self::Reader,
         Self::Writer,
         Self::Secrets,
         Self::Admin,
         Self::Member,
+        Self::Monitor,
     ];
 
     /// The organization that grants this role.
@@ -45,6 +48,7 @@ impl Role {
             Self::Secrets => "tidemark:secrets",
             Self::Admin => "system:masters",
             Self::Member => "tidemark:members",
+            Self::Monitor => "tidemark:monitors",
         }
     }
 
@@ -170,6 +174,11 @@ impl Caller {
     /// May read secrets too.
     pub fn may_read_secrets(&self) -> bool {
         (self.has(Role::Secrets) && self.may_read()) || self.is_admin() || self.is_member()
+    }
+
+    /// May see who uses a cache.
+    pub fn may_monitor(&self) -> bool {
+        self.has(Role::Monitor) || self.is_admin()
     }
 
     /// May change membership and take backups.

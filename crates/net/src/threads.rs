@@ -5,7 +5,7 @@
 pub mod overflow;
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
@@ -82,6 +82,18 @@ pub async fn run_apart<T: Send + 'static>(work: impl Future<Output = T> + Send +
     }
     let task = AbortOnDropHandle::new(APART.spawn(work));
     task.await.expect("the work does not panic")
+}
+
+/// How many copies to keep of a count that every thread adds to.
+pub const SHARDS: usize = 32;
+
+/// This thread's among the [`SHARDS`].
+pub fn own_shard() -> usize {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    thread_local! {
+        static SHARD: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SHARDS;
+    }
+    SHARD.with(|shard| *shard)
 }
 
 /// How many cores there are to spread work over.

@@ -43,7 +43,7 @@ pub struct Options {
     /// A node's agent, which may read its own objects and the shared collections
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     node: Vec<String>,
-    /// A client that may read /metrics and no object, such as Prometheus
+    /// A client that may read /metrics and run `tidemark top`, but reads no object, such as Prometheus
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     monitor: Vec<String>,
     /// Grant secrets to this command's readers and writers
@@ -128,12 +128,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .chain(options.admin.iter().map(client(Role::Admin)))
         .chain(options.writer.iter().map(client(Role::Writer)))
         .chain(options.reader.iter().map(client(Role::Reader)))
-        .chain(
-            options
-                .monitor
-                .iter()
-                .map(|name| Subject::client(name, &[])),
-        )
+        .chain((options.monitor.iter()).map(|name| Subject::client(name, &[Role::Monitor])))
         .chain(options.node.iter().map(|name| Subject::node(name)));
     let subjects: Vec<_> = subjects
         .map(|subject| Subject {

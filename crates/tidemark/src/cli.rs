@@ -6,7 +6,9 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
-use crate::{certs, client, collections, config, migrate, operate, resolve, status, up};
+use crate::{
+    certs, client, collections, config, limit, migrate, operate, resolve, status, top, up,
+};
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
 #[derive(Parser)]
@@ -57,6 +59,16 @@ pub enum Command {
         after_help = "Examples:\n  tidemark status\n  tidemark status --endpoints http://127.0.0.1:7400 --cache-urls http://127.0.0.1:7420"
     )]
     Status(status::Options),
+    /// Show who reads and writes what, across all caches
+    #[command(
+        after_help = "Examples:\n  tidemark top\n  tidemark top --by group,resource --last 5m --once --cache-urls http://127.0.0.1:7420"
+    )]
+    Top(top::Options),
+    /// Cap a client that `tidemark top` has shown
+    #[command(
+        after_help = "Examples:\n  tidemark limit --user telemetry --requests-per-second 1\n  tidemark limit --user system:serviceaccount:logs:shipper --flow-schema | kubectl apply -f -"
+    )]
+    Limit(limit::Options),
     /// Write a value
     #[command(
         after_help = "Examples:\n  tidemark put /registry/configmaps/default/hello '{\"metadata\":{\"name\":\"hello\",\"namespace\":\"default\"}}'\n  tidemark put /registry/pods/default/web < pod.json"

@@ -7,12 +7,14 @@ mod collections;
 mod config;
 mod endpoints;
 mod gateway_status;
+mod limit;
 mod logging;
 mod manifest;
 mod migrate;
 mod operate;
 mod resolve;
 mod status;
+mod top;
 mod up;
 
 use std::io::ErrorKind;
@@ -101,6 +103,8 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Resolve(options) => resolve::run(options).await,
         Command::Member(command) => operate::member(command).await,
         Command::Status(options) => status::run(options).await,
+        Command::Top(options) => top::run(options).await,
+        Command::Limit(options) => limit::run(options),
         Command::Put(options) => client::put(options).await,
         Command::Get(options) => client::get(options).await,
         Command::Delete(options) => client::delete(options).await,

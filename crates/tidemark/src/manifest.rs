@@ -8,6 +8,8 @@ use tidemark_net::SecurityArgs;
 
 pub const DEFAULT_DATA_DIR: &str = "tidemark-data";
 pub const FILE_NAME: &str = "cluster.json";
+/// Beside it lies the `--limits` of every cache.
+pub const LIMITS_FILE_NAME: &str = "limits.toml";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {

@@ -397,6 +397,7 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
         report.collections_refused.clone(),
         report.collections_differ.clone(),
         report.sickness.clone(),
+        report.limits_refused.clone(),
     ];
     let strays = report
         .strays

@@ -13,6 +13,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use http::{Extensions, StatusCode};
+use tidemark_clients::Clients;
 use tidemark_gateway::{Gateway, holding, is_long_running};
 use tidemark_net::{Peer, Security, Steering};
 
@@ -27,6 +28,7 @@ pub fn start(
     options: &Options,
     security: &Security,
     cache: &Arc<Cache>,
+    clients: Arc<Clients>,
 ) -> anyhow::Result<Option<Arc<Gateway>>> {
     if options.gateway.kubeconfig.is_none() {
         return Ok(None);
@@ -41,7 +43,7 @@ pub fn start(
         options.root(),
         options.settings.mirror.clone(),
     ));
-    Gateway::start(&options.gateway, security, authorities, memory).map(Some)
+    Gateway::start(&options.gateway, security, authorities, memory, clients).map(Some)
 }
 
 /// Gives the gateway every path but the cache's own. The port takes callers with no certificate,

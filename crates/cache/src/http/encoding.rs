@@ -131,6 +131,7 @@ impl<S: Stream<Item = Piece> + Unpin> http_body::Body for Streamed<S> {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         self.transfer.note_demand();
+        ready!(self.transfer.poll_limit());
         while self.unsent.is_empty() {
             let Self {
                 transfer, chunks, ..

@@ -1,9 +1,12 @@
 //! Gives a read its priority, and shows it to the operator's policy.
 
+use axum::body::{Body, HttpBody};
+use http::Response;
 use http::header::USER_AGENT;
 use http::request::Parts;
+use tidemark_clients::verb_and_resource;
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::{FlowId, Identity, Meter, Peer, Priority, RequestInfo};
+use tidemark_net::{FlowId, Identity, Meter, Peer, Priority, RequestInfo, Usage};
 
 use super::HttpApi;
 use super::full_caches::PassedOn;
@@ -30,10 +33,13 @@ impl<'a> From<Identity<'a>> for Client<'a> {
 
 impl<'a> Client<'a> {
     /// The one that the TLS handshake has authenticated, or that an edge names.
-    pub fn of(peer: &'a Peer, passed_on: Option<&PassedOn>, request: &Parts) -> Self {
+    pub fn of(peer: &'a Peer, passed_on: Option<&'a PassedOn>, request: &Parts) -> Self {
         let named = passed_on.and_then(|_| peer.passed_on_flow(&request.headers));
+        let edges_client = passed_on.filter(|_| named.is_some() && !peer.caller.is_anonymous());
         Self {
-            user: peer.caller.identity(),
+            user: edges_client
+                .map_or(&peer.caller, |it| &it.caller)
+                .identity(),
             flow: named
                 .unwrap_or_else(|| passed_on.map_or_else(|| peer.flow(), |it| it.flow(peer))),
             is_passed_on: named.is_some(),
@@ -76,6 +82,43 @@ impl HttpApi {
         let refusal = Status::too_many_requests(why, pause.as_secs_f64().ceil().max(1.0) as u32);
         meter.answered(refusal.code, Some(&refusal.message));
         Err(refusal)
+    }
+
+    /// Shows the policy a request that was answered or refused before it became a read.
+    pub(super) fn count_unserved(
+        &self,
+        peer: &Peer,
+        head: &Parts,
+        outcome: &Result<Response<Body>, Status>,
+    ) {
+        // The policy's own refusals have been counted.
+        let is_counted = outcome.as_ref().is_err_and(|it| it.code == 429);
+        let ((verb, resource), user) = (verb_and_resource(head), peer.caller.identity());
+        let request = RequestInfo {
+            peer,
+            user: user.name,
+            groups: user.groups,
+            user_agent: header(head, USER_AGENT),
+            verb,
+            api_group: resource.group,
+            resource: resource.plural,
+            head,
+            flow: peer.flow(),
+            is_passed_on: false,
+        };
+        let policy = self.policy.get().filter(|_| !is_counted);
+        match (policy.and_then(|it| it.account(&request)), outcome) {
+            (None, _) => {}
+            (Some(account), Err(refusal)) => account.answered(refusal.code, Some(&refusal.message)),
+            (Some(account), Ok(document)) => {
+                let bytes = document.body().size_hint().lower() as usize;
+                account.charge(Usage {
+                    bytes,
+                    ..Usage::default()
+                });
+                account.answered(document.status().as_u16(), None);
+            }
+        }
     }
 }
 

@@ -314,13 +314,9 @@ impl<'a> WideRead<'a> {
         headers.extend(given.get(ACCEPT).map(|accept| (ACCEPT, accept.clone())));
         if self.call.may_gzip {
             headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
-            // The full cache goes by it to decide whether a watch may be compressed.
-            headers.extend(
-                given
-                    .get(USER_AGENT)
-                    .map(|agent| (USER_AGENT, agent.clone())),
-            );
         }
+        // The full cache goes by it to decide whether a watch may be compressed, and counts its work under it.
+        headers.extend(given.get(USER_AGENT).map(|it| (USER_AGENT, it.clone())));
         let flow = self.call.transfer.meter.flow;
         write_flow(headers, flow);
         let name = match self.peer.caller.is_anonymous() {
@@ -340,7 +336,7 @@ impl<'a> WideRead<'a> {
 /// A read that an edge has passed on, while this cache serves it.
 pub struct PassedOn {
     /// The edge's client, with no rights but those of a node.
-    caller: Caller,
+    pub caller: Caller,
     api: Arc<HttpApi>,
     /// How many others there were when it came.
     others: usize,

@@ -53,10 +53,12 @@ impl HttpApi {
                 },
                 Ok(Authorized::Document(document)) => {
                     let answer = Ok(response(Encoding::Json.content_type(), document));
-                    Box::pin(self.catch_up_for(request, &attempt, answer)).await
+                    Box::pin(self.conclude(peer, request, &attempt, answer)).await
                 }
                 // Boxed, because few requests get here and all would pay for its size.
-                Err(refusal) => Box::pin(self.catch_up_for(request, &attempt, Err(refusal))).await,
+                Err(refusal) => {
+                    Box::pin(self.conclude(peer, request, &attempt, Err(refusal))).await
+                }
             };
             if !attempt.repeats(self) {
                 break outcome;
@@ -67,6 +69,19 @@ impl HttpApi {
             Some(passed_on) => passed_on.answered_by(response),
             None => response,
         }
+    }
+
+    /// Ends a request that reads no object.
+    async fn conclude(
+        &self,
+        peer: &Peer,
+        request: &Parts,
+        attempt: &Attempt,
+        answer: Result<Response<Body>, Status>,
+    ) -> Result<Response<Body>, Status> {
+        let outcome = self.catch_up_for(request, attempt, answer).await;
+        self.count_unserved(peer, request, &outcome);
+        outcome
     }
 
     fn authorize(

@@ -10,7 +10,7 @@ use prometheus_client::metrics::counter::Counter;
 use slab::Slab;
 use tidemark_mirror::ticks::{TICK, Ticks, seconds};
 use tidemark_net::{
-    Class, Connection, FlowId, Meter, Permit, Queue, QueueLimits, Scheduler, Usage,
+    Class, Connection, FlowId, Meter, Permit, Queue, QueueLimits, Scheduler, State, Usage,
 };
 use tokio::time::Instant;
 
@@ -119,9 +119,9 @@ impl Transfer {
         let (outcome, work) = (step(), now.elapsed());
         self.connection.spend(class, flow, 0, work);
         self.meter.charge(Usage {
-            bytes: 0,
             work,
             wait,
+            ..Usage::default()
         });
         outcome
     }
@@ -132,6 +132,7 @@ impl Transfer {
 
     /// It has sent its initial state, if it had one.
     pub fn follow_changes(&self) {
+        self.meter.follows();
         let mut standing = self.standing.lock();
         (standing.class, standing.works_in, standing.only_follows) = (Class::Small, None, true);
     }
@@ -258,6 +259,21 @@ impl OpenTransfer {
     /// was the reader's.
     pub fn note_demand(&self) {
         self.transfer.standing.lock().blocked_since = NOT_BLOCKED;
+    }
+
+    /// Pending while the client is over the operator's limit on bytes.
+    pub fn poll_limit(&self) -> Poll<()> {
+        let Transfer {
+            meter, connection, ..
+        } = &*self.transfer;
+        let Some(pause) = meter
+            .pause()
+            .filter(|_| connection.state() < State::Dismissed)
+        else {
+            return Poll::Ready(());
+        };
+        connection.wake_at(Instant::now() + pause);
+        Poll::Pending
     }
 
     /// See [`Transfer::poll_work`].

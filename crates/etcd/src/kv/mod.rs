@@ -21,7 +21,7 @@ pub use read::{fresh_view, range};
 pub use write::{compact, delete_range, put};
 
 pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
-    let encoded = call.requests().only(validate::MAX_REQUEST_BYTES).await?;
+    let encoded = call.encoded_request().await?;
     validate::encoded_txn(&encoded)?;
     let mut request: TxnRequest = grpc::decode(encoded)?;
     validate::txn(&request)?;

@@ -7,14 +7,14 @@ use axum::body::Body;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Response, StatusCode};
-use tidemark_net::Permit;
+use tidemark_net::{Account, Permit, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{Gateway, Withdrawn};
 use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
-use crate::body::Followed;
+use crate::body::observed;
 use crate::caller::Credential;
 use crate::fallback::{
     URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, wait_for_return,
@@ -188,13 +188,16 @@ impl Gateway {
                 }
             });
         }
-        Ok(response.map(|body| {
-            Body::new(Followed {
-                body,
-                bytes: (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str())),
-                _held: (stream, turn),
-            })
-        }))
+        let counter = (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str()));
+        let (meter, held) = (self.count_passed_on(visit, &response), (stream, turn));
+        let count = move |bytes| {
+            _ = (&held, counter.as_ref().map(|it| it.inc_by(bytes as u64)));
+            meter.charge(Usage {
+                bytes,
+                ..Usage::default()
+            });
+        };
+        Ok(response.map(|body| observed(body, count)))
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.
@@ -317,18 +320,20 @@ impl Gateway {
                 return divert(Finding::KindIsUndecided { has_current_copy }).await;
             }
         };
-        let watch = (read.verb == Verb::Watch).then(|| {
-            let mut watch = request.clone();
+        let meter = self.new_meter(visit, Some(user));
+        visit.meter = Some(meter.clone());
+        let admitted = self.flow_control.admit(user, read, meter.clone()).await?;
+        let mut asked = request.clone();
+        asked.extensions.insert(admitted);
+        if read.verb == Verb::Watch {
             if let Some(timeout) = self.watch_timeouts.of(request) {
-                watch.extensions.insert(timeout);
+                asked.extensions.insert(timeout);
             }
             // A child, so that the watchers of a kind do not contend for one lock at each event.
-            watch.extensions.insert(Withdrawn(until.child_token()));
-            watch
-        });
-        let asked = watch.as_ref().unwrap_or(request);
+            asked.extensions.insert(Withdrawn(until.child_token()));
+        }
         let kind = read.kind();
-        let answering = self.memory.read(peer, user.identity(), &kind, asked);
+        let answering = self.memory.read(peer, user.identity(), &kind, &asked);
         let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
             return Ok(Outcome::pass_on(Why::NotAllowed));
         };
@@ -363,15 +368,12 @@ impl Gateway {
         for warning in warnings {
             response.headers_mut().append(WARNING, warning);
         }
-        let audited = self.audit.begin(visit, &mut response);
-        Ok(Outcome::Answered(response.map(|body| {
-            Body::new(Followed {
-                body,
-                bytes: (read.verb != Verb::Get)
-                    .then(|| self.metrics.read_bytes(Way::Memory.as_str())),
-                _held: audited,
-            })
-        })))
+        meter.confirm(response.status());
+        if read.verb != Verb::Get {
+            let counter = self.metrics.read_bytes(Way::Memory.as_str());
+            response = response.map(|body| observed(body, move |it| _ = counter.inc_by(it as u64)));
+        }
+        Ok(Outcome::Answered(self.audit.follow(visit, response)))
     }
 
     fn own_token(&self, request: &Parts) -> Option<OwnToken> {

@@ -1,6 +1,7 @@
 //! The gateway's parts, its condition, and the entry of each request.
 
 mod dispatch;
+mod metering;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use http::header::X_CONTENT_TYPE_OPTIONS;
 use http::request::Parts;
 use http::{Request, Response};
 use prometheus_client::registry::Registry;
+use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -22,6 +24,7 @@ use crate::attributes::{Attributes, Verb, option};
 use crate::audit::AuditLog;
 use crate::caller::Credential;
 use crate::fallback::Fallback;
+use crate::flow_control::FlowControl;
 use crate::form;
 use crate::forward::Cancellations;
 use crate::kinds::{KindReport, Routes};
@@ -38,7 +41,6 @@ use crate::{Memory, Options};
 
 /// The status is needed most when kube-apiserver does not answer.
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
-const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A cache's front towards Kubernetes' clients.
 pub struct Gateway {
@@ -54,6 +56,8 @@ pub struct Gateway {
     cancellations: Cancellations,
     redirects: Redirects,
     audit: AuditLog,
+    clients: Arc<Clients>,
+    flow_control: Arc<FlowControl>,
     is_store_down: AtomicBool,
     /// Dropping it stops the checks of kube-apiserver and of the kinds.
     _upkeep: JoinSet<()>,
@@ -90,6 +94,7 @@ impl Gateway {
         security: &Security,
         port_authorities: &Path,
         memory: Arc<dyn Memory>,
+        clients: Arc<Clients>,
     ) -> anyhow::Result<Arc<Self>> {
         let metrics = Metrics::default();
         let servers = Arc::new(ApiServers::new(options, security)?);
@@ -122,6 +127,8 @@ impl Gateway {
         ));
         let watch_timeouts = Arc::<WatchTimeouts>::default();
         upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));
+        let flow_control = Arc::<FlowControl>::default();
+        upkeep.spawn(flow_control.clone().follow(servers.clone()));
         let resume_points = ResumePoints::new(memory.clone(), servers.clone(), routes.clone());
         let resume_points = Arc::new(resume_points);
         upkeep.spawn(resume_points.clone().keep_retrying());
@@ -138,6 +145,8 @@ impl Gateway {
             cancellations: Cancellations::default(),
             redirects: Redirects::default(),
             audit,
+            clients,
+            flow_control,
             is_store_down: AtomicBool::new(false),
             _upkeep: upkeep,
         }))
@@ -195,6 +204,11 @@ impl Gateway {
         self.routes.check_started()
     }
 
+    /// Why kube-apiserver's FlowSchemas are not being followed.
+    pub fn flow_control_problem(&self) -> Option<String> {
+        self.flow_control.problem()
+    }
+
     /// How much use the best kube-apiserver is.
     pub fn reach(&self) -> Reach {
         self.servers.reach()
@@ -220,7 +234,9 @@ impl Gateway {
         }
         let answer = self.try_respond(&mut visit, body).await;
         answer.unwrap_or_else(|refusal| {
-            let (status, mut response) = match refusal {
+            let message = refusal.to_string();
+            let is_limited = matches!(refusal, Refusal::LevelIsFull(_));
+            let (status, response) = match refusal {
                 Refusal::Expired(_) if watch.is_some() => {
                     let event = self
                         .memory
@@ -235,11 +251,17 @@ impl Gateway {
                     (response.status(), response)
                 }
             };
-            let why = status.canonical_reason().unwrap_or_default();
+            // The operator has asked for such a refusal, so it must raise no alert.
+            let why = if is_limited {
+                Some("Limited")
+            } else {
+                status.canonical_reason()
+            };
+            let why = why.unwrap_or_default();
             self.metrics
                 .count_request(&request, &response, "refused", why);
-            drop(self.audit.begin(&visit, &mut response));
-            self.complete(&visit, response)
+            self.count_refusal(&visit, status, &message);
+            self.complete(&visit, self.audit.follow(&visit, response))
         })
     }
 
@@ -253,6 +275,7 @@ impl Gateway {
             authorities: self.servers.named_authorities.current(),
             user: None,
             is_allowed: false,
+            meter: None,
         }
     }
 
@@ -277,7 +300,7 @@ impl Gateway {
 
     /// Waits for the audit log to be written, before the process ends.
     pub async fn finish(&self) {
-        _ = tokio::time::timeout(FLUSH_PATIENCE, self.audit.flush()).await;
+        self.audit.flush().await;
     }
 
     /// Gives `page`, which is the cache's own metrics or status, to a caller who may see it.
@@ -288,24 +311,28 @@ impl Gateway {
         page: impl Future<Output = Response<Body>>,
     ) -> Response<Body> {
         let mut visit = self.visit(peer, request);
-        let mut response = match self.admit_to_monitoring(&mut visit).await {
+        let response = match self.admit_to_monitoring(&mut visit).await {
             Ok(()) => page.await,
             Err(refusal) => refusal.into(),
         };
-        drop(self.audit.begin(&visit, &mut response));
-        response
+        self.audit.follow(&visit, response)
     }
 
-    /// As on a cache that stands alone, any user with a trusted certificate will do.
+    /// As on a cache that stands alone, any user with a trusted certificate will do, except for seeing
+    /// other clients. An administrator needs no review, and so can look while kube-apiserver is overloaded.
     async fn admit_to_monitoring(&self, visit: &mut Visit<'_>) -> Result<(), Refusal> {
         let (peer, headers) = (visit.peer, &visit.request.headers);
         let caller = (self.authorities.credential_for_monitoring(peer, headers)).await?;
         visit.user = self.rights.authenticate(&caller).await?;
         visit.is_allowed = match (&caller, &visit.user) {
-            (Credential::Certified(user), _) => user.is_authenticated(),
+            (Credential::Certified(user), _)
+                if visit.request.uri.path() != TOP_PATH || user.is_administrator() =>
+            {
+                user.is_authenticated()
+            }
             (_, Some(_)) => (self.rights.reviews.may_get_path(&caller, "/metrics")).await?,
             (Credential::Bearer(_), None) => return Err(Refusal::Unauthorized),
-            (Credential::Anonymous, None) => false,
+            (_, None) => false,
         };
         visit.is_allowed.then_some(()).ok_or(Refusal::Forbidden)
     }

@@ -179,7 +179,14 @@ async fn an_address_is_taken_as_kubectl_takes_it_or_refused_by_name() {
     ] {
         world.options.apiservers = vec![bad.into()];
         let (authorities, memory) = (world.directory.path().join("ca.crt"), world.memory.clone());
-        let started = Gateway::start(&world.options, &Security::default(), &authorities, memory);
+        let clients = tidemark_clients::Clients::new(None).unwrap();
+        let started = Gateway::start(
+            &world.options,
+            &Security::default(),
+            &authorities,
+            memory,
+            clients,
+        );
         assert!(started.err().unwrap().to_string().contains(bad));
     }
 }

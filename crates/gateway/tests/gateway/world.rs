@@ -95,6 +95,7 @@ users: [{name: u, user: {client-certificate: tidemark.crt, client-key: tidemark.
             &Security::default(),
             authorities,
             self.memory.clone(),
+            tidemark_clients::Clients::new(None).unwrap(),
         )
         .unwrap()
     }

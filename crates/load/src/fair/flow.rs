@@ -34,10 +34,31 @@ impl Priority {
     /// It leaves four bits for a user of the queue that splits each level further.
     pub const MAX_LEVEL: u16 = u16::MAX >> 4;
 
+    /// Those of a priority level in Kubernetes that names none.
+    pub const DEFAULT_SHARES: u32 = 30;
+    /// Each of the operator's levels has its own urgent, normal and low, in a block of this many.
+    const BLOCK: u16 = 4;
+
     /// A weight of zero counts as one.
     pub const fn new(level: u16, weight: u32) -> Self {
         let weight = NonZeroU32::MIN.saturating_add(weight.saturating_sub(1));
         Self { level, weight }
+    }
+
+    /// This default priority within the operator's level `number`. Its weight is in proportion, so that
+    /// a level with few shares never lifts a client's lists above everybody else's.
+    pub fn with_shares(self, number: u16, shares: u32) -> Self {
+        let block = 1 + number.min(Self::MAX_LEVEL / Self::BLOCK - 2);
+        let level = block * Self::BLOCK + self.level % Self::BLOCK;
+        Self { level, ..self }.scaled(shares, Self::DEFAULT_SHARES)
+    }
+
+    fn scaled(self, times: u32, over: u32) -> Self {
+        let weight = u64::from(self.weight.get()) * u64::from(times) / u64::from(over);
+        Self::new(
+            self.level,
+            weight.min(Self::URGENT.weight.get().into()) as u32,
+        )
     }
 }
 
@@ -56,9 +77,30 @@ impl FlowId {
 
     /// The same caller at `priority`, unless it has been given another than the normal one already.
     pub fn or_priority(self, priority: Priority) -> Self {
-        match self.priority == Priority::NORMAL {
-            true => Self { priority, ..self },
-            false => self,
+        let Priority { level, weight } = self.priority;
+        if level % Priority::BLOCK != Priority::NORMAL.level {
+            return self;
         }
+        let level = level - Priority::NORMAL.level + priority.level;
+        let priority =
+            Priority { level, ..priority }.scaled(weight.get(), Priority::NORMAL.weight.get());
+        Self { priority, ..self }
     }
+}
+
+#[test]
+fn a_large_read_stays_within_the_operators_level() {
+    for shares in [0, 3, 30, 300] {
+        let priority = Priority::NORMAL.with_shares(7, shares);
+        let flow = FlowId {
+            priority,
+            ..FlowId::SERVER
+        };
+        assert_eq!(
+            flow.or_priority(Priority::LOW).priority,
+            Priority::LOW.with_shares(7, shares)
+        );
+    }
+    let highest = Priority::LOW.with_shares(u16::MAX, u32::MAX);
+    assert!(highest.level < Priority::MAX_LEVEL && highest.weight == Priority::URGENT.weight);
 }

@@ -12,7 +12,7 @@ use crate::Peer;
 pub struct RequestInfo<'a> {
     /// Where it came from.
     pub peer: &'a Peer,
-    /// Who has been authenticated. If the request was passed on, that is the server which did so.
+    /// Who has been authenticated. If a call on the etcd port was passed on, that is the server which did so.
     pub user: &'a str,
     /// That user's groups.
     pub groups: &'a [String],
@@ -36,6 +36,8 @@ pub struct RequestInfo<'a> {
 pub trait Policy: Send + Sync {
     /// Called once for each request.
     fn classify(&self, request: &RequestInfo) -> Verdict;
+    /// In place of that, for a request that reads no object: a malformed or forbidden one, or discovery.
+    fn account(&self, request: &RequestInfo) -> Option<Box<dyn Account>>;
 }
 
 /// What a [`Policy`] has decided. The default changes nothing.
@@ -57,6 +59,12 @@ pub trait Account: Send + Sync {
     fn concerns(&self, resource: &str);
     /// Its HTTP status or gRPC code, and the message of an error.
     fn answered(&self, code: u16, refusal: Option<&str>);
+    /// It is a watch, and has sent its initial state, if it has one.
+    fn follows(&self) {}
+    /// How long its answer must wait before it asks again whether it may go on.
+    fn pause(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// A part of a request's cost.
@@ -64,6 +72,8 @@ pub trait Account: Send + Sync {
 pub struct Usage {
     /// Of the answer, as they are sent.
     pub bytes: usize,
+    /// Of the request.
+    pub received: usize,
     /// For which it kept a thread busy. Live events are not timed, nor are TLS and the kernel.
     pub work: Duration,
     /// For which it stood in a queue.
@@ -138,6 +148,18 @@ impl Meter {
             });
         }
         outcome
+    }
+
+    /// See [`Account::follows`].
+    pub fn follows(&self) {
+        if let Some(account) = &self.account {
+            account.follows();
+        }
+    }
+
+    /// See [`Account::pause`].
+    pub fn pause(&self) -> Option<Duration> {
+        self.account.as_ref()?.pause()
     }
 
     /// See [`Account::concerns`].

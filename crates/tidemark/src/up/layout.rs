@@ -12,7 +12,7 @@ use tidemark_net::pki::{Authority, Subject};
 use super::Options;
 use crate::cli::Cli;
 use crate::logging::Logging;
-use crate::manifest::{Cache, Credentials, Manifest, Process, Store};
+use crate::manifest::{Cache, Credentials, LIMITS_FILE_NAME, Manifest, Process, Store};
 
 const CACHE_HTTP_OFFSET: u16 = 20;
 const CACHE_ETCD_OFFSET: u16 = 40;
@@ -89,6 +89,10 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
         });
     }
 
+    let limits = options.data_dir.join(LIMITS_FILE_NAME);
+    let limits = format!("--limits={}", limits.display());
+    let has_own_limits = (options.cache_arg.iter())
+        .any(|flag| flag.starts_with("--limits") || flag.starts_with("--kubeconfig"));
     let mut full_caches = Vec::new();
     for nth in 0..options.caches + options.edges {
         let address = |offset, index| free_address(options.base_port + offset + index);
@@ -110,6 +114,7 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
         upstream.rotate_left(usize::from(nth % options.stores));
         let (upstream, to_ask) = (upstream.join(","), full_caches.join(","));
         let mut arguments = vec!["cache", "--upstream", &upstream, "--listen", &http];
+        arguments.extend((!has_own_limits).then_some(&*limits));
         match &etcd {
             Some(etcd) => {
                 arguments.extend(["--etcd-listen", etcd]);

@@ -79,6 +79,10 @@ pub async fn run(
     })?;
     let manifest_path = options.data_dir.join(manifest::FILE_NAME);
     withdraw(&manifest_path)?;
+    let limits = options.data_dir.join(manifest::LIMITS_FILE_NAME);
+    if !limits.exists() {
+        publish(&limits, include_str!("../../../../deploy/limits.toml"))?;
+    }
 
     let mut nodes = Nodes::default();
     let running = async {

@@ -8,6 +8,7 @@ mod cache_faults;
 mod cache_load;
 mod certs;
 mod cli;
+mod clients;
 mod continuity;
 mod crowds;
 mod deploy;
