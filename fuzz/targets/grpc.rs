@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-const METHODS: [&str; 14] = [
+const METHODS: [&str; 15] = [
     "etcdserverpb.KV/Txn",
     "etcdserverpb.KV/Put",
     "etcdserverpb.KV/Range",
@@ -35,6 +35,7 @@ const METHODS: [&str; 14] = [
     "etcdserverpb.Lease/LeaseTimeToLive",
     "etcdserverpb.Maintenance/HashKV",
     "tidemark.v1.Refill/Split",
+    "tidemark.v1.Refill/MeasurePast",
     "tidemark.v1.Refill/Scan",
 ];
 

@@ -4,9 +4,13 @@ use std::fmt;
 use std::ops::{Add, RangeInclusive, Sub};
 use std::sync::Arc;
 
-use crate::Value;
 use crate::history::CHECKPOINT_BYTES_PER_EVENT;
 use crate::topic::{Topic, TopicFilter};
+use crate::{Value, ValueRef};
+
+/// However well a value packs, it counts for this fraction of its length. That bounds the work of
+/// unpacking a whole history.
+const LEAST_COUNTED_FRACTION: usize = 8;
 
 /// A point in the store's history. Every transaction that changes something adds one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,6 +54,11 @@ pub trait Indexes: Clone + Send + Sync + 'static {
     /// Accounts for the deletion of all live keys in `keys`, in place of an [`Indexes::update`] for
     /// each. `topics` are sorted, and include every topic of those keys.
     fn remove_range(&mut self, keys: RangeInclusive<&[u8]>, topics: &[Topic]);
+
+    /// The memory that a note holds outside its record.
+    fn note_bytes(_note: &Self::Note) -> usize {
+        0
+    }
 
     /// Finishes whatever the updates have put off. Called before readers see the indexes.
     fn settle(&mut self) {}
@@ -116,6 +125,14 @@ impl<N> Record<N> {
         let replaced = self.value.replaced().map_or(0, |it| it.len());
         self.key.len() + self.value.len() + replaced + size_of::<Self>() + ALLOCATION_OVERHEAD
     }
+
+    /// Roughly the memory that it holds now. Packing the value lowers it.
+    fn held_bytes(&self) -> usize {
+        let length = self.value.len();
+        let packed = ValueRef::Value(&self.value).if_packed(|it| it.code.len() + it.outline.len());
+        let held = packed.unwrap_or(length);
+        self.bytes() - length + held.max(length / LEAST_COUNTED_FRACTION)
+    }
 }
 
 /// One key's change in one revision.
@@ -128,8 +145,11 @@ pub struct Event<N = ()> {
     /// Copied from the record, as is the filter, so that a scan reads no other memory.
     pub revision: Revision,
     pub(crate) topics: TopicFilter,
-    /// Whether nothing else pays for `record`: neither a state, nor the event that replaces it.
-    is_apart: bool,
+    /// Fixed when the event is made, so that a window subtracts what it added even if a value is
+    /// packed in between.
+    bytes: u32,
+    /// The memory of `record`, while a state or the event that replaces it pays for that.
+    uncounted_bytes: u32,
 }
 
 impl<N> Clone for Event<N> {
@@ -152,8 +172,8 @@ impl<N> Event<N> {
         Self::reporting_topics(indexes, record, previous, |_| {})
     }
 
-    pub(crate) fn reporting_topics(
-        indexes: &impl Indexes<Note = N>,
+    pub(crate) fn reporting_topics<I: Indexes<Note = N>>(
+        indexes: &I,
         record: Arc<Record<N>>,
         previous: Option<Arc<Record<N>>>,
         mut report: impl FnMut(Topic),
@@ -168,12 +188,20 @@ impl<N> Event<N> {
         for version in versions.filter(|version| !version.is_tombstone()) {
             indexes.topics(version, &mut found);
         }
-        Self {
+        let held = |version: &Record<N>| version.held_bytes() + I::note_bytes(&version.note);
+        let narrow = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
+        let replaced = previous.as_deref().map_or(0, held);
+        let event = Self {
             revision: record.mod_revision,
+            bytes: narrow(size_of::<Self>() + CHECKPOINT_BYTES_PER_EVENT + replaced),
+            uncounted_bytes: narrow(held(&record)),
             record,
             previous,
             topics,
-            is_apart: false,
+        };
+        match event.record.is_tombstone() {
+            true => event.apart(),
+            false => event,
         }
     }
 
@@ -181,7 +209,8 @@ impl<N> Event<N> {
     #[must_use]
     pub fn apart(self) -> Self {
         Self {
-            is_apart: true,
+            bytes: self.bytes.saturating_add(self.uncounted_bytes),
+            uncounted_bytes: 0,
             ..self
         }
     }
@@ -210,14 +239,6 @@ impl<N> Event<N> {
 
     /// The memory that keeping this event adds to the live data.
     pub fn bytes(&self) -> usize {
-        let own = if self.is_apart || self.record.is_tombstone() {
-            self.record.bytes()
-        } else {
-            0
-        };
-        size_of::<Self>()
-            + CHECKPOINT_BYTES_PER_EVENT
-            + own
-            + self.previous.as_ref().map_or(0, |old| old.bytes())
+        self.bytes as usize
     }
 }

@@ -29,7 +29,7 @@ impl Topic {
 
     /// Whether no other key is on [`Topic::of_range`]. A key that ends in a slash shares its topic
     /// with the directory of that name.
-    pub(crate) fn fits(range: &KeyRange) -> bool {
+    pub fn fits(range: &KeyRange) -> bool {
         let directory = directories(&range.start).last().unwrap_or_default();
         match range.single_key() {
             Some(key) => key != directory,

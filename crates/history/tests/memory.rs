@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use mimalloc::MiMalloc;
-use tidemark_history::{History, HistoryId, Record, Revision, Snapshot};
+use tidemark_history::{Base, History, HistoryId, Record, Revision, Snapshot};
 
 /// Counts the blocks of the servers' own allocator, which are larger than what was asked for.
 struct Counting;
@@ -44,6 +44,31 @@ fn write_scattered(history: &mut History, keys: i64, writes: i64) {
     }
 }
 
+/// Values of 4 KB that pack to a quarter. Each is packed before the write that replaces it.
+fn check_charge_of_packed_values() {
+    let noise = |seed: u64, words: u64| {
+        let word = move |nth: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&nth.to_le_bytes(), seed);
+        (0..words).flat_map(move |nth| word(nth).to_le_bytes())
+    };
+    let base = Base::new(&Vec::from_iter(noise(0, 384)));
+    let mut history = History::new(HistoryId(1), Snapshot::from_sorted(Revision(0), []), ());
+    let before = ALLOCATED.load(Relaxed);
+    for write in 1..20_000 {
+        let mut record = Arc::unwrap_or_clone(record(write % 10, Revision(write)));
+        record.value = Vec::from_iter(noise(0, 384).chain(noise(write as u64, 128)))[..].into();
+        record.value.pack(|_| base.clone());
+        history.change(Arc::new(record));
+    }
+    let (taken, counted) = (
+        ALLOCATED.load(Relaxed) - before,
+        history.draft().window_bytes,
+    );
+    assert!(
+        (taken..taken * 3 / 2).contains(&counted),
+        "{counted} bytes are counted for {taken}"
+    );
+}
+
 fn check_charge(mut history: History) {
     let keys = history.draft().head.records().len() as i64;
     let before = ALLOCATED.load(Relaxed);
@@ -60,7 +85,7 @@ fn check_charge(mut history: History) {
 
 /// The cases share one test, since the count is the whole process's.
 #[test]
-fn a_window_of_small_values_counts_the_tree_nodes_that_it_keeps() {
+fn a_window_counts_its_tree_nodes_and_its_values_as_they_are_held() {
     let loaded = |keys| {
         let records = (0..keys).map(|number| record(number, Revision(1)));
         History::new(
@@ -78,4 +103,6 @@ fn a_window_of_small_values_counts_the_tree_nodes_that_it_keeps() {
     grown.trim(grown.draft().revision());
     grown.publish();
     check_charge(grown);
+
+    check_charge_of_packed_values();
 }

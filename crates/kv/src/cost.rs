@@ -9,7 +9,7 @@ use tidemark_proto::etcdserverpb::range_request::SortTarget;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{RangeRequest, TxnRequest};
 
-use crate::validate::{MAX_OPERATIONS, MAX_VALUE_BYTES};
+use crate::validate::MAX_OPERATIONS;
 use crate::{Error, query};
 
 /// The most keys that a transaction may visit, unless the store has more keys than this. A sorted or
@@ -106,7 +106,9 @@ impl Cost {
             self.add_values(view, &keys());
             // The values that have been replaced since are free once, as deleted keys are.
             if undone > 0 && std::mem::replace(&mut self.sorts_past_values, true) {
-                self.value_bytes += view.window_bytes.min(undone * MAX_VALUE_BYTES);
+                let events = view.events(Revision(request.revision), view.revision());
+                let replaced = events.map(|event| event.previous.as_ref());
+                self.add_lengths(replaced.map(|it| it.map_or(0, |it| it.value.len())));
             }
         }
         if request.count_only || !is_range {
@@ -126,11 +128,16 @@ impl Cost {
     }
 
     fn add_values<I: Indexes>(&mut self, view: &View<I>, keys: &KeyRange) {
-        for record in view.head.records().slice(view.head.positions(keys)) {
+        let records = view.head.records().slice(view.head.positions(keys));
+        self.add_lengths(records.map(|record| record.value.len()));
+    }
+
+    fn add_lengths(&mut self, lengths: impl Iterator<Item = usize>) {
+        for length in lengths {
             if self.value_bytes > MAX_VALUE_BYTES_READ {
                 return;
             }
-            self.value_bytes += BYTES_PER_VALUE + record.value.len();
+            self.value_bytes += BYTES_PER_VALUE + length;
         }
     }
 }

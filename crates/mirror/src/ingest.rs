@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Mirror;
 use crate::barrier::{Holding, Probed};
 use crate::change::Change;
-use crate::index::{Index, group_of};
+use crate::index::{Event, Index, group_of};
 use crate::phase::{Course, Input, Phase, Step};
 use crate::refill::Refill;
 use crate::slices::fetch_slices;
@@ -315,7 +315,7 @@ impl<'a> Ingest<'a> {
     async fn apply(&mut self, mut next: Option<Result<Batch, Compacted>>) -> Result<(), Compacted> {
         assert!(next.is_some(), "the feed has no end");
         let mut events = 0;
-        let window_bytes = self.history.draft().window_bytes;
+        let before = self.history.draft().revision();
         while let Some(Ok(batch)) = next {
             if !self.upstream.definitions.follow(&batch.changes) {
                 (self.is_redefined, next) = (true, Some(Err(Compacted)));
@@ -339,7 +339,10 @@ impl<'a> Ingest<'a> {
             self.history.advance(self.through);
             self.history.publish();
             self.note_holding();
-            let replaced = self.history.draft().window_bytes - window_bytes;
+            // It is compared with the live data, which is counted unpacked.
+            let unpacked = |event: &Event| event.previous.as_ref().map_or(0, |it| it.bytes());
+            let applied = self.history.draft().events(before, self.through);
+            let replaced: usize = applied.map(|it| it.bytes().max(unpacked(it))).sum();
             self.upstream.metrics.events.inc_by(events as u64);
             self.upstream.metrics.replaced_bytes.inc_by(replaced as u64);
         }

@@ -65,7 +65,7 @@ impl Mirror {
             Expiry::OtherHistory
         } else if revision < *self.upstream.compacted.lock() {
             Expiry::Compacted
-        } else if !reach.is_extensible {
+        } else if !reach.is_extensible || (!is_on_etcd && revision < reach.oldest) {
             Expiry::Window
         } else if is_on_etcd && revision < reach.oldest || !self.past_reader(revision).is_granted()
         {

@@ -45,6 +45,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "nodes",
     "nodes-timed",
     "nodes-outage",
+    "long-outage",
     "resume-beside-add-ons",
     "resume-large-objects",
     "nodes-rollout",

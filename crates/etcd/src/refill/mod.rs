@@ -2,6 +2,7 @@
 
 mod changes;
 mod frames;
+mod measure;
 mod replaced;
 
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_history::{KeyRange, Revision, Snapshot, View};
+use tidemark_history::{Indexes, KeyRange, Revision, Snapshot, View};
 use tidemark_kv::Error;
 use tidemark_kv::block::Entry;
 use tidemark_kv::protobuf::{field_len, put_field};
@@ -25,6 +26,7 @@ use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
 pub use frames::{Contents, Frames, SharedFrames, ends_block};
+pub use measure::measure_past;
 pub use replaced::replaced;
 pub use tidemark_kv::packed::Frame;
 
@@ -66,10 +68,15 @@ pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
                 .map(|record| Bytes::copy_from_slice(&record.key))
                 .collect(),
             count: all.len() as u64,
-            bytes: (view.head.bytes() / view.head.records().len().max(1) * all.len()) as u64,
+            bytes: state_bytes(&view, all.len()),
         }
     };
     call.reply(answer).await
+}
+
+/// Roughly the size of this many of the live keys.
+fn state_bytes<I: Indexes>(view: &View<I>, keys: usize) -> u64 {
+    (view.head.bytes() / view.head.records().len().max(1) * keys) as u64
 }
 
 pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> Reply {

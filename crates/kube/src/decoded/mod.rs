@@ -282,6 +282,14 @@ impl<'a> Attributes<'a> {
 }
 
 impl Decoded {
+    /// Roughly the memory that it holds beyond its own size.
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Object(it) => it.summary.strings.len() + it.replacement().map_or(0, <[u8]>::len),
+            _ => 0,
+        }
+    }
+
     /// The object's name, namespace, indexed fields and then its labels. Unless it could match
     /// anything, these include all [`terms`](crate::Selector::terms) of any selector that matches it.
     pub fn terms<'a>(

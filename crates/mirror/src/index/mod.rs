@@ -406,6 +406,10 @@ impl Cataloged for Index {
 impl Indexes for Index {
     type Note = Note;
 
+    fn note_bytes(note: &Note) -> usize {
+        note.as_ref().map_or(0, Decoded::heap_bytes)
+    }
+
     fn update(&mut self, event: &Event) {
         self.change_later(event.previous.as_deref(), &event.record);
         // The topics of the next event depend on which foreign values there are.

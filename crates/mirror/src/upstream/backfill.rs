@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
 
 use super::etcd_past::{self, MAX_PASS_BYTES, ONE_PASS, WATCHES_PER_PASS};
+use super::past_sizes::PastSizes;
 use super::replaced::ReplacedVersions;
 use super::retry::Patience;
 use super::source::Source;
@@ -68,6 +69,7 @@ pub struct Backfill {
     /// Upstream has lately had the events after this revision.
     checked: Revision,
     checking: Option<AbortOnDropHandle<Result<Revision, Revision>>>,
+    measuring: Option<AbortOnDropHandle<anyhow::Result<PastSizes>>>,
     /// Everything after this revision is in the window or being read.
     asked_after: Revision,
     /// Newest first.
@@ -85,12 +87,15 @@ impl Backfill {
     /// For a window that now starts after `floor`.
     pub fn new(upstream: &Arc<Upstream>, start: Probed, oldest: Revision, floor: Revision) -> Self {
         *upstream.compacted.lock() = Revision(0);
+        let measure = || tokio::spawn(PastSizes::ask(upstream.clone(), start, floor));
+        let is_on_etcd = upstream.proof.store_kind().is_etcd();
         Self {
             upstream: upstream.clone(),
             start,
             oldest,
             checked: floor,
             checking: None,
+            measuring: (!is_on_etcd).then(|| AbortOnDropHandle::new(measure())),
             asked_after: floor,
             reading: FuturesOrdered::new(),
             idle: Vec::new(),
@@ -158,6 +163,16 @@ impl Backfill {
         }
         tokio::select! {
             biased;
+            Some(sizes) = OptionFuture::from(self.measuring.as_mut()) => {
+                self.measuring = None;
+                // Without the sizes, a past that is too large is found out by fetching it.
+                if let Ok(sizes) = sizes.expect("asking does not panic") {
+                    let room = self.upstream.settings.window_limit(sizes.state_bytes());
+                    let furthest = sizes.furthest_start(room).unwrap_or_default();
+                    self.oldest = self.oldest.max(furthest.min(self.asked_after));
+                }
+                Found::Oldest(self.oldest)
+            }
             Some(checked) = OptionFuture::from(self.checking.as_mut()) => {
                 self.checking = None;
                 match checked.expect("a check does not panic") {

@@ -11,6 +11,7 @@ mod intake;
 mod lag;
 mod members;
 mod old_states;
+mod past_sizes;
 mod refill;
 mod replaced;
 mod retry;

@@ -95,7 +95,7 @@ async fn call(etcd: &Etcd, method: &str) -> Code {
     .map_or(Code::Ok, |status| status.code())
 }
 
-const READS: [&str; 11] = [
+const READS: [&str; 12] = [
     "/v3electionpb.Election/Leader",
     "/v3electionpb.Election/Observe",
     "/etcdserverpb.KV/Range",
@@ -106,6 +106,7 @@ const READS: [&str; 11] = [
     "/etcdserverpb.Maintenance/Status",
     "/tidemark.v1.Barrier/Probe",
     "/tidemark.v1.Refill/Split",
+    "/tidemark.v1.Refill/MeasurePast",
     "/tidemark.v1.Refill/Scan",
 ];
 const WRITES: [&str; 9] = [

@@ -161,6 +161,29 @@ async fn a_past_of_objects_that_are_no_longer_live_stays_within_the_window() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_past_that_cannot_fit_is_refused_unfetched_and_spoils_no_shorter_one() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let too_old = store.put_pod("other", "n2").await;
+    for _ in 0..4 {
+        put_large_pods(&store, 128).await;
+    }
+    let recent = store.put_pod("other", "n2").await;
+    put_large_pods(&store, 16).await;
+    store.put_pod("other", "n2").await;
+    let flags = ["--window-bytes", "2MiB", "--slice-bytes", "4MiB"];
+    start_cache_behind(&mut cluster, &flags, Continue).await;
+    let cache = &cluster.caches[0];
+    cache.ready().await;
+    let backfilled = async || cache.metric("tidemark_cache_backfilled_events_total").await;
+    let event = first_event(cache, PODS, too_old).await;
+    assert_eq!(event["object"]["code"], 410, "{:.200}", event.to_string());
+    assert_eq!(backfilled().await, 0.0);
+    assert_eq!(first_event(cache, PODS, recent).await["type"], "MODIFIED");
+    assert!(backfilled().await >= 16.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_mass_delete_is_not_fetched_with_all_that_it_deleted() {
     let mut cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
