@@ -78,7 +78,8 @@ func eventsUntil(t *testing.T, api kubernetes.Interface, after int64, last strin
 func TestGatewayResumesAfterALongOutage(t *testing.T) {
 	for name, forgets := range map[string]bool{"that kube-apiserver remembers": false, "of which kube-apiserver has forgotten half": true} {
 		t.Run(name, func(t *testing.T) {
-			z, server := startShown(t)
+			// The watch cache keeps events for this long too, however slowly the writes go.
+			z, server := startShown(t, "--request-timeout=15m")
 			clientOf := func(url string) kubernetes.Interface {
 				config := fleet.Observed(z.AdminConfig(url))
 				config.QPS, config.ContentType = -1, runtime.ContentTypeProtobuf
