@@ -27,6 +27,9 @@ The matching and the arithmetic of seats follow `pkg/util/flowcontrol` of k8s.io
 The first build passed its unit tests and limited nobody: kube-apiserver writes `"namespaces": null` in its own schemas, and the parser took only a list. `tidemark status` named the
 cause at once, which is a reason to keep that report.
 
+A wrong guess was that one seat would cap a looping add-on. Sixteen loops that had got 94 lists of 2 MB a second still got 69, because the one that holds the seat is answered so quickly.
+So a priority level can also have a rate, in an annotation that kube-apiserver ignores.
+
 ## The file
 
 | Choice | Why |

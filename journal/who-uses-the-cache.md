@@ -1,7 +1,7 @@
 # Counting who uses a cache
 
 **Result.** Every request is counted, all the time, in a table of its thread's own. Users are counted within *activities*: the same groups, user agent, verb and resource. Totals are exact,
-and only small users lose their names. This decision stands.
+and only small users lose their names. It takes about 1% of a cache's processor time. This decision stands.
 
 ## The problem
 
@@ -25,3 +25,21 @@ Counts that can be evicted do not subtract, so the command cannot take the diffe
 For the same reason open watches are not a running count. Each has an entry of 32 bytes, and a report walks them off the serving threads.
 
 A request goes to the table when its answer begins, and then once in each period or for each 64 KiB. So most events of a busy watch only add to the watch's own counter.
+
+## What it costs
+
+These are from 47fc8db4 with no LTO, on 16 cleared cores of a busy machine. `cargo run --release -p tidemark-clients --example meter_cost` opens 144,000 watches on 16 threads. Three runs gave:
+
+| | For each watch | In all |
+| --- | --- | --- |
+| Opening | 446 to 488 ns | 0.07 core-seconds |
+| An event | 24 to 27 ns | |
+| An event that goes to the table | 120 to 126 ns | |
+| Closing | 121 to 134 ns | 0.02 core-seconds |
+| One report | 66 to 77 ns | 10 ms |
+| Memory | 208 bytes and the user's name | 37 MB |
+
+The first runs said 3.6 µs for opening. That was the C library's allocator, which the servers do not use.
+
+In `tidemark bench nodes --scale 0.15`, perf put 0.8 to 1.6% of each cache's samples in the counting's own functions, and 1.0% over all nine processes. That leaves out their allocations and the reads of the clock.
+While 800 looping listers took 6 GB/s from one cache that shared four cores with its stores, and waited up to 7 s each, `tidemark top` took 22 to 50 ms.

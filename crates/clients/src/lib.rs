@@ -14,9 +14,12 @@ mod usage;
 pub use clients::{Admitted, Clients, Description};
 pub use ledger::REMEMBERED;
 pub use limits::file::{Priority, Rule, parse_limits};
+pub use limits::rate::{Bucket, is_request_rate};
 pub use meter::Meter;
 pub use request::{Resource, verb_and_resource};
 pub use usage::{Activity, OTHERS, Report, Row, Usage};
 
+/// The annotation that gives a priority level a most for its reads from memory at each cache.
+pub const RATE_ANNOTATION: &str = "tidemark/requests-per-second";
 /// Where a cache serves its [`Report`].
 pub const TOP_PATH: &str = "/tidemark/top";

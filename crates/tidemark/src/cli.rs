@@ -66,7 +66,7 @@ pub enum Command {
     Top(top::Options),
     /// Cap a client that `tidemark top` has shown
     #[command(
-        after_help = "Examples:\n  tidemark limit --user telemetry --requests-per-second 1\n  tidemark limit --user system:serviceaccount:logs:shipper --flow-schema | kubectl apply -f -"
+        after_help = "Examples:\n  tidemark limit --user telemetry --requests-per-second 1\n  tidemark limit --user system:serviceaccount:logs:shipper --requests-per-second 1 --flow-schema | kubectl apply -f -"
     )]
     Limit(limit::Options),
     /// Write a value

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
-use tidemark_clients::{OTHERS, Rule, parse_limits};
+use tidemark_clients::{OTHERS, RATE_ANNOTATION, Rule, parse_limits};
 
 use crate::config::REQUEST;
 use crate::manifest::{DEFAULT_DATA_DIR, LIMITS_FILE_NAME};
@@ -34,18 +34,16 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         !rule.users.iter().any(|user| user == OTHERS),
         "{OTHERS} stands for many users: name their --group or --user-agent"
     );
-    let names_only = Rule {
-        users: rule.users.clone(),
-        groups: rule.groups.clone(),
-        user_agents: rule.user_agents.clone(),
-        ..Rule::default()
-    };
     if options.flow_schema {
+        let supported = Rule {
+            users: rule.users.clone(),
+            groups: rule.groups.clone(),
+            requests_per_second: rule.requests_per_second,
+            ..Rule::default()
+        };
         ensure!(
-            *rule == names_only
-                && rule.user_agents.is_empty()
-                && (rule.users.is_empty() || rule.groups.is_empty()),
-            "--flow-schema takes either --user or --group, and nothing else: Kubernetes limits neither rates nor user agents"
+            *rule == supported && (rule.users.is_empty() || rule.groups.is_empty()),
+            "--flow-schema takes either --user or --group, and no other limit than --requests-per-second"
         );
         return Ok(writeln!(stdout(), "{:#}", flow_schema(rule)?)?);
     }
@@ -123,8 +121,11 @@ fn flow_schema(rule: &Rule) -> anyhow::Result<Value> {
             }],
         }],
     });
-    let items = [("PriorityLevelConfiguration", level), ("FlowSchema", schema)].map(|(kind, spec)| {
+    let mut items = [("PriorityLevelConfiguration", level), ("FlowSchema", schema)].map(|(kind, spec)| {
         json!({"apiVersion": "flowcontrol.apiserver.k8s.io/v1", "kind": kind, "metadata": {"name": name}, "spec": spec})
     });
+    if let Some(rate) = rule.requests_per_second {
+        items[0]["metadata"]["annotations"] = json!({RATE_ANNOTATION: rate.to_string()});
+    }
     Ok(json!({"apiVersion": "v1", "kind": "List", "items": items}))
 }

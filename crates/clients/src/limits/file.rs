@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
+use super::rate::is_request_rate;
 use crate::usage::Activity;
 
 /// One `[[limit]]`. A request matches if it matches some name in each list that is given.
@@ -92,7 +93,7 @@ impl Rule {
             );
         }
         ensure!(
-            (self.requests_per_second).is_none_or(|it| it == 0.0 || (0.001..=1e9).contains(&it)),
+            (self.requests_per_second).is_none_or(is_request_rate),
             "requests-per-second must be 0, or from 0.001 to a billion"
         );
         ensure!(

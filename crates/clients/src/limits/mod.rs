@@ -1,7 +1,7 @@
 //! The operator's limits on a cache that stands on its own, which follow a file.
 
 pub mod file;
-mod rate;
+pub mod rate;
 
 use std::path::PathBuf;
 use std::sync::Arc;

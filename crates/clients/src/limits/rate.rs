@@ -7,6 +7,11 @@ const BURST: Duration = Duration::from_secs(1);
 /// What a client with a rate of zero is told to wait.
 const CLOSED: Duration = Duration::from_secs(10);
 
+/// Whether a limit may allow this many requests a second: none, or from 0.001 to a billion.
+pub fn is_request_rate(per_second: f64) -> bool {
+    per_second == 0.0 || (0.001..=1e9).contains(&per_second)
+}
+
 /// The generic cell rate algorithm, which equals a token bucket.
 #[derive(Clone, Copy)]
 pub struct Bucket {
@@ -14,11 +19,12 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    /// That of a client which has been idle.
     pub fn full(now: Instant) -> Self {
         Self { paid_until: now }
     }
 
-    pub fn is_full(&self, now: Instant) -> bool {
+    pub(crate) fn is_full(&self, now: Instant) -> bool {
         self.paid_until <= now
     }
 
@@ -34,13 +40,13 @@ impl Bucket {
     }
 
     /// Takes what has been used already, even if that leaves a debt.
-    pub fn charge(&mut self, amount: u64, per_second: u64, now: Instant) {
+    pub(crate) fn charge(&mut self, amount: u64, per_second: u64, now: Instant) {
         let time = Duration::from_secs_f64(amount as f64 / per_second as f64);
         self.paid_until = self.paid_until.max(now) + time;
     }
 
     /// How long it is until the debt is paid.
-    pub fn debt(&self, now: Instant) -> Duration {
+    pub(crate) fn debt(&self, now: Instant) -> Duration {
         self.paid_until.saturating_duration_since(now + BURST)
     }
 }

@@ -17,7 +17,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidemark_clients::{Admitted, Meter};
+use tidemark_clients::{Admitted, Bucket, Meter};
 use tidemark_net::{Account, FlowId, Priority, Queue, QueueLimits, Usage};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -59,6 +59,8 @@ struct Level {
     number: u16,
     shares: u32,
     seats: Option<(Cap, Queue)>,
+    requests_per_second: Option<f64>,
+    requests: Mutex<Bucket>,
 }
 
 #[derive(Deserialize)]
@@ -102,13 +104,15 @@ impl FlowControl {
         Some((level, flow))
     }
 
+    /// Returns what is wrong with the objects, if anything. The rest of them applies all the same.
     fn configure(
         &self,
         mut schemas: Vec<Object<FlowSchema>>,
         levels: &[Object<PriorityLevel>],
         capacity: u64,
-    ) {
+    ) -> Option<String> {
         let before = self.schemas.load();
+        let unused = Bucket::full(Instant::now().into());
         let built = Vec::from_iter((0..).zip(levels).map(|(number, level)| {
             let name = level.metadata.name.clone();
             let earlier = (before.iter().flat_map(|it| &it.level)).find(|it| it.name == name);
@@ -123,6 +127,8 @@ impl FlowControl {
                 number,
                 shares: limited.map_or(u32::MAX, |it| it.nominal_concurrency_shares),
                 seats,
+                requests_per_second: level.metadata.rate().unwrap_or_default(),
+                requests: earlier.map_or(unused, |it| *it.requests.lock()).into(),
             })
         }));
         schemas.sort_by_cached_key(|it| (it.spec.matching_precedence, it.metadata.name.clone()));
@@ -130,7 +136,9 @@ impl FlowControl {
         let mut schemas = Vec::from_iter(schemas.into_iter().filter_map(|schema| {
             let wanted = &schema.spec.priority_level_configuration.name;
             let place = levels.iter().position(|it| it.metadata.name == *wanted)?;
-            let is_default = schema.metadata.is_default() && levels[place].metadata.is_default();
+            let is_default = schema.metadata.is_default()
+                && levels[place].metadata.is_default()
+                && built[place].requests_per_second.is_none();
             Some(Schema {
                 spec: schema.spec,
                 level: (!is_default).then(|| built[place].clone()),
@@ -139,6 +147,7 @@ impl FlowControl {
         // A default schema matters only by coming before one of the operator's.
         while schemas.pop_if(|it| it.level.is_none()).is_some() {}
         self.schemas.store(schemas.into());
+        levels.iter().find_map(|it| it.metadata.rate().err())
     }
 
     /// Why the objects cannot be read, if kube-apiserver itself is well.
@@ -152,8 +161,7 @@ impl FlowControl {
         loop {
             match tokio::try_join!(list(&servers, SCHEMAS), list(&servers, LEVELS)) {
                 Ok((schemas, levels)) => {
-                    self.configure(schemas.items, &levels.items, capacity);
-                    self.note(None);
+                    self.note(self.configure(schemas.items, &levels.items, capacity));
                     let change = async {
                         tokio::select! {
                             _ = next_change(&servers, SCHEMAS, &schemas.metadata) => {}
@@ -181,6 +189,11 @@ impl FlowControl {
 
 impl Level {
     async fn seat(&self, flow: FlowId, read: &Attributes, meter: &Meter) -> Result<(), Refusal> {
+        let full = || Refusal::LevelIsFull(self.name.clone());
+        if let Some(rate) = self.requests_per_second {
+            let taken = self.requests.lock().take_one(rate, Instant::now().into());
+            taken.map_err(|_| full())?;
+        }
         let Some((cap, queue)) = &self.seats else {
             return Ok(());
         };
@@ -194,7 +207,6 @@ impl Level {
             wait: arrived.elapsed(),
             ..Usage::default()
         });
-        let full = || Refusal::LevelIsFull(self.name.clone());
         meter.hold(permit.ok_or_else(full)?);
         Ok(())
     }

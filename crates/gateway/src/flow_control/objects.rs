@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
+use tidemark_clients::{RATE_ANNOTATION, is_request_rate};
 
 use crate::attributes::Attributes;
 use crate::caller::User;
@@ -25,6 +26,15 @@ pub struct Metadata {
 }
 
 impl Metadata {
+    /// Kubernetes limits only seats, and through one seat a cache sends hundreds of lists a second.
+    pub fn rate(&self) -> Result<Option<f64>, String> {
+        let rate = self.annotations.get(RATE_ANNOTATION).map(|text| {
+            let (name, rate) = (&self.name, text.parse().ok().filter(|it| is_request_rate(*it)));
+            rate.ok_or_else(|| format!("the {RATE_ANNOTATION} of the priority level {name} does not apply: it must be 0, or from 0.001 to a billion, and not {text:?}"))
+        });
+        rate.transpose()
+    }
+
     /// Whether the object is one of Kubernetes' defaults, and no operator has taken it over.
     pub fn is_default(&self) -> bool {
         (self.annotations.get(AUTO_UPDATE)).is_some_and(|it| it == "true")

@@ -1,6 +1,6 @@
 use futures::FutureExt;
 use serde_json::{Value, json};
-use tidemark_clients::{Clients, Description};
+use tidemark_clients::{Clients, Description, RATE_ANNOTATION};
 use tidemark_net::Account;
 
 use super::*;
@@ -148,4 +148,24 @@ async fn a_full_level_refuses_or_queues_until_a_watch_has_sent_its_objects() {
         let next = if queues { second } else { admit().boxed() };
         assert!(next.await.is_ok());
     }
+}
+
+#[tokio::test]
+async fn a_levels_rate_outlives_a_new_reading_and_a_bad_one_is_named() {
+    let (control, clients) = (FlowControl::default(), Clients::new(None).unwrap());
+    let configure = |rate: &str| {
+        let metadata = json!({"name": "slow", "annotations": {RATE_ANNOTATION: rate}});
+        let mut level = level("slow", 30, None, true);
+        level.metadata = serde_json::from_value(metadata).unwrap();
+        let schemas = vec![schema("a", 1, "slow", (everybody(), any_read()))];
+        control.configure(schemas, &[level], 600)
+    };
+    let (ann, read) = (user("ann"), of(PODS).unwrap());
+    let admit = || control.admit(&ann, &read, clients.meter(&Description::default()).into());
+    for is_first in [true, false] {
+        assert_eq!(configure("0.001"), None);
+        assert_eq!(admit().await.is_ok(), is_first);
+    }
+    assert!(configure("few").unwrap().contains("priority level slow"));
+    assert!(admit().await.is_ok());
 }

@@ -1,0 +1,43 @@
+package suite
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"k8s.io/client-go/rest"
+
+	"tidemark/compat/internal/harness"
+	"tidemark/compat/internal/pki"
+)
+
+func TestGatewayFollowsTheFlowSchemaThatLimitPrints(t *testing.T) {
+	z, _ := startShown(t)
+	maps, user := inDefault+"configmaps", "system:serviceaccount:default:shipper"
+	z.expectFromMemory(maps)
+	kubectl := kubectlFor(t, harness.Kubeconfig(t, z.URL(), z.Admin))
+	kubectl("", "create serviceaccount shipper")
+	kubectl("", "create clusterrolebinding shipper --clusterrole cluster-admin --user "+user)
+	token := "Bearer " + strings.TrimSpace(kubectl("", "create token shipper"))
+	shipper := sure(rest.HTTPClientFor(z.Config(z.cache, pki.Pair{})))
+	await := func(expected int) {
+		harness.Eventually(t, func() error {
+			if code, _ := fetch(t, shipper, "GET", z.cache+maps, "", "Authorization", token); code != expected {
+				return fmt.Errorf("the list gets %d", code)
+			}
+			return nil
+		})
+	}
+	await(http.StatusOK)
+	limit := harness.MustRun(t, "", harness.TidemarkProgram(), "limit", "--user", user, "--requests-per-second=0", "--flow-schema")
+	kubectl(limit, "apply -f -")
+	await(http.StatusTooManyRequests)
+	z.expectFromMemory(maps)
+	top := harness.MustRun(t, "", harness.TidemarkProgram(), "top", "--last=5m", "--by=user", "--cache-urls", z.cache,
+		"--ca", z.Admin.CA, "--cert", z.Admin.Cert, "--key", z.Admin.Key)
+	assert.Contains(t, top, "refused 1 of "+user+": the priority level limit-system-serviceaccount-default-shipper is full")
+	kubectl(limit, "delete -f -")
+	await(http.StatusOK)
+}
