@@ -36,6 +36,8 @@ pub struct Scenario {
     pub has_lease: bool,
     /// The chance that an object is tens of kilobytes long.
     pub large_objects: f64,
+    /// Whether every object is long enough to be packed.
+    pub has_long_values: bool,
     /// The longest that a writer rests between writes, apart from its idle spells.
     pub write_pause: Duration,
     /// Leaving kinds out lets the others go deeper than a mix of all would.
@@ -75,6 +77,9 @@ pub enum Emphasis {
     /// Many watchers reach three caches or edges through a balancer. The only fault is that one of those
     /// has a slow processor, a thin link or loss for a while.
     SickCache,
+    /// One of several others, with values that are packed. What they have in common keeps changing,
+    /// so the members replace their bases while writes are under way.
+    LongValues,
 }
 
 impl Emphasis {
@@ -144,6 +149,14 @@ fn millis(random: &mut StdRng, options: &[u64]) -> Duration {
 
 impl Scenario {
     pub fn draw(random: &mut StdRng, emphasis: Emphasis) -> Self {
+        if emphasis == Emphasis::LongValues {
+            use Emphasis::{Edges, None, Overrules, Restores};
+            let other = pick(random, &[None, None, None, Edges, Restores, Overrules]);
+            return Self {
+                has_long_values: true,
+                ..Self::draw(random, other)
+            };
+        }
         let stores = match emphasis {
             Emphasis::Overrules => pick(random, &[3, 3, 3, 5]),
             _ => pick(random, &[1, 3, 3, 3, 3, 5]),
@@ -193,6 +206,7 @@ impl Scenario {
             pods: pick(random, &[4, 12, 12, 30, 30, 300]),
             has_lease: random.random_bool(0.3),
             large_objects: pick(random, &[0.0, 0.0, 0.0, 0.02]),
+            has_long_values: false,
             write_pause: millis(random, &[40, 150, 500]),
             faults,
             emphasis,

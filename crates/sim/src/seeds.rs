@@ -28,7 +28,8 @@ const ETCD_RESTORE_SEEDS: Range<u64> = 9000..9060;
 const RESTORE_SEEDS: Range<u64> = 10_000..10_040;
 const OVERRULE_SEEDS: Range<u64> = 11_000..11_060;
 const SICK_CACHE_SEEDS: Range<u64> = 12_000..12_018;
-const REPLAYED_SEEDS: Range<u64> = 0..58;
+const LONG_VALUE_SEEDS: Range<u64> = 15_000..15_080;
+const REPLAYED_SEEDS: Range<u64> = 0..62;
 
 #[test]
 fn the_promises_hold() {
@@ -110,6 +111,12 @@ fn a_sick_cache_gives_its_watchers_away_and_gets_them_back() {
     check_seeds(test, Emphasis::SickCache, SICK_CACHE_SEEDS);
 }
 
+#[test]
+fn the_promises_hold_for_packed_values() {
+    let test = "the_promises_hold_for_packed_values";
+    check_seeds(test, Emphasis::LongValues, LONG_VALUE_SEEDS);
+}
+
 /// What so many seeds must reach, or else the test has stopped testing it.
 fn expected(emphasis: Emphasis, seeds: u64) -> &'static [Count] {
     use Count::*;
@@ -167,14 +174,15 @@ fn a_seed_replays_byte_for_byte() {
     let seeds = seeds_from_environment().unwrap_or(REPLAYED_SEEDS);
     let play = || {
         in_parallel(seeds.clone(), |seed| {
-            let emphasis = match seed % 58 {
+            let emphasis = match seed % 62 {
                 ..24 => Emphasis::None,
                 24..36 => Emphasis::StartingCaches,
                 36..48 => Emphasis::Edges,
                 48..50 => Emphasis::Definitions,
                 50..53 => Emphasis::EtcdRestores,
                 53..55 => Emphasis::Restores,
-                _ => Emphasis::Overrules,
+                55..58 => Emphasis::Overrules,
+                _ => Emphasis::LongValues,
             };
             run(seed, emphasis).map_err(|error| format!("{error:#}"))
         })

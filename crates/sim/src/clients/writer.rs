@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -34,6 +36,8 @@ const REFUSED_VALUES: [&str; 3] = [
 ];
 /// No cache parses JSON that nests so deep.
 const TOO_DEEP: usize = 1001;
+/// Long values share one text for this long.
+const COMMON_TEXT_SECONDS: u64 = 4;
 
 /// A transaction, as the checker and as the store are told it.
 #[derive(Default)]
@@ -205,6 +209,10 @@ impl Actor {
             object["notes"] = format!("{:x} and so on; ", self.random.random::<u128>())
                 .repeat(25)
                 .into();
+        }
+        if self.scenario.has_long_values {
+            let mut common = StdRng::seed_from_u64(now().as_secs() / COMMON_TEXT_SECONDS);
+            object["notes"] = Alphanumeric.sample_string(&mut common, 1000).into();
         }
         if flaw.is_some() {
             // With a uid a kube-apiserver may have written it, so the store takes it.

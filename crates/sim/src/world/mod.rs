@@ -64,6 +64,7 @@ pub fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     take_panic();
     let mut random = StdRng::seed_from_u64(seed);
     let scenario = Arc::new(Scenario::draw(&mut random, emphasis));
+    let emphasis = scenario.emphasis;
     tracing::info!("{scenario:?}");
     let network = Network::new(scenario.weather, random.random());
     let machine = |host| Machine::new(scenario.clone(), network.clone(), host, random.random());
