@@ -2,6 +2,7 @@
 //! back, and a bad block is an error.
 #![no_main]
 
+use tidemark_history::{Base, portable};
 use tidemark_kv::block::{compress, decompress, entries};
 use tidemark_kv::packed;
 
@@ -14,6 +15,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = packed::read(bytes, |entry, kept| {
         assert_eq!(*entry.value.read(), *kept.read())
     });
+
+    let base = Base::new(bytes);
+    if let Some(value) = portable::read(bytes, |_| Some(&base)) {
+        assert_eq!(value.read().len(), value.len());
+    }
 
     let mut raw = Vec::new();
     if let Some((length, frame)) = bytes.split_first()

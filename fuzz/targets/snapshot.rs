@@ -12,6 +12,8 @@ use edit::Edit;
 use tidemark_kv::block;
 use tidemark_mvcc::Machine;
 
+const NO_BASES: [u8; 4] = [0; 4];
+
 /// The first chunk, and the only block uncompressed.
 static INTACT: LazyLock<(Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
     let chunks: Vec<_> = state::sample().state().chunks().collect();
@@ -19,6 +21,8 @@ static INTACT: LazyLock<(Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
         panic!("the sample outgrew its block");
     };
     let ((length, frame), mut raw) = (chunk.split_first_chunk().unwrap(), Vec::new());
+    // The only base is in the header.
+    let frame = frame.strip_prefix(&NO_BASES).unwrap();
     block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut raw).unwrap();
     (header.to_vec(), raw)
 });
@@ -32,6 +36,7 @@ libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 3]| {
     let raw = edited(raw, &edits[0]);
     let chunk = [
         &(raw.len() as u32).to_le_bytes()[..],
+        &NO_BASES,
         &block::compress(&raw),
     ]
     .concat();

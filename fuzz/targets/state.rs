@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_history::Revision;
-use tidemark_mvcc::{Command, Machine};
+use tidemark_mvcc::{Command, Machine, Rebase};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     DeleteRangeRequest, LeaseGrantRequest, PutRequest, RequestOp, TxnRequest,
@@ -34,6 +34,12 @@ pub fn sample() -> Machine {
         key: "b".into(),
         ..DeleteRangeRequest::default()
     });
+    let long = Bytes::from("what values share; ".repeat(60));
+    let packed = Request::RequestPut(PutRequest {
+        key: "/d".into(),
+        value: long.clone(),
+        ..PutRequest::default()
+    });
     let mut machine = Machine::default();
     for command in [
         grant(1),
@@ -43,7 +49,12 @@ pub fn sample() -> Machine {
         Command::Compact(Revision(3)),
         Command::Trim(Revision(2)),
         txn([delete, put("a".into(), 2)]),
-        txn([put("b".into(), 0)]),
+        Command::Rebase(Rebase {
+            directory: "/".into(),
+            text: long.slice(..100),
+            replaces: None,
+        }),
+        txn([put("b".into(), 0), packed]),
     ] {
         machine.apply(command, 1).unwrap();
     }

@@ -11,8 +11,9 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::wire::Commands;
 
-/// Less than this fits in a packet and a page as it is.
-const COMPRESS_FROM_BYTES: usize = 1 << 10;
+/// zstd takes about 15 µs to begin, and as long again on the three members that read the entry. A
+/// smaller one, whose values are packed already, saves too little for that.
+const COMPRESS_FROM_BYTES: usize = 8 << 10;
 const LEVEL: i32 = 1;
 
 thread_local! {
@@ -85,11 +86,11 @@ mod tests {
     proptest! {
         #[test]
         fn commands_survive_packing_and_repetitive_ones_shrink(
-            parts in vec((vec(any::<u8>(), 0..1_500), 1..4_usize), 0..5),
+            parts in vec((vec(any::<u8>(), 0..3_000), 1..4_usize), 0..5),
         ) {
             let commands: Vec<Bytes> = parts.iter().map(|(part, times)| part.repeat(*times).into()).collect();
             prop_assert_eq!(unpack(pack(commands.clone())), commands);
-            prop_assert!(pack(vec![vec![7; 5_000].into()]).len() < 100);
+            prop_assert!(pack(vec![vec![7; 10_000].into()]).len() < 100);
         }
     }
 }

@@ -19,7 +19,7 @@ mod tree;
 mod value;
 mod view;
 
-pub use codec::Base;
+pub use codec::{Base, BaseId};
 pub use cursor::{Cursor, Flow, Reader, Replay};
 pub use forgotten::Forgotten;
 pub use history::History;
@@ -29,5 +29,5 @@ pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};
 pub use snapshot::{Place, Snapshot};
 pub use topic::Topic;
 pub use tree::{Iter, Tree};
-pub use value::{Contents, Packed, Value, ValueRef};
+pub use value::{Contents, Packed, Value, ValueRef, portable};
 pub use view::{Origin, TooOld, Unreachable, View};

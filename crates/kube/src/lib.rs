@@ -56,7 +56,8 @@ pub use collection::{Collection, CollectionId, Denied, ObjectName};
 pub use declaration::Declaration;
 pub use decoded::{
     Decoded, Defect, ForeignEncoding, LOST_VERSION, Malformed, Object, OtherObject, Term, TermKind,
-    Verdict, decode, decode_stored, judge, judge_overwrite, note_of, outline,
+    Verdict, decode, decode_outlined, decode_stored, judge, judge_and_outline, judge_overwrite,
+    note_of, outline,
 };
 pub use definition::Definition;
 pub use expiry::Expiry;

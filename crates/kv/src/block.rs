@@ -131,7 +131,7 @@ impl Entry<'_> {
     }
 
     /// The same, with whatever `put_value` appends in place of the value.
-    pub(crate) fn encode_with(&self, block: &mut Vec<u8>, put_value: impl FnOnce(&mut Vec<u8>)) {
+    pub fn encode_with(&self, block: &mut Vec<u8>, put_value: impl FnOnce(&mut Vec<u8>)) {
         let length = |length| {
             u32::try_from(length)
                 .expect("requests are far below 4 GiB")
@@ -187,12 +187,14 @@ pub(crate) fn take_array<const N: usize>(block: &mut &[u8]) -> Option<[u8; N]> {
     block.split_off(..N)?.try_into().ok()
 }
 
-pub(crate) fn take_number(bytes: &mut &[u8]) -> Result<usize, Malformed> {
+/// Takes a little-endian `u32`.
+pub fn take_number(bytes: &mut &[u8]) -> Result<usize, Malformed> {
     let number = take_array(bytes).ok_or(Malformed::Truncated)?;
     Ok(u32::from_le_bytes(number) as usize)
 }
 
-pub(crate) fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+/// Takes such a number, and then that many bytes.
+pub fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let length = take_number(bytes)?;
     bytes.split_off(..length).ok_or(Malformed::Truncated)
 }

@@ -62,7 +62,10 @@ pub enum Error {
     Stopped,
     #[error("etcdserver: unhealthy cluster")]
     Unhealthy,
-    /// The only one that etcd lacks. In its place it says that the cluster is corrupt.
+    /// No client gets this one: the member that packed the write proposes it again.
+    #[error("tidemark: a value was packed against a base that has been retired")]
+    RetiredBase,
+    /// etcd lacks this one. In its place it says that the cluster is corrupt.
     #[error(
         "tidemark: the store is read-only, as an export leaves it; `etcdctl alarm disarm` ends that"
     )]
@@ -94,6 +97,7 @@ impl Error {
             | Self::ReadOnly => Code::FailedPrecondition,
             Self::PermissionDenied => Code::PermissionDenied,
             Self::NoLeader
+            | Self::RetiredBase
             | Self::LeaderChanged
             | Self::Timeout
             | Self::Stopped

@@ -4,6 +4,7 @@
 //! no socket, and only [`keep_packed`] reads a clock.
 
 pub mod answer;
+mod bases;
 pub mod block;
 mod cost;
 mod error;
@@ -13,15 +14,17 @@ mod packing;
 pub mod protobuf;
 pub mod query;
 pub mod replaced;
+pub mod revealed;
 pub mod secrets;
 mod store_kind;
 mod timelines;
 pub mod validate;
 
+pub use bases::{BaseChooser, MAX_DIRECTORIES, base_directory, directory_of};
 pub use cost::Cost;
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
-pub use packing::{Packer, directory_of, keep_packed, keep_packed_by};
+pub use packing::{Packer, keep_packed};
 pub use store_kind::StoreKind;
 pub use timelines::{Mismatch, Position, Timeline, Timelines};
 

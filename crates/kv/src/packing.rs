@@ -1,4 +1,4 @@
-//! Packs a history's values in the background, once their watchers have had them.
+//! Packs the values that did not come packed: those from etcd, from kube-apiserver and from 0.5.0.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -6,36 +6,24 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidemark_history::{Base, Indexes, Origin, Reader, Record, Revision, View};
+use tidemark_history::{Base, Indexes, Origin, Reader, Record, Revision, Value, View};
 
-use crate::secrets::SECRETS;
+use crate::bases::{BaseChooser, MAX_DIRECTORIES, base_directory};
 
 /// A value is packed between one and two of these after it arrived.
 const INTERVAL: Duration = Duration::from_millis(250);
-/// Keys in further directories are packed with no base.
-const MAX_DIRECTORIES: usize = 1024;
-/// A base stays in memory while one value refers to it, so a directory takes a new one only when
-/// it has seen this many times more values.
-const REBASE_FACTOR: u64 = 16;
-/// The base is chosen among this many. A long one has more in common with the others, but an outlier
-/// would serve badly, so it is the one that is longer than two thirds of them.
-const CANDIDATES: u64 = 15;
 
-/// Runs until it is dropped. It keeps a thread busy, so run it on the threads for heavy work.
+/// Packs a cache's values once their watchers have had them, until it is dropped. It keeps a thread
+/// busy, so run it on the threads for heavy work.
 pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
-    keep_packed_by(Packer::default(), history).await
-}
-
-/// The same with a packer of the caller's.
-pub async fn keep_packed_by<I: Indexes>(mut packer: Packer, history: Reader<I>) -> Infallible {
-    let mut packed = None;
+    let (mut packer, mut packed) = (Packer::default(), None);
     loop {
         let noticed = history.view().revision();
         tokio::time::sleep(INTERVAL).await;
         let records = unvisited(&history.view(), &mut packed, noticed);
         for record in records {
             if let Some(record) = record.upgrade() {
-                packer.pack(&record);
+                packer.pack(&record.key, &record.value);
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -69,59 +57,14 @@ fn unvisited<I: Indexes>(
     records
 }
 
-/// Chooses the bases that values are packed against.
-///
-/// A scan sends a value with its base, so a base comes only from the value's own directory, to
-/// which the same rights apply.
-pub struct Packer {
-    directories: BTreeMap<Box<[u8]>, Directory>,
-    outline: Outliner,
-}
-
-/// Makes the outline of a key's value.
-type Outliner = fn(&[u8], &[u8]) -> Vec<u8>;
-
-impl Default for Packer {
-    fn default() -> Self {
-        Self::outlining(|_, _| Vec::new())
-    }
-}
-
+/// Packs values in place, against bases that only this process knows.
 #[derive(Default)]
-struct Directory {
-    base: Base,
-    seen: u64,
-    rebased_at: u64,
-    /// The last few values before the next base is due.
-    candidates: Vec<Base>,
-}
-
-impl Directory {
-    fn base_for(&mut self, value: &[u8]) -> Base {
-        self.seen += 1;
-        let due = self.rebased_at * REBASE_FACTOR;
-        if self.seen + CANDIDATES > due {
-            self.candidates.push(Base::new(value));
-        }
-        if self.seen >= due {
-            let mut candidates = std::mem::take(&mut self.candidates);
-            candidates.sort_by_key(|base| base.text().len());
-            self.base = candidates.swap_remove(candidates.len() * 2 / 3);
-            self.rebased_at = self.seen;
-        }
-        self.base.clone()
-    }
+pub struct Packer {
+    bases: BTreeMap<Box<[u8]>, Base>,
+    chooser: BaseChooser,
 }
 
 impl Packer {
-    /// A packer that keeps an outline with each value that it packs.
-    pub fn outlining(outline: Outliner) -> Self {
-        Self {
-            directories: BTreeMap::new(),
-            outline,
-        }
-    }
-
     /// Packs on all cores, and blocks meanwhile. Bases are chosen in order, so the number of cores
     /// has no bearing on the result.
     pub fn pack_all<'a>(&mut self, records: impl Iterator<Item = &'a Record>) {
@@ -129,42 +72,25 @@ impl Packer {
             .filter(|record| record.value.awaits_packing())
             .map(|record| (record, self.choose(&record.key, &record.value.read())))
             .collect();
-        chosen.into_par_iter().for_each(|(record, base)| {
-            let outline = |bytes: &[u8]| (self.outline)(&record.key, bytes);
-            record.value.pack_with_outline(|_| base, outline);
-        });
+        (chosen.into_par_iter()).for_each(|(record, base)| record.value.pack(|_| base));
     }
 
-    fn pack<N>(&mut self, record: &Record<N>) {
-        let (key, outline) = (&record.key, self.outline);
-        (record.value)
-            .pack_with_outline(|bytes| self.choose(key, bytes), |bytes| outline(key, bytes));
+    /// Packs the value of `key`, if it [awaits that](Value::awaits_packing).
+    pub fn pack(&mut self, key: &[u8], value: &Value) {
+        value.pack(|bytes| self.choose(key, bytes));
     }
 
     fn choose(&mut self, key: &[u8], value: &[u8]) -> Base {
-        let name = directory_of(key);
-        // A base outlives the value that it was taken from, which a secret must not.
-        if SECRETS.contains(key)
-            || (self.directories.len() >= MAX_DIRECTORIES && !self.directories.contains_key(name))
-        {
+        let fits =
+            |name: &&[u8]| self.bases.len() < MAX_DIRECTORIES || self.bases.contains_key(*name);
+        let Some(name) = base_directory(key).filter(fits) else {
             return Base::default();
+        };
+        if let Some(better) = self.chooser.consider(name, value, self.bases.get(name)) {
+            self.bases.insert(name.into(), better);
         }
-        self.directories
-            .entry(name.into())
-            .or_default()
-            .base_for(value)
+        self.bases[name].clone()
     }
-}
-
-/// `/registry/pods/`, or for a kind in a group `/registry/example.com/widgets/`.
-pub fn directory_of(key: &[u8]) -> &[u8] {
-    let directories = || {
-        key.split_inclusive(|&byte| byte == b'/')
-            .filter(|it| it.ends_with(b"/"))
-    };
-    let is_in_group = directories().nth(2).is_some_and(|it| it.contains(&b'.'));
-    let depth = if is_in_group { 4 } else { 3 };
-    &key[..directories().take(depth).map(<[u8]>::len).sum()]
 }
 
 #[cfg(test)]
@@ -228,6 +154,7 @@ mod tests {
             ("/registry/pods/a/one", Some("/registry/pods/a/one")),
             ("/registry/pods/b/two", Some("/registry/pods/a/one")),
             ("/registry/secrets/a/two", None),
+            ("/other/prefix/secrets/a/one", None),
             ("/registry/secrets", Some("/registry/secrets")),
             (
                 "/registry/x.io/cats/a/one",
@@ -243,7 +170,7 @@ mod tests {
             ),
         ] {
             let record = record(key, 1);
-            bases.pack(&record);
+            bases.pack(&record.key, &record.value);
             assert_eq!(base_of(&record), Some(base.map(text).unwrap_or_default()));
         }
     }

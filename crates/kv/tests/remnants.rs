@@ -1,10 +1,11 @@
-//! A scan's payload shows nothing of the deleted value that its values were packed against.
+//! Neither a scan nor a feed shows anything of the deleted value that its values were packed against.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_history::{Base, Record, Revision};
+use tidemark_history::{Base, Record, Revision, Value};
 use tidemark_kv::block::Entry;
 use tidemark_kv::packed;
+use tidemark_kv::revealed::{ReceivedBases, SentBases, UsedParts};
 
 const PASSWORD: &[u8] = b"PASSWORD";
 
@@ -44,5 +45,36 @@ proptest! {
         let read = packed::read(&payload, |_, value| value.read().to_vec());
         prop_assert_eq!(read.unwrap(), values);
         prop_assert!(!payload.windows(PASSWORD.len()).any(|window| window == PASSWORD));
+
+        for text in bases_sent_by_a_feed(records.iter().map(|it| &it.value)) {
+            prop_assert!(!text.windows(PASSWORD.len()).any(|window| window == PASSWORD));
+        }
     }
+}
+
+/// Checks that each value reads back at the other end.
+fn bases_sent_by_a_feed<'a>(values: impl Iterator<Item = &'a Value>) -> Vec<Vec<u8>> {
+    let (mut sender, mut receiver) = (SentBases::default(), ReceivedBases::default());
+    let mut texts = Vec::new();
+    for value in values {
+        let mut used = UsedParts::default();
+        let bytes = used.write(value);
+        if let Some(revealed) = sender.reveal(&used) {
+            texts.extend(revealed.bases.iter().map(|it| it.text.to_vec()));
+            receiver.learn(revealed);
+        }
+        assert_eq!(receiver.read(&bytes).as_ref(), Some(value));
+    }
+    texts
+}
+
+#[test]
+fn a_feed_sends_a_base_again_only_after_it_has_had_too_many() {
+    let values = Vec::from_iter((0..300).map(|number| {
+        let value = Value::from(format!("{number:>8}").repeat(200).as_bytes());
+        value.pack(Base::new);
+        value
+    }));
+    let twice = |count| bases_sent_by_a_feed(values[..count].iter().chain(&values[..count])).len();
+    assert_eq!((twice(200), twice(300)), (200, 600));
 }

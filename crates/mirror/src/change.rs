@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use tidemark_history::{Key, Revision};
+use tidemark_history::{Key, Revision, Value, ValueRef};
 use tidemark_kube::Catalog;
+use tidemark_kv::block::Entry;
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_slices as slices;
 
@@ -21,6 +22,26 @@ pub struct RawEvent {
     pub version: KeyValue,
     /// Boxed, because a huge revision holds all its events at once, and most watches ask for none.
     pub previous: Option<Box<KeyValue>>,
+    /// The values of both, if they came as upstream holds them. Those above are then empty.
+    pub held: Option<Box<[Value; 2]>>,
+}
+
+impl RawEvent {
+    fn entry(&self) -> Entry<'_> {
+        self.with_value(&self.version, 0)
+    }
+
+    pub fn previous_entry(&self) -> Option<Entry<'_>> {
+        Some(self.with_value(self.previous.as_ref()?, 1))
+    }
+
+    fn with_value<'a>(&'a self, version: &'a KeyValue, position: usize) -> Entry<'a> {
+        let mut entry = Entry::from(version);
+        if let Some(held) = &self.held {
+            entry.value = ValueRef::Value(&held[position]);
+        }
+        entry
+    }
 }
 
 /// A new version of a key, or its tombstone.
@@ -85,7 +106,7 @@ impl Changes {
     /// Adds events without their previous versions.
     pub fn extend_alone(&mut self, events: &[RawEvent]) {
         let decode = |event: &RawEvent| Change {
-            record: admit(&self.catalog, (&event.version).into()),
+            record: admit(&self.catalog, event.entry()),
             previous: None,
         };
         if events.len() <= SHORT_RUN {
@@ -98,9 +119,9 @@ impl Changes {
 
     /// Adds an event from a watch that asked for previous versions.
     pub fn push_event(&mut self, event: &RawEvent) {
-        let record = admit(&self.catalog, (&event.version).into());
+        let record = admit(&self.catalog, event.entry());
         self.push(record, |catalog| {
-            Some(admit(catalog, event.previous.as_deref()?.into()))
+            Some(admit(catalog, event.previous_entry()?))
         });
     }
 
@@ -218,7 +239,11 @@ fn a_version_from_before_a_gap_is_never_taken_for_the_previous_one() {
     let mut changes = Changes::new(Arc::new(Catalog::new("/registry/", "").unwrap()));
     let push = |changes: &mut Changes, version, previous: Option<KeyValue>| {
         let previous = previous.map(Box::new);
-        changes.push_event(&RawEvent { version, previous });
+        changes.push_event(&RawEvent {
+            version,
+            previous,
+            held: None,
+        });
         let pushed = changes.all.back().unwrap();
         pushed.previous.as_ref().map(|it| it.mod_revision.0)
     };

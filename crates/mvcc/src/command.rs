@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_history::Revision;
+use tidemark_history::{BaseId, Revision};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{LeaseGrantRequest, PutRequest, TxnRequest};
 
@@ -28,6 +28,8 @@ const EXPIRE: u8 = 7;
 const RAISE: u8 = 8;
 const GUARDED_REVOKE: u8 = 9;
 const READ_ONLY: u8 = 10;
+const PACKED_TXN: u8 = 11;
+const REBASE: u8 = 12;
 
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,9 +39,16 @@ pub enum Command {
     /// The same, and gives some of the values that it writes an empty note. It is a `TXN` that begins
     /// with a further field, so a member of 0.5.0 applies it too, and only lacks those notes.
     VouchedTxn(Vouched, TxnRequest),
+    /// Like [`Command::Txn`], with the value of every put in its [portable](tidemark_history::portable)
+    /// form. It fails if one of those names a base that is not among the [`Bases`](crate::Bases).
+    /// Members before version 3 cannot read it.
+    PackedTxn(TxnRequest),
+    /// Gives a directory a base, and retires the one that it had. Members before version 3 cannot read it.
+    Rebase(Rebase),
     /// Refuses reads and watches below this revision from now on.
     Compact(Revision),
-    /// Frees the events up to this revision, as far as compaction allows.
+    /// Frees the events up to this revision, as far as compaction allows. It also retires the bases of
+    /// empty directories.
     Trim(Revision),
     /// Creates a lease. Its id is already chosen.
     Grant(LeaseGrantRequest),
@@ -98,6 +107,20 @@ impl Vouched {
 /// What an encoded [`Vouched`] begins with, unless it is empty.
 const VOUCHED_TAG: u8 = 15 << 3 | 2;
 
+/// The message of [`Command::Rebase`].
+#[derive(Clone, PartialEq, Message)]
+pub struct Rebase {
+    /// The prefix of the keys that it is for.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub directory: Bytes,
+    /// The new base.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub text: Bytes,
+    /// The command is void unless this is the directory's base, so the first of several proposers wins.
+    #[prost(fixed64, optional, tag = "3")]
+    pub replaces: Option<BaseId>,
+}
+
 /// A revocation on behalf of a caller who may not delete every key.
 #[derive(Clone, PartialEq, Message)]
 pub struct GuardedRevoke {
@@ -142,6 +165,8 @@ impl Command {
                     .concat()
                     .into()
             }
+            Self::PackedTxn(request) => frame(PACKED_TXN, request),
+            Self::Rebase(rebase) => frame(REBASE, rebase),
             Self::Compact(revision) => frame(COMPACT, &revision.0),
             Self::Trim(revision) => frame(TRIM, &revision.0),
             Self::Grant(request) => frame(GRANT, request),
@@ -161,11 +186,13 @@ impl Command {
         }
     }
 
-    /// Whether it may change the keys or the leases.
+    /// Whether it may change the keys, their bases or the leases.
     pub(crate) fn is_write(&self) -> bool {
         match self {
             Self::Txn(_)
             | Self::VouchedTxn(..)
+            | Self::PackedTxn(_)
+            | Self::Rebase(_)
             | Self::Grant(_)
             | Self::Renew(_)
             | Self::Revoke(_)
@@ -182,7 +209,7 @@ impl Command {
     /// Whether it touches only a few keys, whatever the store holds.
     pub fn is_narrow(&self) -> bool {
         const FEW: usize = 8;
-        let Self::Txn(txn) = self else {
+        let (Self::Txn(txn) | Self::PackedTxn(txn)) = self else {
             return matches!(self, Self::Compact(_) | Self::Grant(_) | Self::Renew(_));
         };
         let mut operations = txn.success.iter().chain(&txn.failure);
@@ -203,7 +230,7 @@ impl Command {
             })
     }
 
-    /// Reads a command. The values that it puts are copied, as a kept slice would pin the buffer.
+    /// Reads a command. The plain values that it puts are copied, as a kept slice would pin the buffer.
     pub fn decode(bytes: Bytes) -> io::Result<Self> {
         let unknown = || {
             let start = &bytes[..bytes.len().min(2)];
@@ -224,6 +251,8 @@ impl Command {
                     _ => Self::Txn(request),
                 }
             }
+            PACKED_TXN => Self::PackedTxn(Message::decode(message)?),
+            REBASE => Self::Rebase(Message::decode(message)?),
             COMPACT => Self::Compact(Revision(Message::decode(message)?)),
             TRIM => match Message::decode(message)? {
                 TrimOrTimeline {

@@ -35,6 +35,7 @@ impl State {
         add(&mut hasher, counts);
         // Nothing is added to any state that an earlier version can hold.
         add(&mut hasher, self.is_read_only.then_some(1));
+        add(&mut hasher, self.bases.iter().map(|(_, it)| it.id() as i64));
         for lease in leases.slice(part(leases.len(), round)) {
             add(
                 &mut hasher,

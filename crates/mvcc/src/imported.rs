@@ -19,6 +19,8 @@ impl State {
         let records = head.records().iter().map(|record| &**record);
         Some(Self {
             leases: Leases::restore(leases.collect(), ttls.len() as u64, records)?,
+            bases: Default::default(),
+            has_packed_log: false,
             is_read_only: false,
             timelines: Default::default(),
             timeline_term: None,

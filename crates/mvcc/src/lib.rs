@@ -5,18 +5,18 @@
 //! clock: when a lease has run out or history is old enough is decided outside, and arrives as a
 //! command like any other.
 
+mod bases;
 mod command;
 mod digest;
 mod imported;
 mod leases;
 mod machine;
-mod outlines;
 mod prepared;
 mod snapshot;
 mod txn;
 
-pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp, Vouched};
+pub use bases::Bases;
+pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp, Rebase, Vouched};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
-pub use outlines::packer;
 pub use prepared::{Drift, Prepared};

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
-use tidemark_kv::{Error, Timelines, TxnOutcome};
+use tidemark_kv::{Error, Packer, Timelines, TxnOutcome};
 
-use crate::{Command, Expiry, Lease, LeaseId, Leases, Vouched, snapshot};
+use crate::txn::ValueForm;
+use crate::{Bases, Command, Expiry, Lease, LeaseId, Leases, Vouched, snapshot};
 
 /// The revision of an empty store.
 const FIRST_REVISION: Revision = Revision(1);
@@ -42,6 +43,10 @@ pub struct State {
     pub view: View,
     /// The leases.
     pub leases: Leases,
+    /// What new values may be packed against.
+    pub bases: Bases,
+    /// Whether it comes from a command or a snapshot that 0.5.0 cannot read, so that no member runs that.
+    pub has_packed_log: bool,
     /// See [`Command::ReadOnly`].
     pub is_read_only: bool,
     /// The latest timelines. A member that has been upgraded from 0.5.0 may list fewer than the others.
@@ -75,6 +80,10 @@ pub struct Machine {
     /// The history that readers still follow, while `history` is an unpublished replacement.
     outgoing: Option<History>,
     pub(crate) leases: Leases,
+    pub(crate) bases: Bases,
+    has_packed_log: bool,
+    /// For values that come unpacked into a directory with no base. It is no part of the state.
+    pub(crate) packer: Packer,
     /// The compacted revision. Once anything is compacted it is above the window's floor, because a
     /// watch may still start at it.
     pub(crate) compacted: Revision,
@@ -96,6 +105,8 @@ impl Default for Machine {
         let state = State {
             view: history.draft().clone(),
             leases: Leases::default(),
+            bases: Bases::default(),
+            has_packed_log: false,
             is_read_only: false,
             timelines: Timelines::default(),
             timeline_term: None,
@@ -109,10 +120,13 @@ impl Default for Machine {
             history,
             outgoing: None,
             leases: Leases::default(),
+            bases: Bases::default(),
+            has_packed_log: false,
             compacted: NEVER_COMPACTED,
             is_read_only: false,
             timelines: Timelines::default(),
             timeline_term: None,
+            packer: Packer::default(),
             published,
         };
         machine.publish();
@@ -131,6 +145,8 @@ impl Machine {
         State {
             view: self.history.draft().clone(),
             leases: self.leases.clone(),
+            bases: self.bases.clone(),
+            has_packed_log: self.has_packed_log,
             is_read_only: self.is_read_only,
             timelines: self.timelines(),
             timeline_term: self.timeline_term,
@@ -147,14 +163,19 @@ impl Machine {
         if self.is_read_only && command.is_write() {
             return Err(Error::ReadOnly);
         }
+        self.has_packed_log |= matches!(command, Command::PackedTxn(_) | Command::Rebase(_));
         let revision = self.revision();
         match command {
             Command::Txn(request) => {
-                return self.txn(request, &Vouched::default()).map(Outcome::Txn);
+                return self.txn(request, ValueForm::Plain, &Vouched::default());
             }
             Command::VouchedTxn(vouched, request) => {
-                return self.txn(request, &vouched).map(Outcome::Txn);
+                return self.txn(request, ValueForm::Plain, &vouched);
             }
+            Command::PackedTxn(request) => {
+                return self.txn(request, ValueForm::Portable, &Vouched::default());
+            }
+            Command::Rebase(rebase) => self.bases.rebase(&rebase),
             Command::Grant(request) => {
                 let lease = self.leases.grant(request.id, request.ttl)?;
                 return Ok(Outcome::Lease(lease, revision));
@@ -172,7 +193,10 @@ impl Machine {
             }
             Command::Expire(expiry) => self.expire(expiry, term)?,
             Command::Compact(at) => self.compact(at)?,
-            Command::Trim(through) => self.history.trim(through.min(self.compacted - 1)),
+            Command::Trim(through) => {
+                self.history.trim(through.min(self.compacted - 1));
+                self.bases.retire_unused(&self.history.draft().head);
+            }
             Command::Raise(to) => self.raise(to.max(revision + 1))?,
             Command::ReadOnly(is_read_only) => self.is_read_only = is_read_only,
             Command::BeginTimeline(id) => {
@@ -226,6 +250,7 @@ impl Machine {
     pub fn restore(&mut self, chunks: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         let restored = snapshot::read(self.history.draft().identity, chunks)?;
         self.leases = restored.leases;
+        (self.bases, self.has_packed_log) = (restored.bases, restored.was_packed);
         self.compacted = restored.compacted;
         self.is_read_only = restored.is_read_only;
         (self.timelines, self.timeline_term) = (restored.timelines, restored.timeline_term);

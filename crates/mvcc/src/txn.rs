@@ -3,15 +3,22 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tidemark_history::{KeyRange, Record, Revision, Value, View};
-use tidemark_kv::{Error, StepResult, TxnOutcome, query};
+use tidemark_history::{KeyRange, Record, Revision, Value, View, portable};
+use tidemark_kv::{Error, StepResult, TxnOutcome, base_directory, query};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
-use crate::{Machine, Vouched};
+use crate::{Machine, Outcome, Vouched};
 
 /// The keys of a large delete that one core prepares at a time.
 const KEYS_PER_PART: usize = 4096;
+
+/// How a transaction's puts hold their values.
+#[derive(Clone, Copy)]
+pub(crate) enum ValueForm {
+    Plain,
+    Portable,
+}
 
 /// The branch that a transaction takes, every compare in it already decided.
 struct Plan {
@@ -24,7 +31,7 @@ enum Step {
     /// A range that names a revision, with the view from before the transaction. One from inside
     /// it lacks some events of its own revision, so it cannot be rewound.
     PastRange(Box<(View, pb::RangeRequest)>),
-    Put(pb::PutRequest),
+    Put(pb::PutRequest, Value),
     Delete(pb::DeleteRangeRequest),
     Txn(Plan),
 }
@@ -33,9 +40,10 @@ impl Machine {
     pub(crate) fn txn(
         &mut self,
         request: pb::TxnRequest,
+        form: ValueForm,
         vouched: &Vouched,
-    ) -> Result<TxnOutcome, Error> {
-        let plan = self.plan(request)?;
+    ) -> Result<Outcome, Error> {
+        let plan = self.plan(request, form)?;
         let before = self.revision();
         let outcome = self.run(plan, before + 1, vouched);
         assert!(
@@ -43,15 +51,15 @@ impl Machine {
             "one transaction went from revision {before} to {}",
             self.revision()
         );
-        Ok(TxnOutcome {
+        Ok(Outcome::Txn(TxnOutcome {
             revision: self.revision(),
             ..outcome
-        })
+        }))
     }
 
     /// Nested compares and all checks see the state before the transaction, so nothing can fail
     /// once the first key is written.
-    fn plan(&self, request: pb::TxnRequest) -> Result<Plan, Error> {
+    fn plan(&self, request: pb::TxnRequest, form: ValueForm) -> Result<Plan, Error> {
         let head = &self.history.draft().head;
         let succeeded = request
             .compare
@@ -65,12 +73,12 @@ impl Machine {
         let steps = branch
             .into_iter()
             .filter_map(|operation| operation.request)
-            .map(|request| self.plan_step(request))
+            .map(|request| self.plan_step(request, form))
             .collect::<Result<_, _>>()?;
         Ok(Plan { succeeded, steps })
     }
 
-    fn plan_step(&self, request: Request) -> Result<Step, Error> {
+    fn plan_step(&self, request: Request, form: ValueForm) -> Result<Step, Error> {
         match request {
             Request::RequestRange(range) => match Revision(range.revision) {
                 Revision(0) => Ok(Step::Range(range)),
@@ -90,10 +98,15 @@ impl Machine {
                 if keeps_something && self.history.draft().head.get(&put.key).is_none() {
                     return Err(Error::KeyNotFound);
                 }
-                Ok(Step::Put(put))
+                let value = match form {
+                    ValueForm::Plain => Value::from(put.value.clone()),
+                    ValueForm::Portable => portable::read(&put.value, |id| self.bases.find(id))
+                        .ok_or(Error::RetiredBase)?,
+                };
+                Ok(Step::Put(put, value))
             }
             Request::RequestDeleteRange(delete) => Ok(Step::Delete(delete)),
-            Request::RequestTxn(nested) => self.plan(nested).map(Step::Txn),
+            Request::RequestTxn(nested) => self.plan(nested, form).map(Step::Txn),
         }
     }
 
@@ -101,7 +114,7 @@ impl Machine {
         let results = plan.steps.into_iter().map(|step| match step {
             Step::Range(range) => self.range(Box::new((self.history.draft().clone(), range))),
             Step::PastRange(read) => self.range(read),
-            Step::Put(put) => self.put(put, revision, vouched),
+            Step::Put(put, value) => self.put(put, value, revision, vouched),
             Step::Delete(delete) => self.delete_range(&delete, revision),
             Step::Txn(nested) => StepResult::Txn(self.run(nested, revision, vouched)),
         });
@@ -117,9 +130,25 @@ impl Machine {
         StepResult::Range { revision, read }
     }
 
-    fn put(&mut self, put: pb::PutRequest, revision: Revision, vouched: &Vouched) -> StepResult {
+    /// Packs a value whose proposer could not, as it had no base yet or a member ran 0.5.0.
+    fn pack_late(&mut self, key: &[u8], value: &Value) {
+        match base_directory(key).and_then(|directory| self.bases.of(directory)) {
+            Some(base) => value.pack(|_| base.clone()),
+            None => self.packer.pack(key, value),
+        }
+    }
+
+    fn put(
+        &mut self,
+        put: pb::PutRequest,
+        value: Value,
+        revision: Revision,
+        vouched: &Vouched,
+    ) -> StepResult {
         let is_vouched = vouched.has(&put);
-        let value = Value::from(put.value);
+        if value.awaits_packing() {
+            self.pack_late(&put.key, &value);
+        }
         let mut record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),

@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tidemark_consensus::{Config, Disk, Fatal, Node};
 use tidemark_etcd::Error;
 use tidemark_mvcc::Command;
+use tidemark_net::threads::run_pooled;
 use tidemark_net::{Caller, Dialer, Peer, monitoring};
 use tidemark_proto::tidemark::v1::departure_server::DepartureServer;
 use tidemark_proto::tidemark::v1::lone_store_server::LoneStoreServer;
@@ -22,6 +23,7 @@ use crate::replica::Replica;
 use crate::retirement::Retirement;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
+use crate::values::keep_outlined;
 use crate::{discarded_revisions, expiry, metrics, retention, timeline, wrong_state};
 
 /// How much a store keeps. Give every member the same: the leader's history limits are the ones
@@ -51,8 +53,6 @@ pub fn assemble(
     config.term_command = Some(|id| Command::BeginTimeline(id).encode());
     let replica = Replica::default();
     let published = replica.machine.published();
-    let packing = tidemark_kv::keep_packed_by(tidemark_mvcc::packer(), published.history().clone());
-    let packing = tidemark_net::threads::run_pooled(packing);
     let (seed, election_timeout) = (config.seed, config.election_timeout);
     let name = config.name.clone();
     let substitutes = Substitutes::new(&config, dialer.clone());
@@ -114,7 +114,7 @@ pub fn assemble(
             never = expiry::run(&member, service.countdowns()) => match never {},
             never = discarded_revisions::skip(&member) => match never {},
             never = timeline::keep_named(&member, seed) => match never {},
-            never = packing => match never {},
+            never = run_pooled(keep_outlined(member.clone())) => match never {},
             never = retention::run(member.clone(), limits) => match never {},
         };
         drop(end_streams);

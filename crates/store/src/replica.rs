@@ -6,42 +6,27 @@ use bytes::Bytes;
 use tidemark_consensus::{Chunk, Chunks, Coverage, Digester, StateMachine};
 use tidemark_etcd::Error;
 use tidemark_history::{HistoryId, Revision};
-use tidemark_kv::Packer;
 use tidemark_mvcc::{Command, Drift, Machine, Outcome, State};
 
 use crate::lookahead;
 
 pub(crate) type Reply = Result<Outcome, Error>;
 
-/// A group this large is a backlog, whose values are packed at once.
-const BACKLOG_BYTES: usize = 8 << 20;
 /// One write may have to wake every watch. Waking this many takes about half a millisecond.
 const FEW_WATCHES: usize = 1000;
 /// The keys of this many commands are found in one state. Their inserts and deletes shift it little.
 const COMMANDS_PER_STEP: usize = 256;
 
+#[derive(Default)]
 pub(crate) struct Replica {
     pub machine: Machine,
-    /// Used only for backlogs. Other values are packed in the background, after their publication.
-    packer: Packer,
     unpublished_commands: usize,
-}
-
-impl Default for Replica {
-    fn default() -> Self {
-        Self {
-            machine: Machine::default(),
-            packer: tidemark_mvcc::packer(),
-            unpublished_commands: 0,
-        }
-    }
 }
 
 impl StateMachine for Replica {
     type Reply = Reply;
 
     fn apply(&mut self, commands: Vec<(Bytes, u64)>, reply: &mut dyn FnMut(Reply)) {
-        let before = self.machine.head().revision;
         self.unpublished_commands += commands.len();
         for step in commands.chunks(COMMANDS_PER_STEP) {
             let mut drift = Drift::default();
@@ -53,13 +38,6 @@ impl StateMachine for Replica {
                     });
             }
             lookahead::discard(step.len(), drift);
-        }
-        let bytes: usize = commands.iter().map(|(command, _)| command.len()).sum();
-        if bytes >= BACKLOG_BYTES {
-            // The background packer sees only what is published, and is slower than a replay.
-            let view = self.machine.state().view;
-            let events = view.events(before, view.revision());
-            self.packer.pack_all(events.map(|event| &*event.record));
         }
     }
 
@@ -83,7 +61,7 @@ impl StateMachine for Replica {
         Box::new(
             self.machine
                 .state()
-                .chunks()
+                .chunks_for_members()
                 .enumerate()
                 .map(|(position, bytes)| Chunk {
                     // The first chunk is only a header.

@@ -22,6 +22,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "resync",
     "broadcast",
     "writes-small",
+    "writes-followed",
     "writes-large",
     "writes-million",
     "failover",

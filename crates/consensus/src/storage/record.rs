@@ -22,6 +22,7 @@ const MAGIC: &[u8; 8] = b"TIDEMARK";
 /// Version 3 has it too. Its snapshots note what damaged values replaced, which older releases would drop.
 /// Version 4 has it too. Its logs and snapshots may make the store read-only.
 /// Version 5 has it too. Its `member` file may say that the member is paused, which 0.5.0 would ignore.
+/// Its logs and snapshots may hold packed values.
 pub const VERSION: u32 = 5;
 pub const FILE_HEADER_BYTES: u64 = 24;
 const RECORD_HEADER_BYTES: usize = 24;

@@ -160,6 +160,7 @@ impl<B: Backend> WatchStream<B> {
                     } else {
                         request.start_revision
                     },
+                    takes_portable_values: false,
                     ..request.clone()
                 };
                 let Some((relay, answer)) = self.open_relay(&*upstream, onward).await? else {
@@ -197,6 +198,7 @@ impl<B: Backend> WatchStream<B> {
                     wants_puts: local.wants_puts,
                     wants_deletes: local.wants_deletes,
                     wants_previous: local.wants_previous,
+                    takes_portable_values: request.takes_portable_values,
                 };
                 Some(self.groups.join(shape, origin))
             }
@@ -214,6 +216,7 @@ impl<B: Backend> WatchStream<B> {
                 group,
                 fragment,
                 periodic_progress,
+                takes_portable_values: request.takes_portable_values,
                 quiet: true,
                 announced: Revision(0),
                 _memory: memory,

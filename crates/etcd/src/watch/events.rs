@@ -6,14 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use prost::encoding::int32;
-use tidemark_history::{Record, Revision};
+use tidemark_history::{Record, Revision, Value};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::protobuf::{
     field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
 };
+use tidemark_kv::revealed::UsedParts;
 use tidemark_proto::etcdserverpb::WatchResponse;
-use tidemark_proto::mvccpb::Event;
 use tidemark_proto::mvccpb::event::EventType;
+use tidemark_proto::mvccpb::{Event, KeyValue};
 use tonic::Status;
 
 use crate::grpc::{self, ResponseWriter};
@@ -45,6 +46,7 @@ pub enum Change<N> {
         record: Arc<Record<N>>,
         previous: Option<Arc<Record<N>>>,
     },
+    /// One that came from upstream, or whose values have been made portable.
     Relayed(Box<Event>),
 }
 
@@ -104,6 +106,39 @@ impl<N> Change<N> {
     }
 }
 
+/// Gives the values of `changes` the form in which they are held, and says so in `response`. It leaves
+/// them alone if they are all short, or too many to be copied at once.
+pub fn make_portable<N>(response: &mut WatchResponse, changes: &mut [Change<N>]) -> UsedParts {
+    let mut used = UsedParts::default();
+    let is_long = |change: &Change<N>| match change {
+        Change::Local { record, .. } => record.value.len() >= Value::MIN_PACKED_BYTES,
+        Change::Relayed(_) => false,
+    };
+    if !changes.iter().any(is_long) || whole_length(response, changes).is_none() {
+        return used;
+    }
+    response.portable_values = true;
+    let mut key_value = |record: &Record<N>| KeyValue {
+        key: Bytes::copy_from_slice(&record.key),
+        create_revision: record.create_revision.0,
+        mod_revision: record.mod_revision.0,
+        version: record.version,
+        value: used.write(&record.value),
+        lease: record.lease,
+    };
+    for change in changes {
+        let Change::Local { record, previous } = change else {
+            unreachable!("a watch has one source");
+        };
+        *change = Change::Relayed(Box::new(Event {
+            kv: Some(key_value(record)),
+            prev_kv: previous.as_deref().map(&mut key_value),
+            ..Event::default()
+        }));
+    }
+    used
+}
+
 /// Sends `changes` in `response`: one message, or a run of fragments if the watch allows them.
 pub async fn send<N>(
     writer: &mut ResponseWriter,
@@ -155,7 +190,9 @@ pub fn whole_length<N>(response: &WatchResponse, changes: &[Change<N>]) -> Optio
 }
 
 /// `response` with `changes` in it, framed for many clients that all accept zstd.
-pub fn frame_for_many<N>(response: &WatchResponse, changes: &[Change<N>], length: usize) -> Bytes {
+pub fn frame_for_many<N>(response: &WatchResponse, changes: &[Change<N>]) -> Bytes {
+    let lengths = changes.iter().map(|it| field_len(it.encoded_len()));
+    let length = response.encoded_len() + lengths.sum::<usize>();
     let (message, mut framed) = (encode(response, changes, length), Vec::new());
     if length >= BUSY_BYTES {
         grpc::put_compressed(&mut framed, &block::compress(&message));

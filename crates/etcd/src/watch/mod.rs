@@ -74,6 +74,7 @@ pub async fn watch<B: Backend>(
         progress: Progress::default(),
         groups,
         old_starts,
+        sent_bases: Default::default(),
         relay_channel: None,
         relays_refused_until: None,
     };

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::{Origin, Revision};
+use tidemark_kv::revealed::UsedParts;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -34,6 +35,7 @@ pub struct Shape {
     pub wants_puts: bool,
     pub wants_deletes: bool,
     pub wants_previous: bool,
+    pub takes_portable_values: bool,
 }
 
 /// A group's events after some revision and up to `through`, of which there is at least one.
@@ -42,9 +44,12 @@ pub struct Batch {
     pub last: Revision,
     pub through: Revision,
     pub events: usize,
-    /// The framed response. Its maker sets it without waiting for anything in between.
-    pub message: SetOnce<Bytes>,
+    /// Its maker sets it without waiting for anything in between.
+    pub message: SetOnce<Message>,
 }
+
+/// A framed response, and what a stream must have been sent of bases in order to read it.
+pub type Message = (Bytes, UsedParts);
 
 /// What a watch should do next.
 pub enum Next {
@@ -152,7 +157,7 @@ impl Group {
         &self,
         after: Revision,
         batch: Batch,
-        encode: impl FnOnce() -> Bytes,
+        encode: impl FnOnce() -> Message,
     ) -> Arc<Batch> {
         let (name, batch) = ((self.id, after), Arc::new(batch));
         let known = self
@@ -174,9 +179,10 @@ impl Group {
         if is_first {
             self.kept
                 .lock()
-                .account_for(name, BYTES_PER_BATCH + message.len());
+                .account_for(name, BYTES_PER_BATCH + message.0.len() + message.1.bytes());
         }
-        batch.message.set(message).expect("only its maker sets it");
+        let outcome = batch.message.set(message);
+        assert!(outcome.is_ok(), "only its maker sets it");
         batch
     }
 

@@ -7,6 +7,7 @@ use std::task::Waker;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_kv::Error;
+use tidemark_kv::revealed::{SentBases, UsedParts};
 use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tokio::sync::SetOnce;
@@ -41,6 +42,7 @@ pub struct WatchStream<B: Backend> {
     pub progress: Progress,
     pub groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
     pub old_starts: Arc<OldStarts<B>>,
+    pub sent_bases: SentBases,
     /// Carries this stream's next watches on keys that a cache does not hold.
     pub relay_channel: Option<RelayChannel>,
     /// After upstream has left one such watch unanswered, more would keep the others waiting.
@@ -57,6 +59,8 @@ pub struct Watch<I: Indexes> {
     pub group: Option<Arc<Group>>,
     pub fragment: bool,
     pub periodic_progress: bool,
+    /// Whether values may be sent as they are held, which a cache asks for.
+    pub takes_portable_values: bool,
     /// No event has been sent since the last periodic tick.
     pub quiet: bool,
     /// The revision of the last event or notification that the client was sent. Every later event
@@ -162,7 +166,7 @@ impl<B: Backend> WatchStream<B> {
     async fn read_and_send(&mut self, id: i64, limit: Revision) -> Result<(), Ending> {
         let watch = self.watches.get_mut(&id).expect("the caller found it");
         let before = watch.source.position();
-        let changes = watch.source.read(limit, &watch.waker)?;
+        let mut changes = watch.source.read(limit, &watch.waker)?;
         let through = watch.source.position();
         if through >= before + SEARCH_STEP {
             tokio::task::yield_now().await;
@@ -175,10 +179,14 @@ impl<B: Backend> WatchStream<B> {
             last <= limit,
             "an event at {last} was read with the limit {limit}"
         );
-        let response = WatchResponse {
+        let mut response = WatchResponse {
             header: front.header(watch.identity, through),
             watch_id: id,
             ..WatchResponse::default()
+        };
+        let prepare = match watch.takes_portable_values {
+            true => events::make_portable,
+            false => |_: &mut _, _: &mut _| UsedParts::default(),
         };
         if let Some(group) = watch.sharing_group()
             && let Some(length) = events::whole_length(&response, &changes)
@@ -196,7 +204,8 @@ impl<B: Backend> WatchStream<B> {
                     group.rest();
                 }
                 front.metrics.shared_batches.inc();
-                events::frame_for_many(&response, &changes, length)
+                let used = prepare(&mut response, &mut changes);
+                (events::frame_for_many(&response, &changes), used)
             });
             drop(changes);
             return self.send_shared(id, &batch).await;
@@ -204,6 +213,8 @@ impl<B: Backend> WatchStream<B> {
         watch.announce_events(first, last);
         front.metrics.watch_events.inc_by(changes.len() as u64);
         let (fragment, may_compress) = (watch.fragment, self.call.accepts_zstd);
+        let used = prepare(&mut response, &mut changes);
+        self.reveal(id, &used).await.map_err(Ending::Stream)?;
         let sending = events::send(&mut self.writer, response, &changes, fragment, may_compress);
         sending.await.map_err(Ending::Stream)
     }
@@ -219,8 +230,27 @@ impl<B: Backend> WatchStream<B> {
             .metrics
             .watch_events
             .inc_by(batch.events as u64);
-        let message = batch.message.wait().await.clone();
-        self.writer.send(message).await.map_err(Ending::Stream)
+        let (message, used) = batch.message.wait().await;
+        self.reveal(id, used).await.map_err(Ending::Stream)?;
+        (self.writer.send(message.clone()).await).map_err(Ending::Stream)
+    }
+
+    /// Sends what the stream still lacks of the bases that a watch's next response uses.
+    async fn reveal(&mut self, id: i64, used: &UsedParts) -> Result<(), Status> {
+        let Some(revealed) = self.sent_bases.reveal(used) else {
+            return Ok(());
+        };
+        let watch = &self.watches[&id];
+        let response = WatchResponse {
+            header: self
+                .call
+                .front
+                .header(watch.identity, watch.source.position()),
+            watch_id: id,
+            revealed: Some(revealed),
+            ..WatchResponse::default()
+        };
+        self.writer.put(&response).await
     }
 
     /// `oldest` is the first revision that a watch could still start from.

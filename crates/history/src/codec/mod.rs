@@ -18,7 +18,9 @@
 
 mod pack;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use sha2::{Digest, Sha256};
 
 /// A few kilobytes hold all that objects have in common, and a block on the network brings its bases.
 const MAX_BASE_BYTES: usize = 16 << 10;
@@ -33,11 +35,15 @@ const STRIDE: usize = 32;
 #[derive(Clone)]
 pub struct Base(Arc<Text>);
 
+/// Names a base by its text, alike in every process and every history.
+pub type BaseId = u64;
+
 struct Text {
     /// It ends in [`STRIDE`] zeros that are no part of it.
     padded: Box<[u8]>,
     /// Made when the first value is packed, which never happens to a base that came from elsewhere.
     index: OnceLock<pack::BaseIndex>,
+    id: OnceLock<BaseId>,
 }
 
 type Step = [u8; 4];
@@ -49,7 +55,30 @@ impl Base {
         Self(Arc::new(Text {
             padded: [text, &[0; STRIDE]].concat().into(),
             index: OnceLock::new(),
+            id: OnceLock::new(),
         }))
+    }
+
+    /// The base of values that refer to nothing but themselves.
+    pub fn empty() -> &'static Self {
+        static EMPTY: LazyLock<Base> = LazyLock::new(|| Base::new(&[]));
+        &EMPTY
+    }
+
+    /// The start of its text's SHA-256. With a faster hash, a writer could craft a value whose id
+    /// is that of another directory's base. Logs hold these, so this must never change.
+    pub fn id(&self) -> BaseId {
+        *self.0.id.get_or_init(|| {
+            let digest = Sha256::digest(self.text());
+            u64::from_le_bytes(*digest.first_chunk().expect("it has 32 bytes"))
+        })
+    }
+
+    /// The length of the code of `value`.
+    pub fn packed_len(&self, value: &[u8]) -> usize {
+        let mut code = Vec::with_capacity(value.len());
+        self.pack(value, &mut code);
+        code.len()
     }
 
     /// What values refer to.
@@ -176,7 +205,7 @@ fn spell_hex(pairs: &[u8], to: &mut [u8]) {
 
 impl Default for Base {
     fn default() -> Self {
-        Self::new(&[])
+        Self::empty().clone()
     }
 }
 

@@ -6,13 +6,16 @@
 //!
 //! An outline is only a hint. One with another id is passed over, and the value is decoded instead.
 
+use tidemark_history::ValueRef;
+
 use super::findings::{Summary, is_packed};
 use super::{Decoded, Layout, Object, decode_stored};
 use crate::collection::Collection;
 use crate::convert::Conversions;
 use crate::{json, protobuf};
 
-/// Part of every outline's id. Raise it whenever decoding can find something else in the same value.
+/// Part of every outline's id. Files hold outlines, so raise it whenever decoding can find something
+/// else in the same value.
 pub(crate) const OUTLINE_VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/3");
 
 const JSON: u8 = 0;
@@ -20,7 +23,11 @@ const PROTOBUF: u8 = 1;
 
 /// The outline of the value at `key`. It is empty unless that is an object which is served as it is.
 pub fn outline(collection: &Collection, key: &[u8], value: &[u8]) -> Vec<u8> {
-    let Decoded::Object(object) = decode_stored(collection, key, value, None) else {
+    outline_of(collection, &decode_stored(collection, key, value, None))
+}
+
+pub(super) fn outline_of(collection: &Collection, decoded: &Decoded) -> Vec<u8> {
+    let Decoded::Object(object) = decoded else {
         return Vec::new();
     };
     if object.replacement.is_some() {
@@ -41,6 +48,27 @@ pub fn outline(collection: &Collection, key: &[u8], value: &[u8]) -> Vec<u8> {
     }
     out.extend_from_slice(&object.summary.strings);
     out
+}
+
+/// Like [`decode_stored`], but a value that has a usable outline is not even unpacked.
+pub fn decode_outlined(
+    collection: &Collection,
+    key: &[u8],
+    value: ValueRef<'_>,
+    replaced: Option<&[u8]>,
+) -> Decoded {
+    let length = value.len();
+    let outlined = value.with_outline(|it| Decoded::from_outline(collection, it, length));
+    // An outline is made without `replaced`, which can turn a partial object into a malformed value.
+    (outlined.filter(|it| !it.is_partial()))
+        .unwrap_or_else(|| decode_stored(collection, key, &value.read(), replaced))
+}
+
+impl Collection {
+    /// Whether this release made `outline` under this definition.
+    pub fn has_made(&self, outline: &[u8]) -> bool {
+        outline.starts_with(&self.outline_id.to_le_bytes())
+    }
 }
 
 impl Decoded {

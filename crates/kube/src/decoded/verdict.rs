@@ -6,6 +6,7 @@
 
 use tidemark_history::Value;
 
+use super::outline::outline_of;
 use super::{Decoded, Defect, ForeignEncoding, LOST_VERSION, Malformed, decode_stored, note_of};
 use crate::collection::Collection;
 use crate::protobuf::envelope::MAGIC;
@@ -24,7 +25,23 @@ pub enum Verdict {
 
 /// Judges a value for `key`, which lies in `collection`. An object costs one [`decode_stored`].
 pub fn judge(collection: &Collection, key: &[u8], value: &[u8]) -> Verdict {
-    match decode_stored(collection, key, value, None) {
+    verdict_on(
+        collection,
+        key,
+        value,
+        decode_stored(collection, key, value, None),
+    )
+}
+
+/// The same, with the value's [outline](crate::outline) from the same decoding.
+pub fn judge_and_outline(collection: &Collection, key: &[u8], value: &[u8]) -> (Verdict, Vec<u8>) {
+    let decoded = decode_stored(collection, key, value, None);
+    let outline = outline_of(collection, &decoded);
+    (verdict_on(collection, key, value, decoded), outline)
+}
+
+fn verdict_on(collection: &Collection, key: &[u8], value: &[u8], decoded: Decoded) -> Verdict {
+    match decoded {
         object if object.is_partial() => Verdict::Partial,
         Decoded::Foreign(ForeignEncoding::Protobuf) if protobuf::envelope::open(value).is_err() => {
             Verdict::Damaged(Defect::Protobuf)

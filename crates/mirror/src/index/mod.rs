@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_history::{Indexes, Key, Revision, Topic, Tree, Value};
-use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_stored, note_of};
+use tidemark_kube::{Catalog, Collection, Decoded, Term, TermKind, decode_outlined, note_of};
 use tidemark_kv::block::Entry;
 use tidemark_slices::source::Cataloged;
 
@@ -28,7 +28,7 @@ pub type View = tidemark_history::View<Index>;
 
 /// Copies an entry out of its network buffer and decodes it, once.
 pub fn admit(catalog: &Catalog, entry: Entry<'_>) -> Arc<Record> {
-    admit_as(catalog, entry, Value::from(&*entry.value.read()))
+    admit_as(catalog, entry, entry.value.to_value())
 }
 
 /// The same, given the copy of its value to keep. One that came with an outline is not even unpacked.
@@ -37,14 +37,7 @@ pub fn admit_as(catalog: &Catalog, entry: Entry<'_>, value: Value) -> Arc<Record
         .collection_of(entry.key)
         .filter(|_| entry.version > 0);
     let replaced = note_of(&value, entry.version);
-    let note = collection.map(|collection| {
-        let length = value.len();
-        let outlined =
-            (entry.value).if_packed(|it| Decoded::from_outline(collection, it.outline, length));
-        // An outline is made without the note, which can turn an object into a malformed value.
-        (outlined.flatten().filter(|_| value.replaced().is_none()))
-            .unwrap_or_else(|| decode_stored(collection, entry.key, &entry.value.read(), replaced))
-    });
+    let note = collection.map(|it| decode_outlined(it, entry.key, entry.value, replaced));
     Arc::new(entry.to_record_with(value, note))
 }
 

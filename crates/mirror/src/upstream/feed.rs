@@ -234,7 +234,9 @@ impl Feed<'_> {
                         after,
                     ))));
                 }
-                let watch = patience.wait(Watch::open(channel, options, after)).await?;
+                let watch = patience
+                    .wait(Watch::open_for_held_values(channel, options, after))
+                    .await?;
                 return Ok(Ok(Link::Watch(watch.into())));
             }
             let source = (self.member.position, channel);

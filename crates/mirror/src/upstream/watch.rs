@@ -8,6 +8,7 @@ use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kv::revealed::ReceivedBases;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
@@ -64,6 +65,7 @@ pub struct Watch {
     unfinished: Vec<RawEvent>,
     /// The length of the values that the events of the latest revision replaced.
     replaced_bytes: usize,
+    bases: ReceivedBases,
     pause: Pause,
 }
 
@@ -110,6 +112,7 @@ impl WatchOptions {
         channel: Channel,
         after: Revision,
         max_bytes: Option<usize>,
+        takes_portable_values: bool,
     ) -> (
         mpsc::Sender<WatchRequest>,
         impl Future<Output = tonic::Result<Responses>> + use<>,
@@ -121,6 +124,7 @@ impl WatchOptions {
             start_revision: (after + 1).0,
             prev_kv: self.with_previous,
             fragment: max_bytes.is_none(),
+            takes_portable_values,
             ..WatchCreateRequest::default()
         };
         let (mut requests, outgoing) = mpsc::channel(2);
@@ -149,7 +153,19 @@ impl Watch {
         after: Revision,
     ) -> anyhow::Result<Self> {
         let max_bytes = options.is_etcd.then(|| options.max_whole_bytes());
-        Self::open_with(channel, options, after, max_bytes).await
+        Self::open_with(channel, options, after, max_bytes, false).await
+    }
+
+    /// The same, but Tidemark's servers send values as they hold them, which is [`RawEvent::held`].
+    pub async fn open_for_held_values(
+        channel: Channel,
+        options: WatchOptions,
+        after: Revision,
+    ) -> anyhow::Result<Self> {
+        match options.is_etcd {
+            true => Self::open(channel, options, after).await,
+            false => Self::open_with(channel, options, after, None, true).await,
+        }
     }
 
     /// The same, but a response of over `max_bytes` is an error that [`is_too_large`].
@@ -159,7 +175,7 @@ impl Watch {
         after: Revision,
         max_bytes: usize,
     ) -> anyhow::Result<Self> {
-        let mut watch = Self::open_with(channel, options, after, Some(max_bytes)).await?;
+        let mut watch = Self::open_with(channel, options, after, Some(max_bytes), false).await?;
         watch.is_bounded = true;
         Ok(watch)
     }
@@ -169,8 +185,10 @@ impl Watch {
         options: WatchOptions,
         after: Revision,
         max_bytes: Option<usize>,
+        takes_portable_values: bool,
     ) -> anyhow::Result<Self> {
-        let (requests, opening) = options.call(channel.clone(), after, max_bytes);
+        let (requests, opening) =
+            options.call(channel.clone(), after, max_bytes, takes_portable_values);
         Ok(Self {
             responses: opening.await?,
             options,
@@ -183,6 +201,7 @@ impl Watch {
             through: after,
             unfinished: Vec::new(),
             replaced_bytes: 0,
+            bases: ReceivedBases::default(),
             pause: Pause::Never,
         })
     }
@@ -191,7 +210,7 @@ impl Watch {
     fn reopen(&mut self, allows_fragments: bool) {
         let max_bytes = (!allows_fragments).then(|| self.options.max_whole_bytes());
         let (requests, opening) =
-            (self.options).call(self.channel.clone(), self.through, max_bytes);
+            (self.options).call(self.channel.clone(), self.through, max_bytes, false);
         (self.requests, self.responses) = (requests, opening.try_flatten_stream().boxed());
         (self.allows_fragments, self.is_created) = (allows_fragments, false);
         self.pause = Pause::Never;
@@ -293,9 +312,13 @@ impl Watch {
             if response.canceled {
                 bail!("the watch was cancelled: {}", response.cancel_reason);
             }
+            if let Some(revealed) = response.revealed {
+                self.bases.learn(revealed);
+                continue;
+            }
             let is_progress = self.is_created && !response.created;
             self.is_created |= response.created;
-            let through = match self.take_in_order(response.events)? {
+            let through = match self.take_in_order(response.events, response.portable_values)? {
                 Some(last) if response.fragment => last - 1,
                 Some(last) => last,
                 // Only in a progress notification does the header say what has been delivered.
@@ -324,10 +347,14 @@ impl Watch {
     }
 
     /// Adds a response's events to those that are held, and returns the revision of its last.
-    fn take_in_order(&mut self, events: Vec<Event>) -> anyhow::Result<Option<Revision>> {
+    fn take_in_order(
+        &mut self,
+        events: Vec<Event>,
+        has_portable_values: bool,
+    ) -> anyhow::Result<Option<Revision>> {
         let mut last = None;
         for event in events {
-            let (kind, prev_kv) = (event.r#type(), event.prev_kv);
+            let (kind, mut prev_kv) = (event.r#type(), event.prev_kv);
             let mut version = event.kv.context("an event has no key")?;
             match kind {
                 EventType::Put => check_live(&version)?,
@@ -355,12 +382,28 @@ impl Watch {
             if held != Some(revision) {
                 self.replaced_bytes = 0;
             }
-            self.replaced_bytes += prev_kv.as_ref().map_or(0, |old| old.value.len());
-            last = Some(revision);
-            self.unfinished.push(RawEvent {
+            let take_value = |version: Option<&mut KeyValue>| {
+                let bytes = version.map(|it| std::mem::take(&mut it.value));
+                (self.bases.read(&bytes.unwrap_or_default())).context("a value cannot be unpacked")
+            };
+            let held = match has_portable_values {
+                true => Some(
+                    [
+                        take_value(Some(&mut version))?,
+                        take_value(prev_kv.as_mut())?,
+                    ]
+                    .into(),
+                ),
+                false => None,
+            };
+            let event = RawEvent {
                 version,
                 previous: prev_kv.map(Box::new),
-            });
+                held,
+            };
+            self.replaced_bytes += event.previous_entry().map_or(0, |old| old.value.len());
+            last = Some(revision);
+            self.unfinished.push(event);
         }
         Ok(last)
     }

@@ -1,9 +1,17 @@
 //! A [`State`](crate::State) as a run of chunks.
 //!
-//! The first chunk is a format version and a [`Header`]. The rest are blocks in the layout of
-//! `tidemark_kv::block`, each a little-endian `u32` length and one zstd frame, which the notes of
-//! `tidemark_kv::replaced` may follow. They hold, in this order, the leases, the records that were
-//! live at the floor, and every event since. Whoever stores the chunks checksums them.
+//! The first chunk is a format and a [`Header`]. Each of the others has a block in the layout of
+//! `tidemark_kv::block`. They hold, in this order, the leases, the records that were live at the
+//! floor, and every event since. Whoever stores the chunks checksums them.
+//!
+//! ```text
+//! plain   block length u32 | zstd frame | notes
+//! packed  block length u32 | number of bases u32 | (length u32 | base)* | zstd frame | notes
+//! ```
+//!
+//! In the packed format, values are in their [portable](tidemark_history::portable) form. Each base
+//! that the header lacks comes with the first chunk that needs it. The notes are those of
+//! `tidemark_kv::replaced`.
 
 mod check;
 mod read;
@@ -15,7 +23,8 @@ use std::io;
 
 pub(crate) use read::read;
 
-const FORMAT_VERSION: u8 = 1;
+const PLAIN_FORMAT: u8 = 1;
+const PACKED_FORMAT: u8 = 2;
 
 #[derive(Clone, prost::Message)]
 struct Header {
@@ -42,6 +51,9 @@ struct Header {
     /// The term of the last of those, unless it has ended.
     #[prost(uint64, optional, tag = "10")]
     timeline_term: Option<u64>,
+    /// The table of [`Bases`](crate::Bases).
+    #[prost(message, repeated, tag = "11")]
+    bases: Vec<crate::Rebase>,
 }
 
 fn damaged(how: impl Display) -> io::Error {

@@ -1,17 +1,18 @@
 //! Rebuilds a state from its chunks, unpacking them on all cores.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use prost::Message;
-use tidemark_history::{History, HistoryId, Record, Revision, Value};
+use tidemark_history::{Base, BaseId, History, HistoryId, Record, Revision, Value, portable};
+use tidemark_kv::block::{self, Malformed, take_counted, take_number};
 use tidemark_kv::replaced::NoteReader;
-use tidemark_kv::{Timelines, block};
+use tidemark_kv::{Packer, Timelines};
 
-use super::{FORMAT_VERSION, Header, check, damaged, rebuild};
-use crate::{Lease, Leases};
+use super::{Header, PACKED_FORMAT, PLAIN_FORMAT, check, damaged, rebuild};
+use crate::{Bases, Lease, Leases};
 
 /// Keeps every core of a large machine busy, for about 32 MiB.
 const BLOCKS_IN_FLIGHT: usize = 64;
@@ -22,6 +23,8 @@ const PACK_EVERY_BYTES: usize = 16 << 20;
 pub(crate) struct Restored {
     pub history: History,
     pub leases: Leases,
+    pub bases: Bases,
+    pub was_packed: bool,
     pub compacted: Revision,
     pub is_read_only: bool,
     pub timelines: Timelines,
@@ -33,8 +36,9 @@ pub(crate) fn read(
     mut chunks: impl Iterator<Item = io::Result<Bytes>>,
 ) -> io::Result<Restored> {
     let first = chunks.next().ok_or_else(|| damaged("is empty"))??;
-    let header = match first.split_first() {
-        Some((&FORMAT_VERSION, header)) => Header::decode(header)?,
+    let (header, was_packed) = match first.split_first() {
+        Some((&PLAIN_FORMAT, header)) => (Header::decode(header)?, false),
+        Some((&PACKED_FORMAT, header)) => (Header::decode(header)?, true),
         _ => {
             return Err(damaged(
                 "has an unknown format; was it written by a newer Tidemark?",
@@ -42,7 +46,11 @@ pub(crate) fn read(
         }
     };
     check::header(&header)?;
+    let listed = header.bases.iter();
+    let bases = Bases::from_iter(listed.map(|it| (it.directory.clone(), Base::new(&it.text))));
+    let by_id = || Arc::new(bases.iter().map(|(_, it)| (it.id(), it)).collect());
     let mut entries = Entries {
+        bases: was_packed.then(by_id),
         chunks: chunks.fuse(),
         unpacking: VecDeque::new(),
         block: Vec::new().into_iter(),
@@ -68,6 +76,8 @@ pub(crate) fn read(
     Ok(Restored {
         leases: Leases::restore(leases, header.last_lease_stamp, live)
             .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
+        bases,
+        was_packed,
         compacted: Revision(header.compacted),
         is_read_only: header.is_read_only,
         timelines: header.timelines.into_iter().collect(),
@@ -76,18 +86,21 @@ pub(crate) fn read(
     })
 }
 
-/// Values are packed as they arrive. Unpacked, a large state would not fit in the memory that held it.
+/// Plain values are packed as they arrive, or a large state would not fit in the memory that held it.
 fn read_versions(
     entries: &mut Entries<impl Iterator<Item = io::Result<Bytes>>>,
     count: u64,
 ) -> io::Result<Vec<Arc<Record>>> {
-    let (mut versions, mut packer) = (Vec::new(), crate::packer());
+    if entries.bases.is_some() {
+        return (0..count).map(|_| entries.require()).collect();
+    }
+    let (mut versions, mut packer) = (Vec::new(), Packer::default());
     let (mut packed, mut unpacked_bytes) = (0, 0);
-    for _ in 0..count {
+    for left in (0..count).rev() {
         let version = entries.require()?;
         unpacked_bytes += version.bytes();
         versions.push(version);
-        if unpacked_bytes >= PACK_EVERY_BYTES {
+        if unpacked_bytes >= PACK_EVERY_BYTES || left == 0 {
             packer.pack_all(versions[packed..].iter().map(|version| &**version));
             (packed, unpacked_bytes) = (versions.len(), 0);
         }
@@ -95,11 +108,14 @@ fn read_versions(
     Ok(versions)
 }
 
-type Unpacked = io::Result<Vec<Arc<Record>>>;
+type Unpacked = Result<Vec<Arc<Record>>, Malformed>;
+type BasesById = BTreeMap<BaseId, Base>;
 
 /// Hands out entries in order, so the number of threads has no bearing on the result.
 struct Entries<C> {
     chunks: C,
+    /// Those that have come so far, or `None` in the plain format.
+    bases: Option<Arc<BasesById>>,
     unpacking: VecDeque<mpsc::Receiver<Unpacked>>,
     block: std::vec::IntoIter<Arc<Record>>,
 }
@@ -116,38 +132,55 @@ impl<C: Iterator<Item = io::Result<Bytes>>> Entries<C> {
                 .by_ref()
                 .take(BLOCKS_IN_FLIGHT - self.unpacking.len())
             {
-                let (mut frame, (done, unpacked)) = (chunk?, mpsc::sync_channel(1));
-                let length = frame
-                    .try_get_u32_le()
-                    .map_err(|_| damaged("has a short chunk"))?
-                    as usize;
-                rayon::spawn(move || _ = done.send(unpack(&frame, length)));
+                let (chunk, (done, unpacked)) = (chunk?, mpsc::sync_channel(1));
+                let (length, frame) = open(&chunk, self.bases.as_mut()).map_err(unreadable)?;
+                let (frame, bases) = (chunk.slice_ref(frame), self.bases.clone());
+                rayon::spawn(move || _ = done.send(unpack(&frame, length, bases.as_deref())));
                 self.unpacking.push_back(unpacked);
             }
             let Some(oldest) = self.unpacking.pop_front() else {
                 return Ok(None);
             };
-            self.block = oldest.recv().map_err(io::Error::other)??.into_iter();
+            let block = oldest.recv().map_err(io::Error::other)?;
+            self.block = block.map_err(unreadable)?.into_iter();
         }
         Ok(self.block.next())
     }
 }
 
-fn unpack(frame: &[u8], length: usize) -> Unpacked {
-    let unreadable = |error| damaged(format_args!("is unreadable: {error}"));
+fn unreadable(error: Malformed) -> io::Error {
+    damaged(format_args!("is unreadable: {error}"))
+}
+
+/// Adds a chunk's bases to `bases`. Returns the length of its block, and the rest of it.
+fn open<'a>(
+    mut chunk: &'a [u8],
+    bases: Option<&mut Arc<BasesById>>,
+) -> Result<(usize, &'a [u8]), Malformed> {
+    let length = take_number(&mut chunk)?;
+    if let Some(bases) = bases {
+        for _ in 0..take_number(&mut chunk)? {
+            let base = Base::new(take_counted(&mut chunk)?);
+            Arc::make_mut(bases).insert(base.id(), base);
+        }
+    }
+    Ok((length, chunk))
+}
+
+fn unpack(frame: &[u8], length: usize, bases: Option<&BasesById>) -> Unpacked {
     let mut raw = Vec::new();
-    block::decompress(frame, length, &mut raw).map_err(unreadable)?;
-    let mut notes = NoteReader::new(frame).map_err(unreadable)?;
-    let record = |entry: block::Entry<'_>| {
-        let value = notes.attach(Value::from(&*entry.value.read()));
-        Arc::new(entry.to_record_with(value, ()))
+    block::decompress(frame, length, &mut raw)?;
+    let mut notes = NoteReader::new(frame)?;
+    let record = |entry: Result<block::Entry<'_>, Malformed>| {
+        let entry = entry?;
+        let bytes = &*entry.value.read();
+        let value = match bases {
+            Some(bases) => portable::read(bytes, |id| bases.get(&id)).ok_or(Malformed::Packing)?,
+            None => Value::from(bytes),
+        };
+        Ok(Arc::new(entry.to_record_with(notes.attach(value), ())))
     };
-    let entries: Result<Vec<_>, _> = block::entries(&raw).collect();
-    Ok(entries
-        .map_err(unreadable)?
-        .into_iter()
-        .map(record)
-        .collect())
+    block::entries(&raw).map(record).collect()
 }
 
 fn lease(entry: &Record) -> Lease {

@@ -1,31 +1,42 @@
 //! Cuts a state into chunks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::iter;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
-use tidemark_history::{Record, Revision, Tree};
+use tidemark_history::{Base, BaseId, Record, Revision, Tree, ValueRef, portable};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::replaced::NoteWriter;
 
-use super::{FORMAT_VERSION, Header};
-use crate::{Lease, State};
+use super::{Header, PACKED_FORMAT, PLAIN_FORMAT};
+use crate::{Lease, Rebase, State};
 
 impl State {
     /// The whole state, history included. All the work is done while iterating.
     pub fn chunks(self) -> impl Iterator<Item = Bytes> + Send {
         let floor = self.view.floor;
-        self.chunks_from(floor)
+        self.chunks_from(floor, PACKED_FORMAT)
+    }
+
+    /// The same, in a format that every member can read, although one may still run 0.5.0.
+    pub fn chunks_for_members(self) -> impl Iterator<Item = Bytes> + Send {
+        let floor = self.view.floor;
+        match self.has_packed_log {
+            true => self.chunks_from(floor, PACKED_FORMAT),
+            false => self.chunks_from(floor, PLAIN_FORMAT),
+        }
     }
 
     /// The live keys and the leases, without history. A store that starts from them takes writes.
+    ///
+    /// They are plain, because a base may hold bytes that only deleted values had.
     pub fn chunks_of_head(mut self) -> impl Iterator<Item = Bytes> + Send {
         self.is_read_only = false;
-        (self.timelines, self.timeline_term) = Default::default();
+        (self.bases, self.timelines, self.timeline_term) = Default::default();
         let head = self.view.revision();
-        self.chunks_from(head)
+        self.chunks_from(head, PLAIN_FORMAT)
     }
 
     /// The size of what a chunk other than the first holds.
@@ -33,17 +44,19 @@ impl State {
         chunk.get_u32_le() as usize
     }
 
-    fn chunks_from(self, floor: Revision) -> impl Iterator<Item = Bytes> + Send {
+    fn chunks_from(self, floor: Revision, format: u8) -> impl Iterator<Item = Bytes> + Send {
         iter::once_with(move || {
             let Self {
                 view,
                 leases,
+                bases,
+                has_packed_log: _,
                 is_read_only,
                 timelines,
                 timeline_term,
                 compacted,
             } = self;
-            let base = view.snapshot_at(floor).expect("the floor is in the window");
+            let oldest = view.snapshot_at(floor).expect("the floor is in the window");
             let events = view.events(floor, view.revision());
             let header = Header {
                 floor: floor.0,
@@ -51,19 +64,26 @@ impl State {
                 compacted: compacted.0,
                 last_lease_stamp: leases.last_stamp,
                 leases: leases.all().len() as u64,
-                records: base.records().len() as u64,
+                records: oldest.records().len() as u64,
                 events: events.len() as u64,
                 is_read_only,
                 timelines: timelines.iter().collect(),
                 timeline_term,
+                bases: Vec::from_iter(bases.iter().map(|(directory, base)| Rebase {
+                    directory,
+                    text: Bytes::copy_from_slice(base.text()),
+                    replaces: None,
+                })),
             };
-            let header = [vec![FORMAT_VERSION], header.encode_to_vec()].concat();
+            let header = [vec![format], header.encode_to_vec()].concat();
             let mut blocks = Blocks {
                 leases: leases.all().clone(),
-                records: base.records().clone(),
+                records: oldest.records().clone(),
                 leases_written: 0,
                 records_written: 0,
                 events: events.map(|event| event.record.clone()).collect(),
+                is_packed: format == PACKED_FORMAT,
+                bases_written: bases.iter().map(|(_, base)| base.id()).collect(),
                 raw: Vec::new(),
             };
             iter::once(header.into()).chain(iter::from_fn(move || blocks.next_block()))
@@ -80,6 +100,8 @@ struct Blocks {
     records: Tree<Arc<Record>>,
     records_written: usize,
     events: VecDeque<Arc<Record>>,
+    is_packed: bool,
+    bases_written: BTreeSet<BaseId>,
     raw: Vec<u8>,
 }
 
@@ -89,10 +111,20 @@ impl Blocks {
         raw.clear();
         let mut notes = NoteWriter::default();
         let mut has_room = true;
+        let mut new_bases = NewBases::default();
         let mut add = |entry: Entry<'_>| {
-            entry.encode(raw);
+            match entry.value {
+                ValueRef::Value(value) if self.is_packed => entry.encode_with(raw, |raw| {
+                    portable::write(value, raw, |packed| {
+                        if self.bases_written.insert(packed.base.id()) {
+                            new_bases.push(packed.base);
+                        }
+                    });
+                }),
+                _ => entry.encode(raw),
+            }
             notes.push(&entry);
-            raw.len() + notes.bytes() < block::TARGET_BYTES
+            raw.len() + notes.bytes() + new_bases.texts.len() < block::TARGET_BYTES
         };
         let mut leases = self.leases.slice(self.leases_written..usize::MAX);
         while has_room && let Some(lease) = leases.next() {
@@ -112,10 +144,30 @@ impl Blocks {
         }
         let length = raw.len() as u32;
         (length > 0).then(|| {
-            let mut chunk = [&length.to_le_bytes()[..], &block::compress(raw)].concat();
+            let mut chunk = length.to_le_bytes().to_vec();
+            if self.is_packed {
+                chunk.put_u32_le(new_bases.count);
+                chunk.extend(new_bases.texts);
+            }
+            chunk.extend(block::compress(raw));
             notes.append_to(&mut chunk);
             chunk.into()
         })
+    }
+}
+
+/// The bases that one chunk brings.
+#[derive(Default)]
+struct NewBases {
+    count: u32,
+    texts: Vec<u8>,
+}
+
+impl NewBases {
+    fn push(&mut self, base: &Base) {
+        self.count += 1;
+        self.texts.put_u32_le(base.text().len() as u32);
+        self.texts.extend_from_slice(base.text());
     }
 }
 

@@ -2,4 +2,5 @@
 
 mod boundaries;
 mod model;
+mod packed;
 mod random;

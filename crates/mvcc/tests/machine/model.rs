@@ -93,7 +93,11 @@ impl Model {
                 self.states.insert(self.compacted, before.head().clone());
             }
             Command::Trim(_) | Command::BeginTimeline(_) => {}
-            Command::Expire(_) | Command::GuardedRevoke(_) | Command::ReadOnly(_) => {
+            Command::Expire(_)
+            | Command::GuardedRevoke(_)
+            | Command::ReadOnly(_)
+            | Command::PackedTxn(_)
+            | Command::Rebase(_) => {
                 unreachable!("tested apart")
             }
         }

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use crate::{Part, Slice};
 use bytes::Bytes;
 use tidemark_history::{
-    Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, View,
+    Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, ValueRef, View,
 };
-use tidemark_kube::{Collection, Decoded, LOST_VERSION, decode_stored, note_of};
+use tidemark_kube::{Collection, Decoded, LOST_VERSION, decode_outlined, note_of};
 
 /// About 5 ms of decoding, for which every stream waits.
 const VERSIONS_PER_STEP: usize = 1024;
@@ -132,10 +132,10 @@ impl<N> Index<N> {
         };
         match (self.noted)(&record.note) {
             Some(decoded) => place(decoded),
-            None => place(&decode_stored(
+            None => place(&decode_outlined(
                 &self.collection,
                 &record.key,
-                &record.value.read(),
+                ValueRef::Value(&record.value),
                 // The holder can search the history, so every holder gets a version that is in doubt.
                 note_of(&record.value, record.version).or(Some(LOST_VERSION)),
             )),

@@ -68,10 +68,21 @@ impl Prefixes {
         let collection = around.find_map(|prefix| prefix.collection_of(view, key));
         collection.filter(|it| it.unknown_key.is_none())
     }
+
+    /// All that [`Prefixes::collection_of`] can give.
+    pub fn collections(&self, view: &View) -> Vec<Arc<Collection>> {
+        let of = |prefix: &Prefix| prefix.with_catalog(view, |it| it.collections().to_vec());
+        let all = self.all.iter().filter_map(of).flatten();
+        all.filter(|it| it.unknown_key.is_none()).collect()
+    }
 }
 
 impl Prefix {
     fn collection_of(&self, view: &View, key: &[u8]) -> Option<Arc<Collection>> {
+        self.with_catalog(view, |catalog| catalog.collection_of(key).cloned())?
+    }
+
+    fn with_catalog<T>(&self, view: &View, read: impl FnOnce(&Catalog) -> T) -> Option<T> {
         let stored = view.head.get(self.record_key.as_bytes());
         let record_revision = stored.map(|it| it.mod_revision);
         let catalog = || {
@@ -88,6 +99,6 @@ impl Prefix {
             record_revision,
             catalog: catalog(),
         });
-        built.catalog.as_ref()?.collection_of(key).cloned()
+        built.catalog.as_ref().map(read)
     }
 }

@@ -8,8 +8,8 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_history::{Revision, View};
-use tidemark_kube::{Collection, Defect, Verdict, judge, judge_overwrite};
+use tidemark_history::{Revision, Value, View};
+use tidemark_kube::{Collection, Defect, Verdict, judge, judge_and_outline, judge_overwrite};
 use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_mvcc::{Command, Vouched};
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
@@ -17,6 +17,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use super::collections::Prefixes;
+use super::outlines::is_worth_keeping;
 
 /// A conditional transaction nests one deeper than its client's, and no member could decode a
 /// command that nests 50 deep.
@@ -55,7 +56,7 @@ impl Damage {
 
 /// What is to become of a transaction.
 pub(super) enum Decision {
-    Propose,
+    Propose(Outlines),
     ProposeInstead(Command, Conditional),
     Refuse(Box<Damage>),
     /// It passes one of the limits above.
@@ -104,6 +105,7 @@ pub(super) fn decide(prefixes: &Prefixes, view: &View, request: &TxnRequest) -> 
         path: Vec::new(),
         averted: Vec::new(),
         vouched: Vec::new(),
+        outlines: Outlines::new(),
         depth: 0,
         stored_bytes: 0,
     };
@@ -112,7 +114,7 @@ pub(super) fn decide(prefixes: &Prefixes, view: &View, request: &TxnRequest) -> 
         Ok(()) if check.stored_bytes > MAX_STORED_BYTES => {
             Decision::Exceeds(Error::RequestTooLarge)
         }
-        Ok(()) if check.judged_against.is_empty() => Decision::Propose,
+        Ok(()) if check.judged_against.is_empty() => Decision::Propose(check.outlines),
         Ok(()) if check.depth > MAX_CONDITIONAL_DEPTH => {
             Decision::Exceeds(Error::TooManyOperations)
         }
@@ -121,7 +123,10 @@ pub(super) fn decide(prefixes: &Prefixes, view: &View, request: &TxnRequest) -> 
 }
 
 /// The position of an operation among those of both branches, and likewise in each nested transaction.
-type Path = Vec<usize>;
+pub(super) type Path = Vec<usize>;
+
+/// The outlines of those of a transaction's values that have one.
+pub(super) type Outlines = BTreeMap<Path, Vec<u8>>;
 
 struct Check<'a> {
     prefixes: &'a Prefixes,
@@ -132,6 +137,7 @@ struct Check<'a> {
     averted: Vec<(Path, Box<Damage>)>,
     /// The partial objects that are good. Readers could not tell that once the history is compacted.
     vouched: Vec<PutRequest>,
+    outlines: Outlines,
     depth: usize,
     stored_bytes: usize,
 }
@@ -182,7 +188,16 @@ impl Check<'_> {
             None if put.ignore_value => return Ok(None),
             None => &put.value[..],
         };
-        let defect = match judge(collection, key, value) {
+        let verdict = if put.value.len() < Value::MIN_PACKED_BYTES {
+            judge(collection, key, value)
+        } else {
+            let (verdict, outline) = judge_and_outline(collection, key, value);
+            if is_worth_keeping(&outline, value) {
+                self.outlines.insert(self.path.clone(), outline);
+            }
+            verdict
+        };
+        let defect = match verdict {
             Verdict::Acceptable => return Ok(None),
             Verdict::Damaged(defect) if put.ignore_value => Some(defect),
             Verdict::Damaged(defect) => return Err(Damage::new(collection, key, defect)),

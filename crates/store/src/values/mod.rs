@@ -1,27 +1,33 @@
-//! Keeps damaged values out of the store's collections.
+//! Keeps damaged values out of the store's collections, and packs the others.
 //!
-//! The member that takes a write judges its values before it proposes them. So applying a write
-//! parses nothing, and members of different releases apply it alike. What a restore or an import
-//! brings is not judged.
+//! The member that takes a write judges, outlines and packs its values before it proposes them. So
+//! applying a write parses nothing, and members of different releases apply it alike. What a restore
+//! or an import brings is not judged.
 
 mod collections;
 mod decision;
+mod outlines;
+mod packing;
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_consensus::Patience;
-use tidemark_kv::{Error, TxnOutcome};
+use tidemark_kv::{BaseChooser, Error, TxnOutcome};
 use tidemark_mvcc::{Command, Outcome};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tokio::time::Instant;
 use tonic::Status;
 
 use self::collections::Collections;
-use self::decision::{Damage, Decision, Fate, decide};
+use self::decision::{Damage, Decision, Fate, Outlines, decide};
+pub(crate) use self::outlines::keep_outlined;
 use crate::member::Member;
 
+/// Members of this version can read [`Command::PackedTxn`] and [`Command::Rebase`].
+const PACKED_LOG_VERSION: u32 = 3;
 /// For so long a conditional transaction is tried again while other writes to its keys come first.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A writer that fails in a loop must not fill the log.
@@ -33,6 +39,7 @@ const REMEDY: &str = "mend its writer, or the collection with `tidemark collecti
 #[derive(Default)]
 pub(crate) struct ValueGate {
     collections: Collections,
+    chooser: Mutex<BaseChooser>,
     pub refused: Counter,
     warned_at: Mutex<Option<Instant>>,
     last_refusal: Mutex<Option<(Instant, String)>>,
@@ -47,10 +54,43 @@ impl ValueGate {
         request: TxnRequest,
     ) -> Result<TxnOutcome, Status> {
         match self.decide(member, &request) {
-            Decision::Propose => Ok(run(member, patience, Command::Txn(request)).await??),
+            Decision::Propose(outlines) => {
+                self.run_packed(member, patience, request, outlines).await
+            }
             // Boxed, so that this rare path adds nothing to the size of every write's future.
             other => Box::pin(self.carry_out(other, member, patience, request)).await,
         }
+    }
+
+    /// Proposes `request` with its values packed, and as it is if that cannot be done.
+    async fn run_packed(
+        &self,
+        member: &Member,
+        patience: Patience,
+        request: TxnRequest,
+        outlines: Outlines,
+    ) -> Result<TxnOutcome, Status> {
+        let state = member.published.state();
+        let may_pack =
+            state.has_packed_log || member.status.borrow().lowest_version >= PACKED_LOG_VERSION;
+        let packed =
+            may_pack.then(|| packing::pack(&request, outlines, &state.bases, &self.chooser));
+        drop(state);
+        if let Some((txn, rebases)) = packed {
+            let writing = run(member, patience, txn);
+            let reply = if rebases.is_empty() {
+                writing.await?
+            } else {
+                // This transaction names the bases that these retire, so it goes first.
+                let rebasing = join_all(rebases.into_iter().map(|it| member.propose(it)));
+                Box::pin(join(writing, rebasing)).await.0?
+            };
+            // That failure is committed and has changed nothing, so the write is not applied twice.
+            if !matches!(reply, Err(Error::RetiredBase)) {
+                return Ok(reply?);
+            }
+        }
+        Ok(run(member, patience, Command::Txn(request)).await??)
     }
 
     fn decide(&self, member: &Member, request: &TxnRequest) -> Decision {
@@ -68,8 +108,8 @@ impl ValueGate {
         let (started, mut has_caught_up) = (Instant::now(), false);
         loop {
             match decision {
-                Decision::Propose => {
-                    return Ok(run(member, patience, Command::Txn(request)).await??);
+                Decision::Propose(outlines) => {
+                    return self.run_packed(member, patience, request, outlines).await;
                 }
                 Decision::Exceeds(limit) => return Err(limit.into()),
                 Decision::Refuse(damage) if has_caught_up => return Err(self.refusal(&damage)),

@@ -1,8 +1,12 @@
 //! A value's bytes, as they came or packed against a base that many values share.
 //!
 //! Objects of one kind repeat most of each other's text. Packed, they take under a third of the
-//! memory, and a process that fills up waits that much less for the kernel to supply it. A value
-//! is packed in place, after it has been published, so that no write or event waits for that.
+//! memory, and a process that fills up waits that much less for the kernel to supply it.
+//!
+//! The member that takes a write packs its values, and all others get them in their [`portable`]
+//! form. A value that came from elsewhere, such as etcd, is packed in place.
+
+pub mod portable;
 
 use std::fmt;
 use std::ops::Deref;
@@ -13,9 +17,8 @@ use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use crate::Base;
 
-/// A shorter value saves too little beside the rest of its record.
-const MIN_PACKED_BYTES: usize = 1 << 10;
-/// A longer one is left for its readers to share, since each would hold an unpacked copy.
+/// A longer value is left for its readers to share, since each would hold an unpacked copy. Files hold
+/// codes of up to this length, so it must never fall.
 const MAX_PACKED_BYTES: usize = 256 << 10;
 
 /// The bytes of one version of a key. Their form may change, but never what is read.
@@ -28,9 +31,9 @@ pub struct Value {
 
 #[derive(Clone)]
 enum Form {
-    /// Nobody has tried to pack it.
+    /// Nobody has tried to pack it. The bytes beyond the value's length are its outline.
     Fresh(Bytes),
-    /// Packing it did not pay.
+    /// The same, but packing it did not pay.
     Plain(Bytes),
     /// `bytes` are the outline, and then a code that unpacks to exactly the value's length.
     Packed {
@@ -90,7 +93,29 @@ impl<'a> Packed<'a> {
     }
 }
 
+/// Whether a code is short enough to be worth unpacking for every reader.
+fn pays(code_length: usize, value_length: usize) -> bool {
+    code_length <= value_length / 3 * 2
+}
+
 impl Value {
+    /// A shorter value is neither packed nor outlined, which would save too little beside the rest
+    /// of its record.
+    pub const MIN_PACKED_BYTES: usize = 1 << 10;
+
+    fn new(length: usize, form: Form) -> Self {
+        Self {
+            length,
+            form: RwLock::new(form),
+            replaced: None,
+        }
+    }
+
+    /// Whether values of this length are packed.
+    pub fn is_packable(length: usize) -> bool {
+        (Self::MIN_PACKED_BYTES..=MAX_PACKED_BYTES).contains(&length)
+    }
+
     /// Its length when unpacked.
     pub fn len(&self) -> usize {
         self.length
@@ -114,9 +139,18 @@ impl Value {
         Self { replaced, ..self }
     }
 
+    /// The length of what is held of it now, with its outline.
+    pub fn held_len(&self) -> usize {
+        match &*self.form.read() {
+            Form::Fresh(bytes) | Form::Plain(bytes) => bytes.len(),
+            Form::Packed { bytes, .. } => bytes.len(),
+        }
+    }
+
     /// Its bytes. Unpacking a pod takes about a microsecond.
     pub fn read(&self) -> Contents<'_> {
-        match RwLockReadGuard::try_map(self.form.read(), |form| form.plain().map(|it| &it[..])) {
+        let form = self.form.read();
+        match RwLockReadGuard::try_map(form, |form| Some(&form.plain()?[..self.length])) {
             Ok(held) => Contents::Held(held),
             Err(packed) => {
                 let mut bytes = Vec::new();
@@ -128,50 +162,45 @@ impl Value {
 
     /// Its bytes, shared unless they have to be unpacked.
     pub fn to_bytes(&self) -> Bytes {
-        let plain = self.form.read().plain().cloned();
+        let plain = self.form.read().plain().map(|it| it.slice(..self.length));
         plain.unwrap_or_else(|| Bytes::copy_from_slice(&self.read()))
     }
 
     /// Whether [`Value::pack`] would try to pack it.
     pub fn awaits_packing(&self) -> bool {
-        (MIN_PACKED_BYTES..=MAX_PACKED_BYTES).contains(&self.length)
-            && matches!(*self.form.read(), Form::Fresh(_))
+        Self::is_packable(self.length) && matches!(*self.form.read(), Form::Fresh(_))
     }
 
     /// Packs it against the base that `choose` gives for its bytes, unless it is short, has been
     /// tried before, or would not shrink by a third. One that is being read is left as it is.
     pub fn pack(&self, choose: impl FnOnce(&[u8]) -> Base) {
-        self.pack_with_outline(choose, |_| Vec::new());
-    }
-
-    /// The same, keeping what `outline` makes of its bytes beside the code.
-    pub fn pack_with_outline(
-        &self,
-        choose: impl FnOnce(&[u8]) -> Base,
-        outline: impl FnOnce(&[u8]) -> Vec<u8>,
-    ) {
-        if !self.awaits_packing() {
+        if !Self::is_packable(self.length) {
             return;
         }
         let settled = match &*self.form.read() {
-            Form::Fresh(bytes) => {
+            Form::Fresh(held) => {
+                let (bytes, outline) = held.split_at(self.length);
                 let (base, mut code) = (choose(bytes), Vec::with_capacity(self.length));
                 base.pack(bytes, &mut code);
-                if code.len() <= self.length / 3 * 2 {
-                    let outline = outline(bytes);
-                    Form::Packed {
-                        base,
-                        bytes: [&outline[..], &code].concat().into(),
-                        outline_length: outline.len() as u32,
-                    }
-                } else {
-                    Form::Plain(bytes.clone())
+                match pays(code.len(), self.length) {
+                    true => Form::of_code(base, &code, outline),
+                    false => Form::Plain(held.clone()),
                 }
             }
             Form::Plain(_) | Form::Packed { .. } => return,
         };
+        self.try_set(settled);
+    }
+
+    /// Replaces its outline. One that is being read is left as it is.
+    pub fn set_outline(&self, outline: &[u8]) {
+        let outlined = self.form.read().with_outline(self.length, outline);
+        self.try_set(outlined);
+    }
+
+    fn try_set(&self, next: Form) {
         if let Some(mut form) = self.form.try_write() {
-            let before = std::mem::replace(&mut *form, settled);
+            let before = std::mem::replace(&mut *form, next);
             drop((form, before));
         }
     }
@@ -206,7 +235,37 @@ impl Form {
     fn append_to(&self, length: usize, out: &mut Vec<u8>) {
         match self.packed(length) {
             Some(packed) => packed.append_to(out),
-            None => out.extend_from_slice(self.plain().expect("it is not packed")),
+            None => out.extend_from_slice(&self.plain().expect("it is not packed")[..length]),
+        }
+    }
+
+    fn outline(&self, length: usize) -> &[u8] {
+        match self.packed(length) {
+            Some(packed) => packed.outline,
+            None => &self.plain().expect("it is not packed")[length..],
+        }
+    }
+
+    fn with_outline(&self, length: usize, outline: &[u8]) -> Self {
+        let joined = |bytes: &Bytes| match outline {
+            [] => bytes.slice(..length),
+            _ => [&bytes[..length], outline].concat().into(),
+        };
+        match (self, self.packed(length)) {
+            (Self::Fresh(bytes), _) => Self::Fresh(joined(bytes)),
+            (Self::Plain(bytes), _) => Self::Plain(joined(bytes)),
+            (_, packed) => {
+                let packed = packed.expect("it is packed");
+                Self::of_code(packed.base.clone(), packed.code, outline)
+            }
+        }
+    }
+
+    fn of_code(base: Base, code: &[u8], outline: &[u8]) -> Self {
+        Self::Packed {
+            base,
+            bytes: [outline, code].concat().into(),
+            outline_length: outline.len() as u32,
         }
     }
 }
@@ -265,31 +324,29 @@ impl<'a> ValueRef<'a> {
         }
     }
 
-    /// A copy in the same form. One from a block leaves its outline behind.
+    /// Shows `show` what was learned from it when it was written. That may be empty, or outdated.
+    pub fn with_outline<T>(self, show: impl FnOnce(&[u8]) -> T) -> T {
+        match self {
+            Self::Slice(_) => show(&[]),
+            Self::Packed(packed) => show(packed.outline),
+            Self::Value(value) => show(value.form.read().outline(value.length)),
+        }
+    }
+
+    /// A copy in the same form, without the outline.
     pub fn to_value(self) -> Value {
         match self {
             Self::Slice(bytes) => bytes.into(),
-            Self::Packed(packed) => Value {
-                length: packed.length,
-                form: RwLock::new(Form::Packed {
-                    base: packed.base.clone(),
-                    bytes: packed.code.into(),
-                    outline_length: 0,
-                }),
-                replaced: None,
-            },
-            Self::Value(value) => value.clone(),
+            Self::Packed(it) => Value::new(it.length, Form::of_code(it.base.clone(), it.code, &[])),
+            Self::Value(it) => Value::new(it.length, it.form.read().with_outline(it.length, &[]))
+                .replacing(it.replaced.clone()),
         }
     }
 }
 
 impl From<Bytes> for Value {
     fn from(bytes: Bytes) -> Self {
-        Self {
-            length: bytes.len(),
-            form: RwLock::new(Form::Fresh(bytes)),
-            replaced: None,
-        }
+        Self::new(bytes.len(), Form::Fresh(bytes))
     }
 }
 

@@ -1,0 +1,185 @@
+//! No confirmed value ever lacks its base.
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_history::{Base, HistoryId, Revision, ValueRef, portable};
+use tidemark_kv::{Error, block};
+use tidemark_mvcc::{Command, Machine, Rebase};
+use tidemark_proto::etcdserverpb as pb;
+use tidemark_proto::etcdserverpb::request_op::Request;
+
+const DIRECTORY: &str = "/registry/pods/";
+const OUTLINE: &[u8] = b"an outline";
+
+/// Only a base with the same text can pack it.
+fn text(seed: u64) -> Vec<u8> {
+    StdRng::seed_from_u64(seed)
+        .random_iter()
+        .take(2000)
+        .collect()
+}
+
+fn txn(requests: impl IntoIterator<Item = Request>) -> pb::TxnRequest {
+    let operation = |request| pb::RequestOp {
+        request: Some(request),
+    };
+    pb::TxnRequest {
+        success: requests.into_iter().map(operation).collect(),
+        ..Default::default()
+    }
+}
+
+fn put(name: &str, value: Vec<u8>) -> Request {
+    Request::RequestPut(pb::PutRequest {
+        key: format!("{DIRECTORY}{name}").into(),
+        value: value.into(),
+        ..Default::default()
+    })
+}
+
+/// Puts each text, packed against a base that is the same text.
+fn packed(puts: &[(&str, u64)]) -> Command {
+    Command::PackedTxn(txn(puts.iter().map(|&(name, seed)| {
+        let base = Base::new(&text(seed));
+        put(name, portable::make(&text(seed), OUTLINE, Some(&base)))
+    })))
+}
+
+fn delete(name: &str) -> Command {
+    Command::Txn(txn([Request::RequestDeleteRange(pb::DeleteRangeRequest {
+        key: format!("{DIRECTORY}{name}").into(),
+        ..Default::default()
+    })]))
+}
+
+fn rebase(from: Option<u64>, to: u64) -> Command {
+    Command::Rebase(Rebase {
+        directory: DIRECTORY.into(),
+        text: text(to).into(),
+        replaces: from.map(|seed| Base::new(&text(seed)).id()),
+    })
+}
+
+fn apply(machine: &mut Machine, command: Command) -> Result<(), Error> {
+    let logged = Command::decode(command.encode()).unwrap();
+    machine.apply(logged, 1).map(drop)
+}
+
+fn after(commands: impl IntoIterator<Item = Command>) -> Machine {
+    let mut machine = Machine::default();
+    for command in commands {
+        apply(&mut machine, command).unwrap();
+    }
+    machine
+}
+
+fn restored(chunks: impl Iterator<Item = Bytes>) -> Machine {
+    let mut machine = Machine::default();
+    machine.restore(chunks.map(Ok)).unwrap();
+    machine
+}
+
+/// Returns its outline.
+fn assert_packed(machine: &Machine, name: &str, seed: u64) -> Vec<u8> {
+    let key = format!("{DIRECTORY}{name}");
+    let value = &machine.head().get(key.as_bytes()).unwrap().value;
+    assert_eq!(*value.read(), text(seed));
+    assert!(value.held_len() < value.len() / 10);
+    ValueRef::Value(value).with_outline(<[u8]>::to_vec)
+}
+
+#[test]
+fn a_transaction_that_comes_after_its_base_was_retired_changes_nothing() {
+    let mut machine = after([rebase(None, 1), packed(&[("a", 1)]), rebase(Some(1), 2)]);
+    let before = machine.state().digest(0);
+    let late = packed(&[("b", 2), ("c", 1)]);
+    assert_eq!(apply(&mut machine, late), Err(Error::RetiredBase));
+    assert_eq!(machine.state().digest(0), before);
+    assert_packed(&machine, "a", 1);
+}
+
+#[test]
+fn of_two_members_that_propose_a_base_the_first_wins() {
+    let mut machine = after([rebase(None, 1), rebase(None, 2), packed(&[("a", 1)])]);
+    assert_eq!(
+        apply(&mut machine, packed(&[("b", 2)])),
+        Err(Error::RetiredBase)
+    );
+}
+
+#[test]
+fn a_snapshot_has_the_bases_of_its_values_and_of_the_commands_after_it() {
+    let original = after([rebase(None, 1), packed(&[("a", 1)]), rebase(Some(1), 2)]);
+    let mut machine = restored(original.state().chunks_for_members());
+    assert_eq!(machine.state().digest(0), original.state().digest(0));
+    // As an overrule does.
+    machine.set_identity(HistoryId(9));
+    apply(&mut machine, Command::Raise(Revision(100))).unwrap();
+
+    assert_eq!(assert_packed(&machine, "a", 1), OUTLINE);
+    assert_eq!(
+        apply(&mut machine, packed(&[("b", 1)])),
+        Err(Error::RetiredBase)
+    );
+    apply(&mut machine, packed(&[("b", 2)])).unwrap();
+    assert_packed(&machine, "b", 2);
+}
+
+#[test]
+fn an_empty_directory_loses_its_base_and_its_history_stays_readable() {
+    let trim = || Command::Trim(Revision(1));
+    let mut machine = after([
+        rebase(None, 1),
+        packed(&[("a", 1)]),
+        trim(),
+        packed(&[("a", 1)]),
+        delete("a"),
+        trim(),
+    ]);
+    assert_eq!(
+        apply(&mut machine, packed(&[("a", 1)])),
+        Err(Error::RetiredBase)
+    );
+    let view = restored(machine.state().chunks()).state().view;
+    let past = view.snapshot_at(Revision(3)).unwrap();
+    assert_eq!(*past.records().get(0).unwrap().value.read(), text(1));
+}
+
+#[test]
+fn beside_an_older_member_values_are_packed_in_memory_and_snapshots_stay_plain() {
+    let machine = after([Command::Txn(txn([put("a", text(1))]))]);
+    assert_packed(&machine, "a", 1);
+    let chunks = Vec::from_iter(machine.state().chunks_for_members());
+    assert_eq!(chunks[0][0], 1);
+    assert_packed(&restored(chunks.into_iter()), "a", 1);
+}
+
+#[test]
+fn a_backup_holds_nothing_of_a_deleted_value_that_became_a_base() {
+    let (base, half) = (Base::new(&text(1)), &text(1)[..1500]);
+    let keeps_half = Command::PackedTxn(txn([put("b", portable::make(half, &[], Some(&base)))]));
+    let machine = after([
+        rebase(None, 1),
+        packed(&[("a", 1)]),
+        keeps_half,
+        delete("a"),
+    ]);
+    let chunks = Vec::from_iter(machine.state().chunks_of_head());
+    let [header, chunk] = &chunks[..] else {
+        panic!("one block is enough");
+    };
+    let ((length, frame), mut all) = (chunk.split_first_chunk().unwrap(), Vec::new());
+    block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut all).unwrap();
+    all.extend_from_slice(header);
+    let holds = |part: &[u8]| all.windows(part.len()).any(|it| it == part);
+    assert!(holds(half) && !holds(&text(1)[1600..1616]));
+}
+
+#[test]
+fn ids_and_codes_are_read_alike_in_every_version() {
+    let base = Base::new(b"abc");
+    let held = b"\x02\x01\0\0\0o\xba\x78\x16\xbf\x8f\x01\xcf\xea\x02\0\0\0\x01\x02\x01\0\x81\x02\x05\x80x\xf0";
+    let value = portable::read(held, |id| (id == base.id()).then_some(&base)).unwrap();
+    assert_eq!(*value.read(), *b"xbc0fxb");
+}
