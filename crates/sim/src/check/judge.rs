@@ -92,7 +92,7 @@ fn judge_answer(history: &Replayed, entry: &Entry) -> anyhow::Result<()> {
             key,
             may_be_compacted,
         } => judge_failure(model, query, *since, key, *may_be_compacted),
-        Answer::Healed { since, key } => judge_healing(model, *since, key, was_sent),
+        Answer::Healed { since, key } => judge_healing(model, query, *since, key, was_sent),
     }
 }
 
@@ -208,16 +208,17 @@ fn judge_failure(
     Ok(())
 }
 
-/// While a value stays bad, a list fails too. The reverse is not demanded: a cache may lag.
+/// While a bad value concerns a reader, its list fails too. The reverse is not demanded: a cache may lag.
 fn judge_healing(
     model: &Model,
+    query: &Query,
     since: Revision,
     key: &str,
     was_sent: impl Fn(Revision) -> bool,
 ) -> anyhow::Result<()> {
     // Nearly every key heals in the end.
     ensure!(
-        model.healings(key, since).any(was_sent),
+        model.healings(query, key, since).any(was_sent),
         "needless relist: since {since}, no bad value of {key} had been mended or deleted"
     );
     Ok(())

@@ -337,10 +337,19 @@ impl Model {
         versions.any(|version| is_bad(version) && version.is_some_and(|it| it.count > 1))
     }
 
-    /// The revisions from `since` on that have mended or deleted a bad value of `key`.
-    pub fn healings(&self, key: &str, since: Revision) -> impl Iterator<Item = Revision> {
+    /// The revisions from `since` on that have mended or deleted a bad value of `key`, or replaced one
+    /// that concerns `query` with one that does not.
+    pub fn healings(
+        &self,
+        query: &Query,
+        key: &str,
+        since: Revision,
+    ) -> impl Iterator<Item = Revision> {
+        let selects =
+            move |version: Option<Version>| version.and_then(|it| query.item(key, it)).is_some();
         self.events_of(key, since)
-            .filter(|it| is_bad(it.before) && !is_bad(it.after))
+            .filter(|it| is_bad(it.before))
+            .filter(move |it| !is_bad(it.after) || (selects(it.before) && !selects(it.after)))
             .map(|it| it.revision)
     }
 
