@@ -142,6 +142,11 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether this is a member whose clients would be served sooner by another.
+    fn is_sick(&self) -> bool {
+        false
+    }
+
     /// Which store this server is, or follows. A cache says etcd until its first probe is answered.
     fn store_kind(&self) -> StoreKind {
         StoreKind::Tidemark

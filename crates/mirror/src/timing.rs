@@ -43,6 +43,10 @@ pub const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 pub const FEED_SILENCE: Duration = Duration::from_millis(300);
 /// A member that does deliver gets this many times as long to reach that revision.
 pub const TRICKLE_FACTOR: u32 = 5;
+/// If the next member is no quicker, the fault is probably the cache's own. That one gets this many.
+pub const SECOND_TRICKLE_FACTOR: u32 = 50;
+/// A timer that is later than this shows that the process was not running.
+pub const TIMER_SLACK: Duration = Duration::from_millis(10);
 /// A new connection gets this many round trips beyond that: for TCP, TLS, HTTP/2 and its first call,
 /// and as much again for a queue that grows.
 pub const OPENING_ROUND_TRIPS: u32 = 8;

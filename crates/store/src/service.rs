@@ -139,6 +139,10 @@ impl Backend for Service {
         self.0.member.indexed.send_replace(Some(view.origin()));
     }
 
+    fn is_sick(&self) -> bool {
+        self.0.is_worse_than_others()
+    }
+
     fn run_id(&self) -> u64 {
         self.0.run_id
     }

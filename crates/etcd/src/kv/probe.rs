@@ -85,6 +85,7 @@ async fn own_answer<B: Backend>(
         is_cache: front.is_cache(),
         has_same_prefix: false,
         has_right_prefix: false,
+        is_sick: front.backend.is_sick(),
     })
 }
 

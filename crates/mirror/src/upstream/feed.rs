@@ -181,7 +181,7 @@ impl Feed<'_> {
         if let Ok(batch) = &outcome {
             (self.upstream.members.witness.lock()).extend(batch, self.fences)?;
             self.link = Some(link);
-            self.lag.deliver(batch.through);
+            self.lag.deliver(batch.through, Instant::now());
             self.failures.reset();
             self.is_link_full = self.is_link_full && is_far_behind(self.upstream, batch.through);
         }
@@ -294,6 +294,11 @@ impl Feed<'_> {
             let is_suspect = matches!(link, Link::Watch(_))
                 && self.failures.count() == 0
                 && !std::ptr::eq(self.member, &**members.preferred());
+            // Segments that crowd a thin link give way to one watch, and a hopeless watch to a refill.
+            self.lag.has_better_way = matches!(link, Link::CatchUp(_))
+                || (matches!(link, Link::Watch(it) if it.options.is_etcd)
+                    && is_far_behind(self.upstream, self.lag.position)
+                    && is_too_far_behind(self.upstream, self.lag.position));
             let step = (self.lag).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
             let until = match step {
                 Step::WaitForProbe => None,
@@ -332,7 +337,9 @@ impl Feed<'_> {
             };
             tokio::select! {
                 biased;
-                () = members.recall_from(self.member) => bail!("the home member is back"),
+                () = members.recall_from(self.member), if !self.lag.has_left_a_member() => {
+                    bail!("it is sick, or the home member is back");
+                }
                 next = link.next(self.upstream) => if let Some(outcome) = next? {
                     return Ok(outcome);
                 },

@@ -1,4 +1,8 @@
 //! Decides when the feed asks its member for progress, and when it leaves for another member.
+//!
+//! A move loses whatever is on its way, so it makes a cache that is short of bandwidth or processor time
+//! fall further behind. So time in which the cache did not run counts against no member, and after one
+//! move that has not helped, the next waits long.
 
 use std::time::Duration;
 
@@ -6,7 +10,9 @@ use tidemark_history::Revision;
 use tokio::time::Instant;
 
 use super::retry::doubled;
-use crate::timing::{PROGRESS_RETRY, SUSPECT_DIVISOR, TRICKLE_FACTOR};
+use crate::timing::{
+    PROGRESS_RETRY, SECOND_TRICKLE_FACTOR, SUSPECT_DIVISOR, TIMER_SLACK, TRICKLE_FACTOR,
+};
 
 #[derive(Clone, Copy, Debug)]
 enum State {
@@ -15,8 +21,12 @@ enum State {
     /// A probe has shown `owed`, and the member has not delivered it.
     Behind {
         owed: Revision,
+        shown: Instant,
+        /// The same, and later by the time for which this process has not run since.
         since: Instant,
         last_heard: Instant,
+        /// For how long nothing has arrived, in all.
+        idle: Duration,
         ask_at: Instant,
     },
 }
@@ -36,9 +46,14 @@ pub struct Lag {
     state: State,
     /// Every change up to here has arrived.
     pub position: Revision,
-    /// Grows with each member that is left, and is reset once the feed is level again.
+    /// Grows with each member that is left, and is reset once the feed has caught up.
     pub patience: Duration,
     first_patience: Duration,
+    /// Whether it has left a member that was delivering, and has not caught up since.
+    has_left_slow_member: bool,
+    /// Whether the feed would catch up in another way if it were opened again. It is then left
+    /// whoever is to blame.
+    pub has_better_way: bool,
     /// What the link adds to each wait.
     pub round_trip: Duration,
 }
@@ -51,6 +66,8 @@ impl Lag {
             position,
             patience: silence,
             first_patience: silence,
+            has_left_slow_member: false,
+            has_better_way: false,
             round_trip: Duration::ZERO,
         }
     }
@@ -58,12 +75,17 @@ impl Lag {
     /// `probed` is the store's latest known revision. A suspect member lost the latest probe to another.
     pub fn step(&mut self, now: Instant, probed: Revision, is_suspect: bool) -> Step {
         match &mut self.state {
-            State::Level if probed <= self.position => Step::WaitForProbe,
+            State::Level if probed <= self.position => {
+                self.note_caught_up();
+                Step::WaitForProbe
+            }
             State::Level => {
                 self.state = State::Behind {
                     owed: probed,
+                    shown: now,
                     since: now,
                     last_heard: now,
+                    idle: Duration::ZERO,
                     ask_at: now + PROGRESS_RETRY,
                 };
                 Step::AskForProgress
@@ -74,10 +96,28 @@ impl Lag {
                 since,
                 last_heard,
                 ask_at,
+                shown,
+                idle,
             } => {
+                let own_delay = (now - *ask_at).saturating_sub(TIMER_SLACK);
+                *since += own_delay;
+                *last_heard = now.min(*last_heard + own_delay);
+                // On a bad link of our own, any member may lose a probe.
+                let is_suspect = is_suspect && self.patience == self.first_patience;
                 let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
+                if now - *last_heard > PROGRESS_RETRY {
+                    *idle += PROGRESS_RETRY;
+                }
+                // A thin link is always busy. etcd sends a watch that is behind in bursts.
+                let is_busy = 2 * *idle < now - *since;
+                let since = if self.has_better_way { shown } else { since };
+                let factor = match self.has_left_slow_member && is_busy && !self.has_better_way {
+                    true => SECOND_TRICKLE_FACTOR,
+                    false => TRICKLE_FACTOR,
+                };
                 let is_silent = now - *last_heard > self.patience / divisor + self.round_trip;
-                if is_silent || now - *since > (self.patience + self.round_trip) * TRICKLE_FACTOR {
+                if is_silent || now - *since > (self.patience + self.round_trip) * factor {
+                    self.has_left_slow_member |= !is_silent;
                     self.patience = doubled(self.patience);
                     return Step::Leave(*owed);
                 }
@@ -95,14 +135,22 @@ impl Lag {
     }
 
     /// The member has delivered everything up to `through`.
-    pub fn deliver(&mut self, through: Revision) {
+    pub fn deliver(&mut self, through: Revision, now: Instant) {
         self.position = through;
-        if !matches!(self.state, State::Behind { owed, .. } if owed > through) {
-            (self.state, self.patience) = (State::Level, self.first_patience);
+        match self.state {
+            State::Behind { owed, .. } if owed > through => return,
+            // The store has gone on meanwhile, so the feed may be as far behind as it was.
+            State::Behind { shown, .. } if now - shown > self.first_patience + self.round_trip => {}
+            _ => self.note_caught_up(),
         }
+        self.state = State::Level;
     }
 
-    /// Whether it has given up on a member since it was last level.
+    fn note_caught_up(&mut self) {
+        (self.patience, self.has_left_slow_member) = (self.first_patience, false);
+    }
+
+    /// Whether it has given up on a member since it last caught up.
     pub fn has_left_a_member(&self) -> bool {
         self.patience > self.first_patience
     }
@@ -128,7 +176,7 @@ mod tests {
                 Step::WaitForProbe => panic!("it is behind"),
                 Step::WaitUntil(later) => now = later,
                 Step::AskForProgress if trickle => {
-                    lag.deliver(lag.position + 1);
+                    lag.deliver(lag.position + 1, now);
                     lag.listen(now);
                 }
                 Step::AskForProgress => {}
@@ -152,12 +200,41 @@ mod tests {
         assert_eq!(kept(false, true), 1520);
     }
 
+    /// How often a feed moves in a minute, in which it gets half of the store's revisions. Each of its
+    /// timers is `late`.
+    fn moves_of_a_slow_cache(late: Duration) -> usize {
+        let (mut lag, began) = (Lag::new(Revision(0), FEED_SILENCE), Instant::now());
+        let (mut now, mut moves) = (began + PROGRESS_RETRY, 0);
+        while now - began < Duration::from_secs(60) {
+            let written = (now - began).as_millis() as i64;
+            match lag.step(now, Revision(written), true) {
+                Step::WaitForProbe => panic!("it is behind"),
+                Step::WaitUntil(later) => now = later + late,
+                Step::AskForProgress => {
+                    lag.deliver(Revision(written / 2), now);
+                    lag.listen(now);
+                }
+                Step::Leave(_) => {
+                    moves += 1;
+                    lag.reopen();
+                }
+            }
+        }
+        moves
+    }
+
+    #[test]
+    fn a_cache_with_a_thin_link_tries_one_other_member_and_a_starved_one_none() {
+        assert_eq!(moves_of_a_slow_cache(Duration::ZERO), 1);
+        assert_eq!(moves_of_a_slow_cache(Duration::from_millis(900)), 0);
+    }
+
     #[test]
     fn each_member_gets_longer_than_the_last_until_one_catches_up() {
         let mut lag = Lag::new(Revision(1), FEED_SILENCE);
         let kept = [(); 3].map(|()| time_until_left(&mut lag, false, false).as_millis());
         assert_eq!(kept, [320, 620, 1220]);
-        lag.deliver(Revision(1000));
+        lag.deliver(Revision(1000), Instant::now());
         assert_eq!(lag.patience, FEED_SILENCE);
         let step = lag.step(Instant::now(), Revision(1000), true);
         assert_eq!(step, Step::WaitForProbe);

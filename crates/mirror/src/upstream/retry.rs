@@ -7,10 +7,12 @@ use anyhow::bail;
 use tidemark_net::Arrivals;
 use tokio::time::{Instant, timeout_at};
 
-use crate::timing::{MAX_SILENCE, TRICKLE_FACTOR};
+use crate::timing::{MAX_SILENCE, TIMER_SLACK, TRICKLE_FACTOR};
 
 /// A few failures in a row are normal while a member restarts or a leader is elected.
 const QUIET_FAILURES: u32 = 4;
+/// A wait is checked this often, so that a longer gap shows that the process was not running.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long to wait for a member before trying the next. It doubles with each member given up on,
 /// so that something slow everywhere, such as a huge revision on a thin link, still gets through.
@@ -22,6 +24,15 @@ pub struct Patience {
     trickle_factor: u32,
     /// Those of the connection that was made with it.
     pub arrivals: Arrivals,
+    wait: Option<Wait>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    since: Instant,
+    checked: Instant,
+    /// For how much of it this process did not run. That is not the member's doing.
+    own_delay: Duration,
 }
 
 pub fn doubled(silence: Duration) -> Duration {
@@ -34,6 +45,7 @@ impl Patience {
             silence,
             trickle_factor: TRICKLE_FACTOR,
             arrivals: Arrivals::default(),
+            wait: None,
         }
     }
 
@@ -51,9 +63,17 @@ impl Patience {
     /// Fails if a member that has owed an answer `since` then is to be given up on. Otherwise it
     /// says when to check again.
     pub fn check(&mut self, since: Instant) -> anyhow::Result<Instant> {
-        let silent_at = self.arrivals.latest(since) + self.silence;
-        let late_at = since + self.silence * self.trickle_factor;
         let now = Instant::now();
+        self.wait.take_if(|wait| wait.since != since);
+        let wait = self.wait.get_or_insert(Wait {
+            since,
+            checked: since,
+            own_delay: Duration::ZERO,
+        });
+        let gap = now - std::mem::replace(&mut wait.checked, now);
+        wait.own_delay += gap.saturating_sub(CHECK_INTERVAL + TIMER_SLACK);
+        let silent_at = self.arrivals.latest(since) + wait.own_delay + self.silence;
+        let late_at = since + wait.own_delay + self.silence * self.trickle_factor;
         if now >= silent_at {
             self.silence = doubled(self.silence);
             bail!("no answer");
@@ -61,7 +81,7 @@ impl Patience {
             self.trickle_factor = self.trickle_factor.saturating_mul(2);
             bail!("its answer arrives too slowly");
         }
-        Ok(silent_at.min(late_at))
+        Ok(silent_at.min(late_at).min(now + CHECK_INTERVAL))
     }
 
     pub async fn wait<T, E: Into<anyhow::Error>>(
@@ -69,7 +89,7 @@ impl Patience {
         answer: impl Future<Output = Result<T, E>>,
     ) -> anyhow::Result<T> {
         let (mut answer, since) = (pin!(answer), Instant::now());
-        let mut until = since + self.silence;
+        let mut until = since + self.silence.min(CHECK_INTERVAL);
         loop {
             match timeout_at(until, &mut answer).await {
                 Ok(answer) => return answer.map_err(Into::into),
@@ -127,6 +147,16 @@ mod tests {
                 .is_err()
         );
         began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_which_this_process_did_not_run_counts_against_no_member() {
+        let (mut patience, since) = (Patience::new(Duration::from_secs(1)), Instant::now());
+        tokio::time::advance(Duration::from_secs(9)).await;
+        while let Ok(next) = patience.check(since) {
+            tokio::time::sleep_until(next).await;
+        }
+        assert_eq!(since.elapsed().as_millis(), 9940);
     }
 
     #[tokio::test(start_paused = true)]

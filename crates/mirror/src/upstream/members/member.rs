@@ -84,6 +84,8 @@ pub struct Member {
     pub(super) refusal: Mutex<Option<String>>,
     /// So that a member that stays down is logged once.
     pub(super) is_failing: AtomicBool,
+    /// Its latest answer said that it is far slower than the other members.
+    pub(super) is_sick: AtomicBool,
 }
 
 impl Member {
@@ -116,6 +118,7 @@ impl Member {
             disqualified: OnceLock::new(),
             refusal: Mutex::default(),
             is_failing: false.into(),
+            is_sick: false.into(),
         })
     }
 
@@ -147,6 +150,10 @@ impl Member {
     /// Whether its latest answer came from another history than the mirror's.
     pub fn is_stray(&self) -> bool {
         self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
+    }
+
+    pub(super) fn is_well(&self) -> bool {
+        !(self.is_failing.load(Relaxed) || self.is_sick.load(Relaxed) || self.is_stray())
     }
 
     /// Notes that `answer` has come over `connection` from the history of `era`.
@@ -297,6 +304,7 @@ impl Member {
             if control.greeted.header.is_some() {
                 check_release(&control.url, &answer)?;
             }
+            self.is_sick.store(answer.is_sick, Relaxed);
             let (run, is_cache) = (Run::of(&answer), self.is_cache.load(Relaxed));
             let store = match answer.names_history {
                 true => StoreKind::Tidemark,

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Reader};
 use tidemark_net::Dialer;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::believed::{Server, ServerId};
 pub use self::connection::greet;
@@ -37,6 +37,7 @@ pub use self::origin::EtcdGuard;
 use self::probing::Believed;
 use self::trust::{Candidate, Vouched};
 use self::witness::Witness;
+use super::Patience;
 use crate::barrier::Probed;
 use crate::slices::{Slices, Sources};
 use crate::timing::{BULK_SILENCE, MISSED_HEARTBEAT, RECONNECT_INTERVAL, TRICKLE_FACTOR};
@@ -51,8 +52,8 @@ pub struct Members {
     /// Chosen at random, and returned to after trouble. Otherwise every mirror would end up on
     /// whichever member was the last one standing.
     home: usize,
-    /// Tells the feed that the home member answers.
-    home_answered: Notify,
+    /// Tells the feed that the home member answers, or that a member is sick.
+    recall: Notify,
     /// The serial number of the latest connection to any member.
     connections: Arc<AtomicU64>,
     /// The history of the latest era.
@@ -97,7 +98,7 @@ impl Members {
             by_url,
             preferred: home.into(),
             home,
-            home_answered: Notify::new(),
+            recall: Notify::new(),
             connections,
             followed: ArcSwap::from_pointee(followed),
             vouched: watch::Sender::default(),
@@ -169,20 +170,31 @@ impl Members {
     /// Deals turns out to the members, alike on every mirror. One that fails is stood in for.
     pub fn in_turn(&self, turn: usize) -> &Arc<Member> {
         let member = &self.all[self.by_url[turn % self.all.len()]];
-        match member.is_failing.load(Relaxed) || member.is_stray() {
-            true => self.instead_of(member),
-            false => member,
+        match member.is_well() {
+            true => member,
+            false => self.instead_of(member),
         }
     }
 
     /// Where to go when `failed` has let a stream down.
     pub fn instead_of(&self, failed: &Member) -> &Arc<Member> {
-        let following = self.all.iter().cycle().skip(failed.position + 1);
-        let mut others = [self.preferred()]
+        let other = self.others_than(failed).find(|it| !it.is_stray());
+        other.unwrap_or(&self.all[failed.position])
+    }
+
+    /// A member that is connected, and not known to be sick, failing or a stray.
+    fn well_instead_of(&self, sick: &Member) -> Option<&Arc<Member>> {
+        (self.others_than(sick)).find(|it| it.is_well() && it.control.lock().is_some())
+    }
+
+    /// From the preferred one on.
+    fn others_than(&self, member: &Member) -> impl Iterator<Item = &Arc<Member>> + use<'_> {
+        let position = member.position;
+        let following = self.all.iter().cycle().skip(position + 1);
+        let all = [self.preferred()]
             .into_iter()
             .chain(following.take(self.count()));
-        let other = others.find(|it| it.position != failed.position && !it.is_stray());
-        other.unwrap_or(&self.all[failed.position])
+        all.filter(move |it| it.position != position)
     }
 
     /// The members that are up, and last answered with a history that the mirror does not follow.
@@ -242,8 +254,8 @@ impl Members {
                 return;
             };
             let limit = BULK_SILENCE + self.round_trip() * TRICKLE_FACTOR;
-            let greeting = timeout(limit, greet(&control.channel, &self.keys));
-            if greeting.await.is_err() {
+            let greeting = async { anyhow::Ok(greet(&control.channel, &self.keys).await) };
+            if Patience::new(limit).wait(greeting).await.is_err() {
                 return;
             }
         }
@@ -253,8 +265,10 @@ impl Members {
     /// nothing.
     pub async fn recall_from(&self, member: &Member) {
         loop {
-            self.home_answered.notified().await;
-            if member.position != self.home && self.preferred.load(Relaxed) == self.home {
+            self.recall.notified().await;
+            let preferred = self.preferred.load(Relaxed);
+            let is_better = preferred == self.home || member.is_sick.load(Relaxed);
+            if member.position != preferred && is_better {
                 return;
             }
         }

@@ -123,9 +123,12 @@ impl Members {
         }
         let asking = self.all.iter().map(|member| async move {
             let reply = self.ask(member, probe, true).await.ok()?;
-            if member.position == self.home && reply.vote.is_none() && !reply.answer.is_cache {
+            if member.is_sick.load(Relaxed) {
+                self.recall.notify_one();
+            } else if member.position == self.home && reply.vote.is_none() && !reply.answer.is_cache
+            {
                 self.believe(member, &reply);
-                self.home_answered.notify_one();
+                self.recall.notify_one();
             }
             reply.vote.is_some().then_some(reply)
         });
@@ -292,7 +295,12 @@ impl Members {
     }
 
     fn believe(&self, member: &Member, reply: &Reply) -> Answer {
-        self.preferred.store(member.position, Relaxed);
+        let is_sick = member.is_sick.load(Relaxed);
+        let better = is_sick.then(|| self.well_instead_of(member)).flatten();
+        (self.preferred).store(better.map_or(member.position, |it| it.position), Relaxed);
+        if better.is_some() {
+            self.recall.notify_one();
+        }
         let believed = Believed {
             connection: reply.connection.clone(),
             run: reply.answer.run,
