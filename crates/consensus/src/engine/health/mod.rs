@@ -107,6 +107,8 @@ impl<R: Send + 'static> Engine<R> {
         };
         let findings = Findings {
             own: examination.diagnose(self.id),
+            is_late_now: u128::from(self.health.symptoms.latest_delay())
+                > examination.tick.as_micros() / 2,
             is_log_late: examination.is_log_late(self.id, leader),
             is_leader_sick: examination.diagnose(leader).is_some(),
             is_leader_quick: examination.is_quick(leader),

@@ -110,6 +110,12 @@ impl Symptoms {
         (paths.chain([&mut self.processor, &mut self.disk])).for_each(|it| it.0.clear());
     }
 
+    /// The delay at the last tick alone: of the processor, or of the quickest path if that is longer.
+    pub fn latest_delay(&self) -> u64 {
+        let link = self.paths.values().filter_map(|it| it.delay.0.back()).min();
+        link.max(self.processor.0.back()).copied().unwrap_or(0)
+    }
+
     pub fn retain_peers(&mut self, is_peer: impl Fn(MemberId) -> bool) {
         self.paths.retain(|id, _| is_peer(*id));
     }

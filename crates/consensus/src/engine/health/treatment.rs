@@ -14,6 +14,8 @@ const ONE_PATH_TICKS: u64 = 5 * CONFIRMATION_TICKS;
 /// For how long a member counts as sick after its last symptom: 10 s, and at most 160 s.
 const FIRST_REST_TICKS: u64 = 12 * ELECTION_TICKS;
 const LONGEST_REST_TICKS: u64 = 16 * FIRST_REST_TICKS;
+/// For 3 s after a rest, one late tick is a relapse. A diagnosis would keep its writers waiting for seconds.
+const TRIAL_TICKS: u64 = 50;
 /// A leader that has been well for 10 s shows that the load is not too much for every member.
 const PROOF_TICKS: u64 = 12 * ELECTION_TICKS;
 /// After ten minutes, a member that was deposed may well have healed.
@@ -23,6 +25,8 @@ const RESTRAINT_TICKS: u64 = 700 * ELECTION_TICKS;
 #[derive(Clone, Copy)]
 pub struct Findings {
     pub own: Option<Sickness>,
+    /// Whether this very tick shows a symptom of the member's own, which may be chance.
+    pub is_late_now: bool,
     /// Whether the path from the leader is late, although the leader is quick.
     pub is_log_late: bool,
     pub is_leader_sick: bool,
@@ -38,6 +42,7 @@ pub struct Treatment {
     leader_well_for: u64,
     log_late_for: u64,
     sickness: Option<Sickness>,
+    last_sickness: Option<Sickness>,
     rest_until: u64,
     rest_ticks: u64,
     /// While this is set, the member helps to depose nobody. So with three members, a successor that
@@ -60,7 +65,12 @@ impl Treatment {
         let confirmed = findings.own.filter(|_| self.sick_for >= CONFIRMATION_TICKS);
         let confirmed =
             confirmed.or((self.log_late_for >= ONE_PATH_TICKS).then_some(Sickness::Link));
+        let is_on_trial = self.sickness.is_none() && now < self.rest_until + TRIAL_TICKS;
+        let confirmed = confirmed.or(self
+            .last_sickness
+            .filter(|_| is_on_trial && findings.is_late_now));
         if confirmed.is_some() {
+            self.last_sickness = confirmed;
             if self.sickness.is_none() {
                 self.rest_ticks = match now < self.rest_until + self.rest_ticks {
                     true => LONGEST_REST_TICKS.min(2 * self.rest_ticks),
@@ -97,6 +107,7 @@ mod tests {
 
     const WELL: Findings = Findings {
         own: None,
+        is_late_now: false,
         is_log_late: false,
         is_leader_sick: false,
         is_leader_quick: true,
@@ -130,6 +141,23 @@ mod tests {
         );
         member.1 += LONGEST_REST_TICKS;
         assert_eq!(rest(&mut member), 10);
+    }
+
+    #[test]
+    fn one_late_tick_counts_only_just_after_a_rest() {
+        for (ticks_later, expected) in [(1, Some(Sickness::Link)), (TRIAL_TICKS, None)] {
+            let (mut member, own) = (Member::default(), Some(Sickness::Link));
+            member.seconds_until(Findings { own, ..WELL }, |it| it.sickness().is_some());
+            member.seconds_until(WELL, |it| it.sickness().is_none());
+            (member.0).tick(
+                member.1 + ticks_later,
+                Findings {
+                    is_late_now: true,
+                    ..WELL
+                },
+            );
+            assert_eq!(member.0.sickness(), expected);
+        }
     }
 
     #[test]
