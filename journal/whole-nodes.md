@@ -23,7 +23,7 @@ connection's task, which made a system call, which woke the reader. h2 also flus
 writes whatever it is given at once, so two streams of a connection shared no write even when both were ready.
 
 To see a full link on one machine, each cache ran in a network namespace behind `tbf` at 300 MB/s, with 6,000 bytes charged for each
-packet and a queue of 2,000 packets. That is meant to resemble the test machines' tunnels, and `scripts/slow-links` sets it up. 4,000 nodes had not finished their first sync after 120 s, and
+packet and a queue of 2,000 packets. That is meant to resemble the test machines' tunnels, and `scripts/machines` sets it up. 4,000 nodes had not finished their first sync after 120 s, and
 the three queues dropped 4.3 million packets.
 
 ### Levels of gzip

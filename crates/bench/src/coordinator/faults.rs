@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
 use nix::sys::signal::Signal;
 
+use super::bad_link;
 use super::server::{Role, Server};
 use crate::clock;
 use crate::objects::Filter;
 use crate::reader::selection_path;
 use crate::report::{Figures, Sort};
-use crate::workload::{Fault, FaultKind};
+use crate::workload::{Fault, FaultKind, Victim};
 use crate::writer::Books;
 
 /// Far shorter than any timeout, so that a slow cache is never taken for a frozen one.
@@ -88,6 +89,28 @@ impl Faults<'_> {
         cache.wait_until_it_answers(&path).await
     }
 
+    async fn victims(&self, fault: &Fault) -> Result<Vec<&Server>> {
+        let (stores, mut caches) = (self.with_role(Role::Store), self.with_role(Role::Cache));
+        let victims = match fault.on.unwrap_or(Victim::Cache) {
+            Victim::Cache => {
+                caches.sort_by_key(|cache| cache.sort != Sort::Edge);
+                Vec::from_iter(caches.first().copied())
+            }
+            Victim::AllCaches => caches,
+            Victim::Leader => vec![stores[self.books.store.leader().await?]],
+            Victim::Follower => vec![stores[(self.books.store.leader().await? + 1) % stores.len()]],
+            Victim::AllStores => stores,
+            Victim::Same => Vec::from_iter(
+                (stores.into_iter().chain(caches)).filter(|it| *it.was_victim.lock()),
+            ),
+        };
+        ensure!(!victims.is_empty(), "there is no server to make sick");
+        for server in self.servers {
+            *server.was_victim.lock() = victims.iter().any(|it| it.name == server.name);
+        }
+        Ok(victims)
+    }
+
     pub async fn make(&self, fault: &Fault) -> Result<Figures> {
         clock::sleep_seconds(fault.at).await;
         let (stores, caches) = (self.with_role(Role::Store), self.with_role(Role::Cache));
@@ -112,14 +135,14 @@ impl Faults<'_> {
                     (fault.seconds + catch_up) / catch_up,
                 );
             }
-            FaultKind::SlowCache => {
-                let serving = caches
-                    .iter()
-                    .find(|cache| cache.sort == Sort::Edge)
-                    .or(caches.first());
-                let cache = serving.context("there is no cache to slow down")?;
+            FaultKind::SlowCache | FaultKind::SlowServer => {
                 let speed = fault.speed.expect("the workload was validated");
-                slow_down(cache, speed, fault.seconds).await;
+                let victims = self.victims(fault).await?.into_iter();
+                join_all(victims.map(|server| slow_down(server, speed, fault.seconds))).await;
+            }
+            FaultKind::BadLink => {
+                let victims = self.victims(fault).await?.into_iter();
+                try_join_all(victims.map(|server| bad_link::spoil(&server.name, fault))).await?;
             }
             FaultKind::FreezeLeader => {
                 freeze(stores[self.books.store.leader().await?], fault.seconds).await?

@@ -1,5 +1,6 @@
 //! One run from start to finish: find or start the cluster, load it, play the phases, and judge.
 
+mod bad_link;
 mod faults;
 mod fleet;
 mod judge;

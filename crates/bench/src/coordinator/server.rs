@@ -45,6 +45,8 @@ pub struct Server {
     /// When each new process started, not counting the one that was running at first.
     pub starts: Mutex<Vec<Micros>>,
     became_ready: Mutex<Vec<Micros>>,
+    /// Whether the latest fault with a victim was on this server.
+    pub was_victim: Mutex<bool>,
     dialer: Dialer,
     pub sort: Sort,
     argv: Vec<String>,
@@ -77,6 +79,7 @@ impl Server {
             consumption: Mutex::default(),
             starts: Mutex::default(),
             became_ready: Mutex::default(),
+            was_victim: Mutex::default(),
             dialer,
             wrapper: pins.wrapper(sort),
             argv: node.argv,

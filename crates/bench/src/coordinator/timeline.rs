@@ -8,7 +8,7 @@ use super::fleet::Fleet;
 use super::{Run, wait_until};
 use crate::clock::{self, Micros};
 use crate::report::{Figures, Played};
-use crate::workload::{Action, Class, FaultKind, Phase};
+use crate::workload::{Action, Class, Phase};
 
 const PROGRESS_SECONDS: f64 = 2.0;
 
@@ -72,7 +72,7 @@ impl Run<'_> {
         };
         let (lasting, awaited): (Vec<_>, Vec<_>) = (phase.faults.iter())
             .filter(|_| !self.options.observe)
-            .partition(|fault| fault.kind == FaultKind::SlowCache);
+            .partition(|fault| fault.kind.is_sickness());
         let make = |fault| faults.make(fault);
         let played = async {
             let made = try_join_all(awaited.into_iter().map(make)).await?;

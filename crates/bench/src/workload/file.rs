@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use toml::{Table, Value};
 
-use super::{Action, Class, Dialing, FaultKind, Kind, Protocol, Select, Workload};
+use super::{Action, Class, Dialing, Fault, FaultKind, Kind, Protocol, Select, Workload};
 
 macro_rules! workloads {
     ($($name:literal),* $(,)?) => {
@@ -26,6 +26,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "writes-large",
     "writes-million",
     "failover",
+    "sick-leader",
     "lag",
     "slow-watchers",
     "misbehaving",
@@ -247,13 +248,7 @@ fn validate(workload: &Workload) -> Result<()> {
         ensure!(*factor >= 0.0, "bursts.{name} is below zero");
     }
     for fault in workload.phases.iter().flat_map(|phase| &phase.faults) {
-        match (fault.kind, fault.speed) {
-            (FaultKind::SlowCache, speed) => ensure!(
-                speed.is_some_and(|speed| speed > 0.0 && speed < 1.0),
-                "slow-cache needs a speed between 0 and 1"
-            ),
-            (_, speed) => ensure!(speed.is_none(), "only slow-cache has a speed"),
-        }
+        validate_fault(fault)?;
     }
     for (name, class) in workload.phases.iter().flat_map(|phase| &phase.readers) {
         validate_class(workload, class).with_context(|| format!("readers.{name}"))?;
@@ -281,6 +276,38 @@ fn validate(workload: &Workload) -> Result<()> {
             } == *first,
             "readers.{name}: a phase can change only count, rate, retry, after_break and lifetime_seconds"
         );
+    }
+    Ok(())
+}
+
+fn validate_fault(fault: &Fault) -> Result<()> {
+    use FaultKind::{BadLink, SlowCache, SlowServer};
+    match fault.kind {
+        SlowCache | SlowServer => ensure!(
+            fault.speed.is_some_and(|speed| speed > 0.0 && speed < 1.0),
+            "slow-server or slow-cache needs a speed between 0 and 1"
+        ),
+        _ => ensure!(
+            fault.speed.is_none(),
+            "only slow-server or slow-cache has a speed"
+        ),
+    }
+    ensure!(
+        fault.on.is_some() == matches!(fault.kind, SlowServer | BadLink),
+        "slow-server and bad-link need `on`, and no other fault has it"
+    );
+    let flaws = [
+        ("loss_percent", fault.loss_percent, 100.0),
+        ("mb_per_second", fault.mb_per_second, 100_000.0),
+        ("delay_ms", fault.delay_ms, 60_000.0),
+    ];
+    ensure!(
+        flaws.iter().any(|(_, value, _)| value.is_some()) == (fault.kind == BadLink),
+        "bad-link needs loss_percent, mb_per_second or delay_ms, and no other fault has them"
+    );
+    for (name, value, most) in flaws {
+        let is_sound = value.is_none_or(|value| value > 0.0 && value <= most);
+        ensure!(is_sound, "{name} must be above 0 and at most {most}");
     }
     Ok(())
 }

@@ -150,8 +150,27 @@ pub struct Fault {
     pub at: f64,
     /// How long the process stays dead, frozen or slow; in a rolling restart, the pause after each cache.
     pub seconds: f64,
-    /// The share of the time for which a slow cache runs.
+    /// The share of the time for which a slow server runs.
     pub speed: Option<f64>,
+    /// Who is slow, or has the bad link.
+    pub on: Option<Victim>,
+    /// What a bad link loses each way, carries each way, and adds to a round trip.
+    pub loss_percent: Option<f64>,
+    pub mb_per_second: Option<f64>,
+    pub delay_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Victim {
+    /// The first that clients use, which is an edge if there are any.
+    Cache,
+    AllCaches,
+    Leader,
+    Follower,
+    AllStores,
+    /// That of the fault before, which may have stopped leading since.
+    Same,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,11 +179,19 @@ pub enum FaultKind {
     KillCaches,
     RollCaches,
     FreezeCache,
-    /// Ends with its phase at the latest, and outlasts a restart of the cache.
     SlowCache,
+    SlowServer,
+    BadLink,
     KillLeader,
     FreezeLeader,
     RestartFollower,
+}
+
+impl FaultKind {
+    /// Such a fault ends with its phase at the latest, and outlasts a restart of its server.
+    pub fn is_sickness(self) -> bool {
+        matches!(self, Self::SlowCache | Self::SlowServer | Self::BadLink)
+    }
 }
 
 /// Readers that behave alike.
