@@ -233,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [A cache undid the limit that a FlowSchema had set](flow_schema_is_ignored.md)
 - [A cache stayed slow after its link had recovered](pace_never_recovers.md)
+- [A store that was short of processor time confirmed no writes](starved_store_confirms_nothing.md)
 - [A cache with a thin link to etcd changed member again and again](lag_on_etcd_feeds_itself.md)
 - [A cache that was short of processor time blamed the store](starved_cache_blames_store.md)
 - [A leader with a thin link went on leading](thin_leader_keeps_leading.md)

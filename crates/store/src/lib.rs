@@ -3,6 +3,7 @@
 //! [`run`] is the process. [`assemble`] is the same member without a socket or a real disk, for a
 //! simulator to drive. [`backup`] and [`restore`] are the operator's way back from a lost cluster.
 
+mod abandoned;
 mod admission;
 mod alarm;
 mod assembly;

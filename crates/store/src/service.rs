@@ -33,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::{Request, Response, Status};
 
+use crate::abandoned::{Seats, Timeouts};
 use crate::admission::{Admission, Reserved, Size, live_bytes};
 use crate::expiry::Countdowns;
 use crate::member::Member;
@@ -65,6 +66,7 @@ pub(crate) struct Requests {
     run_id: u64,
     substitutes: Arc<Substitutes>,
     referrals: Referrals,
+    timeouts: Timeouts,
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
     proposals: TaskTracker,
     stopping: CancellationToken,
@@ -89,6 +91,7 @@ impl Service {
             run_id: SmallRng::seed_from_u64(!seed).random(),
             substitutes,
             referrals: Referrals::default(),
+            timeouts: Timeouts::default(),
             proposals: TaskTracker::new(),
             stopping: CancellationToken::new(),
             aside_until: Mutex::new(Instant::now()),
@@ -553,7 +556,10 @@ impl Requests {
                     }
                     // It is measured again afterwards, against what the store holds then.
                     drop(reserved);
+                    self.check_may_queue(flow)?;
                     seats = Some(Box::pin(admission.wait_for_seats(flow, size)).await?);
+                    // If those ahead of it have timed out meanwhile, it is about to.
+                    self.check_may_queue(flow)?;
                 }
                 Err(Error::NoSpace | Error::RequestTooLarge) if !has_caught_up => {
                     Box::pin(self.member.barrier()).await?;
@@ -569,6 +575,14 @@ impl Requests {
         }
     }
 
+    fn check_may_queue(&self, flow: FlowId) -> Result<(), Error> {
+        if self.timeouts.forbid_queueing(flow) {
+            self.admission.refused_for_load.inc();
+            return Err(Error::TooManyRequests);
+        }
+        Ok(())
+    }
+
     async fn transact(
         &self,
         flow: FlowId,
@@ -580,10 +594,19 @@ impl Requests {
         }
         let started = Instant::now();
         let _under_way = self.proposals.token();
-        let _waiting = self
-            .admit(flow, || self.admission.measure(&request))
-            .await?;
-        let outcome = (self.member.gate.propose(&self.member, patience, request)).await?;
+        let awaited = self.timeouts.watch(flow);
+        let outcome = async {
+            let (permit, _reserved) = self
+                .admit(flow, || self.admission.measure(&request))
+                .await?;
+            let seats = Seats::new(permit, &self.member);
+            let outcome = (self.member.gate.propose(&self.member, patience, request)).await;
+            seats.release();
+            outcome
+        }
+        .await;
+        awaited.note_answer();
+        let outcome = outcome?;
         self.write_seconds.observe(started.elapsed().as_secs_f64());
         Ok(outcome)
     }

@@ -224,6 +224,27 @@ async fn a_standing_queue_is_kept_short_and_a_single_stall_sheds_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn clients_that_time_out_and_try_again_still_get_most_commits_confirmed() {
+    let disk = MemoryDisk::default();
+    let member = Member::start(&disk, 1).await;
+    // Forty puts a second, of which Raft takes about fourteen.
+    disk.set_sync_delay(Duration::from_millis(250));
+    let value = Bytes::from(vec![0; 1 << 20]);
+    let outcomes = join_all((0..1000).map(async |nth| {
+        sleep(Duration::from_millis(25 * nth)).await;
+        tokio::time::timeout(Duration::from_secs(2), member.put(value.clone())).await
+    }));
+    let confirmed = outcomes.await.iter().flatten().flatten().count() as i64;
+    disk.set_sync_delay(Duration::from_millis(1));
+    sleep(Duration::from_secs(5)).await;
+    let committed = member.revision(false).await.unwrap() - 1;
+    assert!(
+        confirmed > 100 && confirmed > committed * 3 / 4,
+        "{confirmed} of {committed}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_runaway_writer_neither_shuts_out_another_nor_keeps_it_waiting() {
     const SYNC: Duration = Duration::from_millis(100);
     let disk = MemoryDisk::default();
