@@ -36,7 +36,7 @@ A replay does not say what a write replaced, which decides between ADDED, MODIFI
 6. **It also takes them in one at a time,** and a watch that opens meanwhile skips the rest. So a watch opens only once the same process has answered a list that is not older than the revision after the segment.
    For that there has to be such a revision, so etcd always names the history's first.
 7. **What a change replaced** is the key's previous change in the piece, or else etcd's version at the floor. A stand-in compares that stored version with a shown one. If they are equal, the stored one needed no defaults.
-8. **Two checks would catch a replay that breaks its promise,** though not every one: each version in the cache's copy that was written within the piece must be in it, and each deletion must have something to delete. Otherwise etcd is asked.
+8. **Two checks would catch a replay that breaks its promise,** though not every one: each version in the cache's copy, if that has come, that was written within the piece must be in it, and each deletion must have something to delete. Otherwise etcd is asked.
 
 kube-apiserver is not asked after the cache has seen a restore, nor about revisions from before the kind's definition or defaults.
 

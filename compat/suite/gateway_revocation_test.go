@@ -118,6 +118,11 @@ func statusOf(client *http.Client, url string) int {
 
 // startSlowRelay returns an address that leads to server, whose bytes take delay to come back.
 func startSlowRelay(t *testing.T, server string, delay time.Duration) string {
+	return startRelay(t, server, func([]byte) { time.Sleep(delay) })
+}
+
+// startRelay returns an address that leads to server, and calls wait before it passes on any of that server's bytes.
+func startRelay(t *testing.T, server string, wait func([]byte)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -133,7 +138,7 @@ func startSlowRelay(t *testing.T, server string, delay time.Duration) string {
 		}()
 		buffer := make([]byte, 1<<20)
 		for count, err := upstream.Read(buffer); err == nil; count, err = upstream.Read(buffer) {
-			time.Sleep(delay)
+			wait(buffer[:count])
 			_, _ = client.Write(buffer[:count])
 		}
 	}

@@ -80,7 +80,7 @@ type Worker struct {
 	// readers holds those of each member, which is fresh once all of them are.
 	readers [][]*fleet.Reader
 	// seconds keeps the answers to the question about the moment asked, for the members that have one.
-	seconds map[int]float64
+	seconds map[measured]float64
 	asked   time.Time
 }
 
@@ -212,20 +212,32 @@ func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Sub
 	)
 }
 
+// measured is a member, or a part of one, whose time to fresh is reported.
+type measured struct {
+	class  string
+	member int
+}
+
 // Seconds answers a question for each member, by class. It is infinite for one that is not fresh yet.
 func (w *Worker) Seconds(question Question, byClass *map[string][]float64) error {
 	if !question.Start.Equal(w.asked) {
-		w.asked, w.seconds = question.Start, map[int]float64{}
+		w.asked, w.seconds = question.Start, map[measured]float64{}
 	}
 	*byClass = map[string][]float64{}
-	for i, member := range w.share.Members {
-		seconds, isKnown := w.seconds[i]
+	answer := func(of measured, readers []*fleet.Reader) {
+		seconds, isKnown := w.seconds[of]
 		if !isKnown {
-			if seconds = slowest(w.readers[i], question); !math.IsInf(seconds, 1) {
-				w.seconds[i] = seconds
+			if seconds = slowest(readers, question); !math.IsInf(seconds, 1) {
+				w.seconds[of] = seconds
 			}
 		}
-		(*byClass)[member.Class] = append((*byClass)[member.Class], seconds)
+		(*byClass)[of.class] = append((*byClass)[of.class], seconds)
+	}
+	for i, member := range w.share.Members {
+		answer(measured{member.Class, i}, w.readers[i])
+		if member.Class == nodeClass {
+			answer(measured{"nodes' pods", i}, w.readers[i][:1])
+		}
 	}
 	return nil
 }

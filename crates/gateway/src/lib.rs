@@ -40,7 +40,9 @@ pub use audit::AuditLog;
 pub use body::holding;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, Way};
-pub use memory::{Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State};
+pub use memory::{
+    Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, early_prefixes,
+};
 pub use options::{Authorizer, Options};
 pub use past::{Replay, replay};
 pub use showing::{

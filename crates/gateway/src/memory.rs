@@ -12,7 +12,8 @@ use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
 use crate::apiservers::JSON;
-use crate::kinds::PROTOBUF;
+use crate::kinds::{self, PROTOBUF};
+use crate::rights;
 use crate::showing::{Ending, Recording, Supply};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -116,7 +117,7 @@ pub trait Memory: Send + Sync + 'static {
     /// history to hold every write acknowledged before this call, or else ends those watches with 410.
     async fn finish(&self, kind: &KindName);
 
-    /// The newest state. There is none while the cache fills, or has lost touch with the store.
+    /// The newest state. There is none just after the cache starts, or once it has lost touch with the store.
     fn state(&self) -> Option<Box<dyn State>>;
 
     /// The same, however long ago the cache lost touch.
@@ -124,6 +125,9 @@ pub trait Memory: Send + Sync + 'static {
 
     /// Waits until the state holds every write that was acknowledged before this call.
     async fn prove_fresh(&self) -> anyhow::Result<()>;
+
+    /// Waits until the state [is whole](State::is_whole).
+    async fn await_whole_state(&self) {}
 
     /// The store's revision at some moment during this call. It does not wait for a fill.
     async fn store_revision(&self) -> anyhow::Result<i64>;
@@ -197,6 +201,11 @@ pub struct Position {
 
 /// The stored values at one revision. Keys are given without the root that they all share.
 pub trait State: Send {
+    /// Whether it has all keys. While the cache fills, it has only those under [`early_prefixes`].
+    fn is_whole(&self) -> bool {
+        true
+    }
+
     /// Where it stands.
     fn position(&self) -> Position;
 
@@ -215,6 +224,12 @@ pub trait State: Send {
 
     /// Whether `test` holds for the value of some pod in `namespace` that is bound to `node`.
     fn any_pod(&self, node: &str, namespace: &str, test: &dyn Fn(&[u8]) -> bool) -> bool;
+}
+
+/// The keys that the gateway reads from a [`State`], but for the pods, which are most of a store.
+pub fn early_prefixes() -> impl Iterator<Item = String> {
+    let of_kinds = kinds::READ_PREFIXES.map(String::from);
+    of_kinds.into_iter().chain(rights::read_prefixes())
 }
 
 /// Waits until the cache has a state.

@@ -173,9 +173,9 @@ impl Mirror {
         }
     }
 
-    /// Whether it is filled, and has proven itself fresh within this long.
+    /// Whether it has a window, and has proven itself fresh within this long.
     pub fn is_current_within(&self, limit: Duration) -> bool {
-        self.is_filled() && duration_of(self.upstream.proof.staleness()) <= limit
+        self.has_window() && duration_of(self.upstream.proof.staleness()) <= limit
     }
 
     /// How far it is behind the store, beyond the pause between two probes and the length of its link.

@@ -10,7 +10,7 @@ use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
     Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State,
-    Supply, is_long_running,
+    Supply, early_prefixes, is_long_running,
 };
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_kube::{
@@ -18,12 +18,13 @@ use tidemark_kube::{
 };
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
-use tidemark_mirror::{Need, Settings, View};
+use tidemark_mirror::source::Age;
+use tidemark_mirror::{Excerpt, Excerpted, Need, Settings, Snapshot, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
-use super::defaults::HeldDefaults;
+use super::defaults::{HeldDefaults, Keys};
 use super::shown::{Shown, follow};
 use crate::Cache;
 use crate::advance::is_single_change;
@@ -97,6 +98,8 @@ pub struct GatewayMemory {
     cache: Arc<Cache>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
     root: Arc<str>,
+    /// All that rights and resumes need of the store, but for the pods.
+    excerpt: Arc<Excerpt>,
     defaults: HeldDefaults,
     window: Settings,
     built_in: Vec<Kind>,
@@ -119,9 +122,21 @@ impl GatewayMemory {
                 .unwrap_or_default(),
             has_protobuf: collection.has_protobuf(),
         });
+        let built_in = Vec::from_iter(built_in);
+        // The stored services show whether theirs is a form that a restart of kube-apiserver can change.
+        let services = built_in.iter().filter(|it| it.resource() == "services");
+        let prefixes = early_prefixes().chain(services.map(|it| it.prefix.clone()));
+        let keys = Keys::new(&root);
+        // The holders' keys start with the record's.
+        let prefixes = prefixes
+            .map(|it| format!("{root}{it}"))
+            .chain([keys.record.clone()]);
+        let ranges = prefixes.map(|it| KeyRange::prefix(it.as_bytes()));
+        let excerpt = Excerpt::start(cache.mirror.clone(), ranges.collect());
         Self {
-            built_in: built_in.collect(),
-            defaults: HeldDefaults::new(cache.mirror.clone(), &root),
+            built_in,
+            defaults: HeldDefaults::new(cache.mirror.clone(), excerpt.clone(), keys),
+            excerpt,
             root: root.into(),
             window,
             cache,
@@ -188,6 +203,7 @@ impl Memory for GatewayMemory {
             history,
             self.window.clone(),
             is_shown_by_watches,
+            self.excerpt.clone(),
             self.defaults.keys.clone(),
             supply,
         ))
@@ -207,17 +223,22 @@ impl Memory for GatewayMemory {
 
     fn last_state(&self) -> Option<Box<dyn State>> {
         let mirror = &self.cache.mirror;
-        let view = Some(mirror.history().view()).filter(|view| view.has_state)?;
+        let Excerpted { view, state } = self.excerpt.latest()?;
         Some(Box::new(Stored {
             view,
+            state,
             catalog: mirror.catalog(),
             root: self.root.clone(),
         }))
     }
 
     async fn prove_fresh(&self) -> anyhow::Result<()> {
-        self.cache.mirror.fresh_view(Need::Everything).await?;
+        self.excerpt.view(Age::Fresh).await?;
         Ok(())
+    }
+
+    async fn await_whole_state(&self) {
+        _ = self.cache.mirror.any_view(Need::Everything).await;
     }
 
     async fn store_revision(&self) -> anyhow::Result<i64> {
@@ -301,6 +322,8 @@ impl Memory for GatewayMemory {
 
 struct Stored {
     view: Arc<View>,
+    /// See [`Excerpted::state`].
+    state: Snapshot,
     catalog: Arc<Catalog>,
     root: Arc<str>,
 }
@@ -316,6 +339,10 @@ impl Stored {
 }
 
 impl State for Stored {
+    fn is_whole(&self) -> bool {
+        self.view.has_state
+    }
+
     fn position(&self) -> Position {
         Position {
             history: self.view.indexes.era.0,
@@ -324,25 +351,15 @@ impl State for Stored {
     }
 
     fn revision_of(&self, key: &str) -> Option<i64> {
-        Some(self.view.head.get(&self.absolute(key))?.mod_revision.0)
+        Some(self.state.get(&self.absolute(key))?.mod_revision.0)
     }
 
     fn value(&self, key: &str) -> Option<Vec<u8>> {
-        Some(
-            self.view
-                .head
-                .get(&self.absolute(key))?
-                .value
-                .read()
-                .to_vec(),
-        )
+        Some(self.state.get(&self.absolute(key))?.value.read().to_vec())
     }
 
     fn keys(&self, prefix: &str) -> Vec<String> {
-        let records = self
-            .view
-            .head
-            .range(&KeyRange::prefix(&self.absolute(prefix)));
+        let records = self.state.range(&KeyRange::prefix(&self.absolute(prefix)));
         records.map(|record| self.relative(&record.key)).collect()
     }
 
@@ -371,7 +388,7 @@ impl State for Stored {
             return false;
         };
         let mut is_found = false;
-        Selection::new(&self.view, self.view.head.clone(), &read).advance(usize::MAX, |pod| {
+        Selection::new(&self.view, self.state.clone(), &read).advance(usize::MAX, |pod| {
             is_found = test(&pod.value.read());
             !is_found
         });
@@ -391,6 +408,7 @@ fn a_position_means_nothing_after_a_restore_that_kept_the_identity() {
         let history = History::new(HistoryId(7), Snapshot::from_sorted(Revision(5), []), index);
         Stored {
             view: history.reader().view(),
+            state: history.draft().head.clone(),
             catalog: catalog.clone(),
             root: "/registry/".into(),
         }

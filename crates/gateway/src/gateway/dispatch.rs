@@ -316,7 +316,7 @@ impl Gateway {
             Route::PassOn { until } => return Ok(Outcome::pass_on_kind(until)),
             Route::Unlisted => return divert(Finding::KindIsUnlisted).await,
             Route::Undecided => {
-                let has_current_copy = self.memory.state().is_some();
+                let has_current_copy = self.memory.state().is_some_and(|it| it.is_whole());
                 return divert(Finding::KindIsUndecided { has_current_copy }).await;
             }
         };

@@ -17,6 +17,7 @@ use crate::Kind;
 use crate::apiservers::{JSON, Query, Server};
 use crate::memory::current_state;
 
+pub const DEFAULT_NAMESPACE_KEY: &str = "namespaces/default";
 /// A list of this many pods costs kube-apiserver a third of a second.
 const LARGE_KIND_OBJECTS: u64 = 10_000;
 
@@ -119,7 +120,7 @@ async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>, Fai
 }
 
 /// Whether the cache holds kube-apiserver's own default namespace. Under another prefix it has
-/// none or another cluster's, although the revisions agree. This waits for the cache to fill.
+/// none or another cluster's, although the revisions agree. This waits for a state.
 pub async fn shares_prefix(shared: &Shared) -> anyhow::Result<bool> {
     // The namespace may be written between the two reads.
     for _ in 0..3 {
@@ -128,7 +129,7 @@ pub async fn shares_prefix(shared: &Shared) -> anyhow::Result<bool> {
         let theirs: Value = shared.servers.ask(query).await?.json()?;
         shared.memory.prove_fresh().await?;
         let state = shared.memory.state().context("the cache has no state")?;
-        let ours = state.revision_of("namespaces/default");
+        let ours = state.revision_of(DEFAULT_NAMESPACE_KEY);
         if ours == Some(string(&theirs["metadata"]["resourceVersion"]).parse()?) {
             return Ok(true);
         }

@@ -61,6 +61,13 @@ struct Plan {
     obstacle: Option<Reason>,
 }
 
+/// The stored keys by which kinds are located and surveyed.
+pub const READ_PREFIXES: [&str; 3] = [
+    DEFINITIONS_PREFIX,
+    SERVICES_PREFIX,
+    location::DEFAULT_NAMESPACE_KEY,
+];
+
 /// What all suppliers use.
 struct Shared {
     servers: Arc<ApiServers>,

@@ -40,6 +40,22 @@ use crate::refusal::Refusal;
 /// How long local rules wait for a cache that fills or lags, before a review takes their place.
 const PROOF_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long a right that rests on a pod waits for the cache's copy. Reviews in its place would hand
+/// kube-apiserver several requests for each node.
+const COPY_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The directories of the stored keys that rights rest on, but for the pods.
+pub fn read_prefixes() -> impl Iterator<Item = String> {
+    let directories = rbac::PLURALS
+        .into_iter()
+        .chain(["serviceaccounts", "minions"]);
+    directories.map(|it| format!("{it}/"))
+}
+
+fn is_bound_to_pod(user: &User) -> bool {
+    user.bound_to.iter().any(|it| it.plural == "pods")
+}
+
 /// The authorizers whose rules the cache can apply to one user.
 #[derive(Clone, Copy)]
 struct Rules<'a> {
@@ -106,7 +122,10 @@ impl Rights {
         if user.bound_to.is_empty() {
             return Some(true);
         }
-        let state = self.memory.state()?;
+        let state = self
+            .memory
+            .state()
+            .filter(|it| it.is_whole() || !is_bound_to_pod(user))?;
         Some(user.bound_to.iter().all(|object| object.is_in(&*state)))
     }
 
@@ -126,6 +145,13 @@ impl Rights {
         answering: impl Future<Output = Response<Body>>,
     ) -> Result<Option<Response<Body>>, Refusal> {
         let rules = self.rules_for(user).await;
+        let needs_pods =
+            rules.node.is_some() && node::needs_pods(read) || rules.rbac && is_bound_to_pod(user);
+        if needs_pods && self.memory.last_state().is_some_and(|it| !it.is_whole()) {
+            let copying = Box::pin(timeout(COPY_PATIENCE, self.memory.await_whole_state())).await;
+            copying
+                .map_err(|_| Refusal::RetryLater("the cache is still copying the pods".into()))?;
+        }
         let allows_now = || self.allows_now(rules, user, read);
         let is_proven_allowed = || async {
             let proof = timeout(PROOF_PATIENCE, self.memory.prove_fresh()).await;

@@ -54,6 +54,14 @@ pub fn node_of(user: &User) -> Option<&str> {
     (is_in_group && !name.is_empty()).then_some(name)
 }
 
+/// Whether [`allows`] would look at pods.
+pub fn needs_pods(read: &Attributes) -> bool {
+    matches!(
+        (&*read.group, &*read.plural, read.verb),
+        ("", "pods", Verb::Get) | ("", "secrets" | "configmaps", _)
+    )
+}
+
 pub fn allows(state: &dyn State, node: &str, read: &Attributes) -> bool {
     let (namespace, name, is_get) = (&read.namespace, &read.name, read.verb == Verb::Get);
     let names_one = !namespace.is_empty() && !name.is_empty();

@@ -30,7 +30,7 @@ pub use old_states::OldStates;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
-pub use versions::versions_at;
+pub use versions::{ranges_at, versions_at};
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

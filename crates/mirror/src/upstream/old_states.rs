@@ -235,7 +235,7 @@ fn first_page(present: &Snapshot, range: &KeyRange) -> KeyRange {
 }
 
 /// The first versions in `page`, and whether it has more. It may, if many keys were deleted since.
-async fn read(
+pub(super) async fn read(
     source: &mut Source,
     page: &KeyRange,
     revision: Revision,

@@ -1,23 +1,57 @@
-//! Reads single keys as they were at a past revision. Unlike a watch from there, that holds up no write.
+//! Reads keys as they were at a past revision. Unlike a watch from there, that holds up no write.
 
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use futures::future::try_join_all;
-use tidemark_history::{Key, Revision};
+use tidemark_history::{Key, KeyRange, Revision};
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RequestOp, TxnRequest, request_op, response_op};
 
 use super::source::Source;
-use super::{Upstream, is_compacted, own_request};
-use crate::index::{Record, admit};
+use super::{Upstream, is_compacted, old_states, own_request};
+use crate::index::{Record, Snapshot, admit};
+use crate::timing::MAX_SILENCE;
 
 /// Half of what etcd allows in one transaction by default.
 const KEYS_PER_CALL: usize = 64;
 const MAX_STREAMS: usize = 6;
 const MIN_KEYS_PER_STREAM: usize = 1024;
 const MAX_FAILURES: u32 = 3;
+
+/// The keys of `ranges` at `revision`. It gives up at the first failure.
+pub async fn ranges_at(
+    upstream: &Arc<Upstream>,
+    ranges: &[KeyRange],
+    revision: Revision,
+) -> anyhow::Result<Snapshot> {
+    let read_range = |mut rest: KeyRange| {
+        let mut source = Source::new(
+            upstream,
+            upstream.proof.latest(),
+            upstream.members.preferred(),
+        );
+        // The copy competes for the same member.
+        source.patience.silence = MAX_SILENCE;
+        async move {
+            let (mut records, catalog) = (Vec::new(), source.upstream.catalog());
+            loop {
+                let (page, has_more) =
+                    old_states::read(&mut source, &rest, revision, &mut Default::default()).await?;
+                records.extend(page.iter().map(|it| admit(&catalog, it.into())));
+                match page.last().filter(|_| has_more) {
+                    Some(last) => rest.start = KeyRange::successor(&last.key),
+                    None => return anyhow::Ok(records),
+                }
+            }
+        }
+    };
+    let reading = Vec::from_iter(ranges.iter().cloned().map(read_range));
+    let mut records = try_join_all(reading).await?.concat();
+    records.sort_by(|one, other| one.key.cmp(&other.key));
+    Ok(Snapshot::from_sorted(revision, records))
+}
 
 /// The version of each of `keys` at `revision`, if it had one.
 pub async fn versions_at(

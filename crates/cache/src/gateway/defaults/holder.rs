@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tidemark_gateway::Recording;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::own_keys::DEFAULTS_OF_0_5;
-use tidemark_mirror::{Mirror, Need, Snapshot};
+use tidemark_mirror::source::Age;
+use tidemark_mirror::{Excerpt, Mirror, Snapshot};
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
@@ -31,6 +32,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Holder {
     mirror: Arc<Mirror>,
+    excerpt: Arc<Excerpt>,
     keys: Arc<Keys>,
     name: String,
     /// Zero while it has none.
@@ -40,9 +42,10 @@ pub struct Holder {
 }
 
 impl Holder {
-    pub fn new(mirror: Arc<Mirror>, keys: Arc<Keys>, name: String) -> Self {
+    pub fn new(mirror: Arc<Mirror>, excerpt: Arc<Excerpt>, keys: Arc<Keys>, name: String) -> Self {
         Self {
             mirror,
+            excerpt,
             keys,
             name,
             lease: AtomicI64::new(0),
@@ -101,10 +104,10 @@ impl Holder {
         let mut needs_proof = true;
         loop {
             let view = match needs_proof {
-                true => self.mirror.fresh_view(Need::Everything).await,
-                false => self.mirror.any_view(Need::Everything).await,
+                true => self.excerpt.view(Age::Fresh).await,
+                false => self.excerpt.view(Age::Any).await,
             };
-            let Ok(state) = view.map(|it| it.head.clone()) else {
+            let Ok(state) = view.map(|it| it.state) else {
                 needs_proof = true;
                 announce(Recording::Pending);
                 sleep(RETRY_PAUSE).await;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_gateway::{Defaults, Recording};
 use tidemark_history::Revision;
-use tidemark_mirror::{Mirror, Snapshot};
+use tidemark_mirror::{Excerpt, Mirror, Snapshot};
 use tokio::sync::watch;
 
 use self::holder::Holder;
@@ -24,16 +24,18 @@ pub use self::record::Keys;
 
 pub struct HeldDefaults {
     mirror: Arc<Mirror>,
+    excerpt: Arc<Excerpt>,
     pub keys: Arc<Keys>,
     /// By name. Each has a receiver for each kind that is shown with it.
     held: Arc<Mutex<BTreeMap<String, watch::Sender<Recording>>>>,
 }
 
 impl HeldDefaults {
-    pub fn new(mirror: Arc<Mirror>, prefix: &str) -> Self {
+    pub fn new(mirror: Arc<Mirror>, excerpt: Arc<Excerpt>, keys: Keys) -> Self {
         Self {
             mirror,
-            keys: Keys::new(prefix).into(),
+            excerpt,
+            keys: keys.into(),
             held: Arc::default(),
         }
     }
@@ -46,7 +48,12 @@ impl HeldDefaults {
         }
         let (recording, receiver) = watch::channel(Recording::Pending);
         held.insert(name.to_owned(), recording.clone());
-        let holder = Holder::new(self.mirror.clone(), self.keys.clone(), name.to_owned());
+        let holder = Holder::new(
+            self.mirror.clone(),
+            self.excerpt.clone(),
+            self.keys.clone(),
+            name.to_owned(),
+        );
         let (held, name) = (self.held.clone(), name.to_owned());
         tokio::spawn(async move {
             let release = async {

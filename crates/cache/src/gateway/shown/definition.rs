@@ -2,11 +2,11 @@
 
 use tidemark_gateway::StoredDefinition;
 use tidemark_history::Revision;
-use tidemark_mirror::{Snapshot, View};
+use tidemark_mirror::Snapshot;
 
 /// When the definition was created. Objects can be older than that, and had another form then.
-pub fn created_at(definition: &StoredDefinition, store: &View) -> Revision {
-    let stored = store.head.get(definition.key.as_bytes());
+pub fn created_at(definition: &StoredDefinition, store: &Snapshot) -> Revision {
+    let stored = store.get(definition.key.as_bytes());
     stored.map_or(Revision(0), |it| it.create_revision)
 }
 
@@ -16,11 +16,11 @@ pub fn is_deleted(definition: &StoredDefinition, store: &Snapshot) -> bool {
 
 /// How far the kind's history may follow `store`. Once the definition is gone there is no limit:
 /// the watchers need the last deletions, and none can resume across a new definition's creation.
-pub fn limit(definition: &mut StoredDefinition, store: &View) -> Revision {
+pub fn limit(definition: &mut StoredDefinition, store: &Snapshot) -> Revision {
     let unchanged_through = Revision(*definition.unchanged_through.borrow_and_update());
-    match store.head.get(definition.key.as_bytes()) {
+    match store.get(definition.key.as_bytes()) {
         Some(stored) if stored.mod_revision > unchanged_through => unchanged_through,
-        _ => store.revision(),
+        _ => store.revision,
     }
 }
 

@@ -9,10 +9,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidemark_gateway::{Ending, Loss, Showing, StoredDefinition, Supply, Unfetched, Version};
+use tidemark_gateway::{Ending, List, Loss, Showing, StoredDefinition, Supply, Unfetched, Version};
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_kube::Expiry;
-use tidemark_mirror::{Era, IDLE_WATCHER_GRACE, Index, Need, Settings, WindowClock};
+use tidemark_mirror::source::Age;
+use tidemark_mirror::{
+    Era, Event, Excerpt, Excerpted, IDLE_WATCHER_GRACE, Index, Settings, WindowClock,
+};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -36,6 +39,11 @@ struct Follower {
     settings: Settings,
     sources: Sources,
     matcher: Matcher,
+    excerpt: Arc<Excerpt>,
+    /// Whether the matcher has all the store's keys, and not just the excerpt's.
+    has_copy: bool,
+    /// A list that waits for those, to be checked by them and to share their memory.
+    early_list: Option<List>,
     /// In the mirror's history.
     cursor: Cursor<Index>,
     definition: Option<StoredDefinition>,
@@ -73,6 +81,7 @@ pub async fn follow(
     history: History<Index>,
     settings: Settings,
     is_shown_by_watches: bool,
+    excerpt: Arc<Excerpt>,
     defaults_keys: Arc<Keys>,
     Supply {
         mut showings,
@@ -93,27 +102,29 @@ pub async fn follow(
     };
     let mirror = shown.mirror.clone();
     let starting = async {
-        while mirror.fresh_view(Need::Everything).await.is_err() {
+        while excerpt.view(Age::Fresh).await.is_err() {
             sleep(TICK).await;
         }
-        Some((defined_at.await.ok()?, mirror.reach_back(start).await))
+        let defined_at = defined_at.await.ok()?;
+        mirror.reach_back(start).await;
+        Some((defined_at, excerpt.latest()?))
     };
     let (mut news, limit) = (Vec::new(), backlog_limit(settings.window_limit(0)));
     let started = tokio::select! {
         started = starting => started,
         () = gather(&mut showings, &mut news, limit) => None,
     };
-    let Some(((defined_at, defaults), view)) = started else {
+    let Some(((defined_at, defaults), Excerpted { view, state })) = started else {
         return Ending::Broken;
     };
     // A process that was lost this early may not have named its defaults.
     news.extend(std::iter::from_fn(|| showings.try_recv().ok()));
     let last_loss = news.iter().rposition(|it| matches!(it, Showing::Lost(_)));
     news.drain(..last_loss.unwrap_or(0));
-    let created_at = (definition.as_ref()).map(|it| definition::created_at(it, &view));
+    let created_at = (definition.as_ref()).map(|it| definition::created_at(it, &state));
     let defined_at = defined_at.max(created_at.unwrap_or_default().0);
     *shown.defined_at.lock() = Revision(defined_at);
-    if !view.has_state || !(view.floor..=view.revision()).contains(&start) {
+    if !(view.floor..=view.revision()).contains(&start) {
         return Ending::Broken;
     }
     let admitter = Admitter {
@@ -121,7 +132,7 @@ pub async fn follow(
     };
     let keys = KeyRange::prefix(admitter.collection().prefix.as_bytes());
     let may_change_at_restart =
-        is_converted_by_webhook || ip_families::may_be_defaulted(admitter.collection(), &view.head);
+        is_converted_by_webhook || ip_families::may_be_defaulted(admitter.collection(), &state);
     let is_same_era = |latest: &tidemark_mirror::View| latest.indexes.era == view.indexes.era;
     // Revisions of a replaced history would mean something else to kube-apiserver.
     let forgotten_below = Revision(match mirror.era() > Era::FIRST {
@@ -133,6 +144,9 @@ pub async fn follow(
         matcher: Matcher::new(history, admitter.clone(), &view, start),
         shown: shown.clone(),
         settings,
+        excerpt,
+        has_copy: false,
+        early_list: None,
         sources: Sources {
             mirror: mirror.clone(),
             archive,
@@ -160,11 +174,9 @@ pub async fn follow(
         clock: WindowClock::default(),
     };
     // It may be held there, and must have the store's keys to check a list by.
-    let Ok(stored) = view.snapshot_at(start) else {
-        return Ending::Broken;
-    };
-    follower.matcher.name(Vec::new(), stored);
-    drop(view);
+    if let Err(ending) = follower.name(Vec::new(), Excerpted { view, state }, start) {
+        return ending;
+    }
     follower
         .matcher
         .limit_past(Revision(defined_at.max(1) - 1), Expiry::Redefined);
@@ -237,11 +249,13 @@ impl Follower {
     }
 
     fn read_mirror(&mut self) -> Result<(), Ending> {
-        let (view, mut events) = (self.shown.mirror.history().view(), Vec::new());
-        if !self.permit.reaches(&view.head) {
+        // It is gone only if the mirror has started over, or has come to doubt its history.
+        let Excerpted { view, state } = self.excerpt.latest().ok_or(Ending::Broken)?;
+        let mut events = Vec::new();
+        if !self.permit.reaches(&state) {
             return Err(Ending::Broken);
         }
-        let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &view));
+        let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &state));
         let through = limit.map_or(view.revision(), |it| it.min(view.revision()));
         let is_held = through < view.revision();
         if is_held && through <= self.matcher.stored().revision {
@@ -259,11 +273,22 @@ impl Follower {
             Flow::More
         });
         read.or(Err(Ending::Broken))?;
-        let stored = match is_held {
-            true => view.snapshot_at(through).or(Err(Ending::Broken))?,
-            false => view.head.clone(),
-        };
-        self.matcher.name(events, stored);
+        self.name(events, Excerpted { view, state }, through)
+    }
+
+    /// Gives the matcher the kind's next events, which reach up to `through`.
+    fn name(
+        &mut self,
+        events: Vec<Event>,
+        Excerpted { view, mut state }: Excerpted,
+        through: Revision,
+    ) -> Result<(), Ending> {
+        match view.has_state {
+            true => state = view.snapshot_at(through).or(Err(Ending::Broken))?,
+            false => state.revision = through,
+        }
+        self.has_copy = view.has_state;
+        self.matcher.name(events, state);
         Ok(())
     }
 
@@ -278,22 +303,16 @@ impl Follower {
                 return Err(Ending::Broken);
             }
             Showing::Located(revision) => {
-                (self.loss, self.admitting) = (None, None);
+                (self.loss, self.early_list, self.admitting) = (None, None, None);
                 self.matcher.await_list(Revision(revision));
             }
             Showing::Watching(after) => self.matcher.watch_after(Some(Revision(after))),
             Showing::Written(version) | Showing::Deleted(version) => {
                 self.matcher.take_event(version)
             }
-            Showing::Listed(list) => {
-                let (admitter, stored) =
-                    (self.sources.admitter.clone(), self.matcher.stored().clone());
-                self.admitting =
-                    Some(run_pooled(async move { admitter.list(list, &stored) }).boxed());
-                self.refused_since = None;
-            }
+            Showing::Listed(list) => (self.early_list, self.refused_since) = (Some(list), None),
             Showing::Lost(loss) => {
-                (self.loss, self.admitting) = (Some(loss), None);
+                (self.loss, self.early_list, self.admitting) = (Some(loss), None, None);
                 let since = self.refused_since.unwrap_or_else(Instant::now);
                 self.refused_since = (loss == Loss::Refused).then_some(since);
                 self.matcher.lose_supply();
@@ -377,6 +396,10 @@ impl Follower {
 
     /// Starts whatever the matcher and the readers are waiting for.
     fn ask(&mut self) {
+        if let Some(list) = self.early_list.take_if(|_| self.has_copy) {
+            let (admitter, stored) = (self.sources.admitter.clone(), self.matcher.stored().clone());
+            self.admitting = Some(run_pooled(async move { admitter.list(list, &stored) }).boxed());
+        }
         if self.shown.is_window_wanted.load(Relaxed) {
             self.matcher.want_window();
         }
