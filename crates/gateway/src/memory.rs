@@ -147,7 +147,7 @@ pub trait Memory: Send + Sync + 'static {
     /// Answers any watch with the event "too old", in the client's format.
     fn expire_watch(&self, peer: &Peer, request: &Parts, message: String) -> Response<Body>;
 
-    /// Counts and logs a 410 that the gateway gives a list. The cache does so for its own.
+    /// Counts and logs a 410 that the gateway gives a list or a passed-on watch. The cache does so for its own.
     fn note_expiry(&self, _cause: Expiry, _message: String) {}
 
     /// Has the store record that this cache serves objects with the defaults `name`, and tells the

@@ -13,6 +13,7 @@ use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tidemark_kube::Expiry;
 use tokio::time::{sleep, timeout};
 
 use crate::apiservers::{ApiServers, JSON, Query};
@@ -79,14 +80,24 @@ impl ResumePoints {
             return None;
         }
         let this = self.clone();
-        let expire = Arc::new(move |content_type| {
+        let expire = Arc::new(move |content_type, was_refused| {
             let (this, kind) = (this.clone(), kind.clone());
-            async move { this.expire(&kind, revision, content_type).await }.boxed()
+            async move {
+                this.expire(&kind, revision, content_type, was_refused)
+                    .await
+            }
+            .boxed()
         });
         Some(Resume { revision, expire })
     }
 
-    async fn expire(&self, kind: &Attributes, revision: i64, content_type: &str) -> Bytes {
+    async fn expire(
+        &self,
+        kind: &Attributes,
+        revision: i64,
+        content_type: &str,
+        was_refused: bool,
+    ) -> Bytes {
         let root = group_path(&kind.group, &kind.version);
         let list = format!("{root}/{}?limit=1", kind.plural);
         let attempt = |()| async {
@@ -100,6 +111,14 @@ impl ResumePoints {
         let why = format!(
             "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
         );
+        let (cause, noted) = match was_refused {
+            true => (
+                Expiry::Window,
+                format!("kube-apiserver refused a resume from {revision}"),
+            ),
+            false => (Expiry::SplitRevision, why.clone()),
+        };
+        self.memory.note_expiry(cause, noted);
         self.memory.expiry_event(content_type, why)
     }
 

@@ -301,7 +301,6 @@ impl Memory for GatewayMemory {
 
     fn expiry_event(&self, content_type: &str, message: String) -> Bytes {
         let status = Status::expired(Expiry::SplitRevision, message);
-        self.cache.http().metrics.count_refusal(&status);
         let (_, event) = error_event::encode(&status, content_type, false);
         event.into()
     }

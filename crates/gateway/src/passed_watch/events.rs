@@ -138,7 +138,8 @@ pub struct Expiry {
     framing: Framing,
     head: Bytes,
     event: Bytes,
-    is_error: bool,
+    /// Whether kube-apiserver has refused the resume itself.
+    pub is_error: bool,
 }
 
 impl Expiry {

@@ -221,7 +221,7 @@ fn follow<E>(
                 None => break events.framing != Framing::WebSocket,
             }
             if let Some((expiry, resume)) = events.expiry.take().zip(resume.as_ref()) {
-                let too_old = (resume.expire)(expiry.content_type()).await;
+                let too_old = (resume.expire)(expiry.content_type(), expiry.is_error).await;
                 yield Ok(expiry.error(&too_old));
                 return;
             }

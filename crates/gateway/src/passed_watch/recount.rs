@@ -20,7 +20,7 @@ pub struct Resume {
     pub revision: i64,
     /// Makes sure that the client's next list has a later revision. Then it gives the event
     /// "too old" as it would stand in a stream of this content type.
-    pub expire: Arc<dyn Fn(&'static str) -> BoxFuture<'static, Bytes> + Send + Sync>,
+    pub expire: Arc<dyn Fn(&'static str, bool) -> BoxFuture<'static, Bytes> + Send + Sync>,
 }
 
 /// What becomes of one event.

@@ -233,7 +233,7 @@ fn framed(framing: Framing, event: &[u8]) -> Vec<u8> {
 
 /// What a client gets that resumes from revision 5, if kube-apiserver sends `stream`.
 async fn resumed(framing: Framing, stream: Vec<u8>) -> Vec<u8> {
-    let expire = std::sync::Arc::new(|content_type| {
+    let expire = std::sync::Arc::new(|content_type, _| {
         let error = change(content_type, "ERROR", 0);
         let error = Bytes::from(framed(Framing::of_event(&error), &error));
         futures::FutureExt::boxed(ready(error))
