@@ -18,7 +18,12 @@ Three members took 400 writes a second, each behind a link of its own. The figur
 | The leader loses a fifth of its packets | 2,056, and events 2,232 | 9, and events 9 |
 | All three run for 1% of the time | 1,572, and no election | 1,751, and no election |
 
-The simulator pauses for 50 ms after a refusal, which is most of the 59.
+The simulator pauses for 50 ms after a refusal, which is most of the 59. Two later changes were run on the thin links alone, at a load average of 75 to 140:
+
+| Write p99, ms | The three leaders | The follower |
+| --- | --- | --- |
+| A sick member says so in its answers to probes, and caches move away. Events' p99 was then at most 31 ms, where it had reached 552 | 93; 137; 2,073 | 137 |
+| For 3 s after a rest, one late tick is a relapse | 89; 125; 185 | 143 |
 
 ## What is measured
 
@@ -51,5 +56,8 @@ Only the chosen ones were built, apart from the failures below.
 
 ## What is left
 
-Leaving the load hides the symptom, so a member has to try its clients again to know. Each try that fails costs its writers about 2 s, after 10 s, 20 s and so on, and then every 160 s. That is the 1,168 above.
+Leaving the load hides the symptom, so a member has to try its clients again to know. It does after 10 s, 20 s and so on, and then every 160 s. Such a try made the 1,168 above, before one late tick could end it.
+A refused write still crosses the sick link once, so the p99 of writers that go straight to the members stays near 150 ms.
 A leader that loses packets took up to 9 s to replace, because both its paths must be late together.
+At a load average of 150, one that ran for 5% of the time stayed for over 10 s, probably because the others were not four times quicker.
+Trying to starve all three found [another bug](bugs/starved_store_confirms_nothing.md).
