@@ -111,6 +111,18 @@ pub async fn list(
     }
 }
 
+pub async fn download(
+    client: &mut Client,
+    collection: &Collection,
+    selector: Selector,
+) -> Outcome<()> {
+    let path = selection_path(collection, selector.filter);
+    let mut body = found(client, &path, selector.encoding).await?;
+    body.keep_gzipped();
+    while body.read(|_| Ok(())).await? {}
+    Ok(())
+}
+
 pub async fn get(
     client: &mut Client,
     collection: &Collection,

@@ -174,6 +174,11 @@ impl Reader {
                     .get(&self.context.catalog, selector, Demand::AtLeast(floor))
                     .await?,
             ),
+            Action::Download => self
+                .source
+                .download(&self.context.catalog, selector)
+                .await
+                .map(|()| None)?,
             Action::Replay => self.replay(selector, past, floor).await.map(|()| None)?,
             _ => Some(
                 self.source

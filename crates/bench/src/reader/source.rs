@@ -54,6 +54,15 @@ impl Source {
         })
     }
 
+    pub async fn download(&mut self, catalog: &Catalog, selector: Selector) -> Outcome<()> {
+        match self {
+            Self::Kube(client) => {
+                kube::download(client, catalog.collection(selector), selector).await
+            }
+            Self::Etcd(_) => unreachable!("the workload was checked"),
+        }
+    }
+
     pub async fn get(
         &mut self,
         catalog: &Catalog,

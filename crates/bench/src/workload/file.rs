@@ -349,6 +349,13 @@ fn validate_class(workload: &Workload, class: &Class) -> Result<()> {
         "only readers over HTTP can have their own certificate"
     );
     ensure!(
+        class.action != Action::Download
+            || (matches!(class.protocol, Protocol::Http1 | Protocol::Http2)
+                && class.page == 0
+                && class.behind == 0),
+        "a download is one whole list of the present over HTTP"
+    );
+    ensure!(
         class.action != Action::Get || class.select == Select::Name,
         "a get needs select = \"name\""
     );

@@ -301,6 +301,8 @@ pub enum Action {
     #[default]
     Follow,
     List,
+    /// Lists without inflating, parsing or checking, so that a flood does not exhaust the simulator.
+    Download,
     Get,
     /// Watches from `behind` until it reaches the present, over and over.
     Replay,

@@ -23,7 +23,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::{Caller, Class, Dialer, FlowId, Peer, Permit, State, write_flow};
+use tidemark_net::{Caller, Class, Dialer, FlowId, Peer, Permit, State, threads, write_flow};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -63,7 +64,7 @@ const LOAD_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a read is held while no full cache can be reached, as when all have just been killed.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A read has a connection to itself while there are no more than this many.
+/// A watch has a connection to itself while there are no more than this many, and so has a list.
 const CONNECTIONS_PER_CACHE: usize = 8;
 
 /// Where an edge passes reads on to.
@@ -77,7 +78,9 @@ pub struct FullCaches {
 struct FullCache {
     url: String,
     /// Each reference beyond this one stands for a read under way.
-    channels: Vec<Arc<Channel>>,
+    watch_channels: Vec<Arc<Channel>>,
+    /// These are read on other threads. So no event waits behind a flood of lists, on the wire or here.
+    list_channels: Vec<Arc<Channel>>,
     /// What it last said, and when.
     load: Mutex<Option<(usize, Instant)>>,
     failed_at: Mutex<Option<Instant>>,
@@ -116,11 +119,17 @@ type Answer = (Response<tonic::body::Body>, Arc<Channel>);
 impl FullCaches {
     pub fn new(urls: &[String], dialer: &Dialer, name: u64) -> anyhow::Result<Self> {
         let cache = |url: &String| {
-            let channels =
-                (0..CONNECTIONS_PER_CACHE).map(|_| dialer.relay_channel(url).map(Arc::new));
+            // A channel's tasks run where it was made.
+            let channels = |threads: Handle| {
+                let _entered = threads.enter();
+                let all =
+                    (0..CONNECTIONS_PER_CACHE).map(|_| dialer.relay_channel(url).map(Arc::new));
+                all.collect::<Result<_, _>>()
+            };
             anyhow::Ok(FullCache {
                 url: url.clone(),
-                channels: channels.collect::<Result<_, _>>()?,
+                watch_channels: channels(Handle::current())?,
+                list_channels: channels(threads::pool())?,
                 load: Mutex::default(),
                 failed_at: Mutex::default(),
                 checked: Default::default(),
@@ -207,7 +216,7 @@ impl FullCache {
             if checked.is_none() {
                 let mut request = Request::new(tonic::body::Body::empty());
                 *request.uri_mut() = http::Uri::from_static("/readyz");
-                let channel = Channel::clone(&self.least_used_channel());
+                let channel = Channel::clone(&least_used(&self.watch_channels));
                 let answer = timeout(READINESS_TIMEOUT, channel.oneshot(request)).await;
                 *checked = Some((
                     matches!(answer, Ok(Ok(it)) if it.status().is_success()),
@@ -220,19 +229,17 @@ impl FullCache {
         }
     }
 
-    fn least_used_channel(&self) -> Arc<Channel> {
-        let channels = self.channels.iter();
-        let channel = channels.min_by_key(|channel| Arc::strong_count(channel));
-        channel.expect("there are several").clone()
-    }
-
     async fn ask(
         &self,
         request: Request<tonic::body::Body>,
         read: &WideRead<'_>,
         limit: Option<usize>,
     ) -> Result<Answer, Failure> {
-        let channel = self.least_used_channel();
+        let channel = least_used(if read.is_watch {
+            &self.watch_channels
+        } else {
+            &self.list_channels
+        });
         let response = Channel::clone(&channel).oneshot(request);
         let response = response.await.map_err(|why| {
             Failure::Unreachable(format!("{}: {:#}", self.url, anyhow::Error::new(why)))
@@ -261,6 +268,11 @@ impl FullCache {
             _ => Ok((response, channel)),
         }
     }
+}
+
+fn least_used(channels: &[Arc<Channel>]) -> Arc<Channel> {
+    let channel = channels.iter().min_by_key(|it| Arc::strong_count(it));
+    channel.expect("there are several").clone()
 }
 
 fn keys_of(read: &Read) -> HeaderValue {
