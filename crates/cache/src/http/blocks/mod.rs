@@ -5,12 +5,13 @@
 //! changes one block, and two answers still share all the others.
 
 mod events;
+mod job;
 mod kept;
 mod selection;
 
 use std::cell::RefCell;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,11 +21,13 @@ use tidemark_deflate::Effort;
 use tidemark_kube::Renderer;
 use tidemark_mirror::Record;
 use tidemark_mirror::ticks::Ticks;
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zlib_rs::crc32::{crc32_combine_gen, crc32_combine_op};
 
 use self::events::Slot;
 pub use self::events::event;
+use self::job::Job;
 use self::kept::{Kept, Name};
 pub use self::selection::of;
 use super::HttpApi;
@@ -82,14 +85,17 @@ impl Inflated {
 
 pub type FutureBlock = Shared<BoxFuture<'static, Arc<Block>>>;
 
+/// A block, and the job that compresses it until that has ended.
+type KeptBlock = (FutureBlock, Weak<Job>);
+
 /// An object and what surrounds it.
 pub type Part<'a> = (&'a Arc<Record>, Framing);
 
 /// The blocks that were made lately.
 #[derive(Default)]
 pub struct SharedBlocks {
-    plain: Mutex<Kept<FutureBlock>>,
-    deflated: Mutex<Kept<FutureBlock>>,
+    plain: Mutex<Kept<KeptBlock>>,
+    deflated: Mutex<Kept<KeptBlock>>,
     /// Compressed blocks of one small event, which all who want it want at the same moment.
     events: Mutex<Kept<Arc<Slot>>>,
     /// How many lists and initial states are being sent from plain blocks, and from compressed ones.
@@ -149,9 +155,12 @@ pub fn find_or_make(
             render(raw);
             Arc::new(Block::compress_from(raw, 0, effort))
         };
-        api.on_other_cores(transfer, || with_buffer(compress))
-            .boxed()
-            .shared()
+        let (made, block) = oneshot::channel();
+        let job = Job::new(move || _ = made.send(with_buffer(compress)));
+        let unfinished = Arc::downgrade(&job);
+        job.request(api, transfer);
+        let block = block.map(|it| it.expect("the job does not panic"));
+        (block.boxed().shared(), unfinished)
     };
     let name = Name::new(renderer, parts);
     let mut kept = kept.lock();
@@ -160,10 +169,14 @@ pub fn find_or_make(
         if is_deflated && entry.readers == READERS_FOR_THOROUGH {
             entry.block = deflate(Effort::Thorough);
         }
-        return entry.block.clone();
+        let (block, job) = &entry.block;
+        if let Some(job) = job.upgrade() {
+            job.request(api, transfer);
+        }
+        return block.clone();
     }
     api.metrics.blocks_made.inc();
-    let block = if is_deflated {
+    let (block, job) = if is_deflated {
         deflate(Effort::Quick)
     } else {
         let render = render_later(parts, renderer);
@@ -176,11 +189,11 @@ pub fn find_or_make(
                 inflated: None,
             })
         };
-        plain.boxed().shared()
+        (plain.boxed().shared(), Weak::new())
     };
     let live = api.source.history().view().head.bytes();
     let room = MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize);
-    kept.insert(name, parts, block.clone(), room);
+    kept.insert(name, parts, (block.clone(), job), room);
     block
 }
 
