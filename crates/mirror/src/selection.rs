@@ -176,7 +176,7 @@ impl Selection {
             if found.is_some() || self.is_exhausted() {
                 return found;
             }
-            tokio::task::yield_now().await;
+            tidemark_net::threads::end_step().await;
         }
     }
 

@@ -4,8 +4,10 @@
 
 pub mod overflow;
 
+use std::future::poll_fn;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
@@ -94,6 +96,20 @@ pub fn own_shard() -> usize {
         static SHARD: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SHARDS;
     }
     SHARD.with(|shard| *shard)
+}
+
+/// Ends one step of an answer that is produced in turns. tokio's own yield would keep it waiting until
+/// its thread is idle or has run 61 other tasks, and under a flood each of those is a whole turn.
+pub async fn end_step() {
+    let mut has_yielded = false;
+    let pause = |cx: &mut Context<'_>| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    };
+    poll_fn(pause).await
 }
 
 /// How many cores there are to spread work over.

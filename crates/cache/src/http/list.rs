@@ -184,7 +184,7 @@ async fn end_page(selection: &mut Selection, limit: usize) -> Option<(Arc<Record
     let mut last = None;
     while last.is_none() && !ahead.is_exhausted() {
         if ahead.candidates() < selection.candidates() {
-            tokio::task::yield_now().await;
+            tidemark_net::threads::end_step().await;
         }
         ahead.advance(SCAN_STEP, |record| {
             taken += 1;

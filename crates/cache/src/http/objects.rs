@@ -76,7 +76,7 @@ async fn wait_for_seat(
     })?;
     if transfer.expect_work(scheduler, bytes) {
         // The next poll is in a turn.
-        tokio::task::yield_now().await;
+        tidemark_net::threads::end_step().await;
     }
     Ok(permit)
 }
@@ -203,7 +203,7 @@ impl Objects {
                                 break;
                             }
                             if is_slow || !is_full {
-                                tokio::task::yield_now().await;
+                                tidemark_net::threads::end_step().await;
                             }
                         }
                         drop(selection);

@@ -58,7 +58,7 @@ async fn in_one_encoding(
     let (mut bytes, mut tested) = (0, 0);
     while tested < selection.candidates() && !renderer.needs_no_preparation() {
         if tested > 0 {
-            tokio::task::yield_now().await;
+            tidemark_net::threads::end_step().await;
         }
         let (mut unconverted, mut failure) = (Vec::new(), None);
         tested += selection.look_at(tested..tested + SCAN_STEP, |record| {

@@ -37,7 +37,7 @@ impl Job {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_block_that_a_flood_has_queued_is_made_in_a_controllers_turn() {
     use clap::Parser;
     use tidemark_net::{Caller, FlowId, Peer, Security};
@@ -50,6 +50,9 @@ async fn a_block_that_a_flood_has_queued_is_made_in_a_controllers_turn() {
         Transfer::new(FlowId::SERVER.or_priority(priority).into(), connection)
     });
     let (done, mut order) = tokio::sync::mpsc::unbounded_channel();
+    let seats = Vec::from_iter(std::iter::from_fn(|| {
+        cache.http().jobs.try_admit(FlowId::SERVER, 1)
+    }));
     for number in 0..100 {
         let done = done.clone();
         let job = Job::new(move || done.send(number).unwrap());
@@ -58,7 +61,8 @@ async fn a_block_that_a_flood_has_queued_is_made_in_a_controllers_turn() {
             job.request(cache.http(), &controller);
         }
     }
-    drop(done);
+    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    drop((done, seats));
     let mut made = Vec::new();
     while order.recv_many(&mut made, 100).await > 0 {}
     assert!(made.len() == 100 && made[..5].contains(&99), "{made:?}");

@@ -75,7 +75,7 @@ fn cut(
                 parts.clear();
                 bytes = 0;
             } else {
-                tokio::task::yield_now().await;
+                tidemark_net::threads::end_step().await;
             }
         }
     }
