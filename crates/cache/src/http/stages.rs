@@ -231,10 +231,17 @@ impl HttpApi {
         request: &Parts,
     ) -> Result<Response<Body>, Status> {
         let (transfer, scheduler) = (&call.transfer, &self.scheduler);
-        transfer.expect_work(scheduler, REQUEST_COST);
+        let is_busy = transfer.expect_work(scheduler, REQUEST_COST);
         let outcome = {
             let mut answer = pin!(dispatch(&call, request));
-            poll_fn(|cx| transfer.poll_work(scheduler, || answer.as_mut().poll(cx))).await
+            let mut deferred = is_busy.then(|| transfer.connection.defer_request());
+            poll_fn(|cx| {
+                transfer.poll_work(scheduler, || {
+                    drop(deferred.take());
+                    answer.as_mut().poll(cx)
+                })
+            })
+            .await
         };
         let outcome = match outcome {
             Err(too_wide) if too_wide.code == StatusCode::MISDIRECTED_REQUEST => {

@@ -191,13 +191,17 @@ impl Session {
 
     /// Whether [`Session::next_woken`] has something to do.
     pub fn has_woken(&self) -> bool {
-        !self.woken.is_empty() || self.opened >= STREAMS_PER_BATCH
+        !self.woken.is_empty()
+            || (self.opened >= STREAMS_PER_BATCH && self.peer.connection.takes_requests())
     }
 
     /// The next stream to poll. Once the newest has had its first turn, further ones may be opened.
     pub fn next_woken(&mut self) -> Option<u32> {
         let id = self.woken.pop_front();
-        if id.is_none_or(|id| id == self.last_opened) {
+        if self.opened > 0
+            && id.is_none_or(|id| id == self.last_opened)
+            && self.peer.connection.takes_requests()
+        {
             self.opened = 0;
         }
         id

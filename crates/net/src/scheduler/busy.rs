@@ -25,6 +25,8 @@ const LATE: Duration = Duration::from_millis(10);
 const PROBES_TO_RECOVER: usize = 100;
 /// Turns are what keeps the probes on time, so this many waiting ones count as a late probe.
 const LONG_QUEUE: usize = 64;
+/// A connection with this many [`Deferred`] requests opens no further batch of streams.
+const MAX_DEFERRED: usize = 64;
 
 /// When a connection will have earned all that it has asked for.
 #[derive(Default)]
@@ -36,6 +38,28 @@ pub(super) struct Congestion {
     /// Whether a connection has gone over its allowance since the probes last stopped.
     is_probing: AtomicBool,
     wanted: Notify,
+}
+
+/// A request that waits for its first turn, and so has met no limit that could refuse it.
+pub struct Deferred(Connection);
+
+impl Connection {
+    /// Counts a request as deferred for as long as the result is held.
+    pub fn defer_request(&self) -> Deferred {
+        self.shared.mailbox.lock().flow.deferred += 1;
+        Deferred(self.clone())
+    }
+
+    /// If not, further requests are left unparsed, which costs neither memory nor time.
+    pub(crate) fn takes_requests(&self) -> bool {
+        self.shared.mailbox.lock().flow.deferred < MAX_DEFERRED
+    }
+}
+
+impl Drop for Deferred {
+    fn drop(&mut self) {
+        self.0.shared.mailbox.lock().flow.deferred -= 1;
+    }
 }
 
 impl Allowance {

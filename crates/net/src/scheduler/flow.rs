@@ -28,6 +28,8 @@ pub(crate) struct Flow {
     /// The turns that it has asked for and not given back.
     slots: Vec<Slot>,
     pub(super) allowance: Allowance,
+    /// How many of its requests wait for their first turn.
+    pub(super) deferred: usize,
     /// The kind of caller that its crowds count against.
     crowd_kind: u64,
     /// For each class, the stream that wrote last.

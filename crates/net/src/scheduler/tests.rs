@@ -471,3 +471,37 @@ async fn large_answers_give_way_to_urgent_reads_but_never_stop() {
     drop((few, many));
     assert_eq!(turns(), [8, 8, 8]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_whose_requests_wait_for_their_first_turn_opens_no_more() {
+    let (opened, gate) = (
+        Arc::new(AtomicUsize::new(0)),
+        tokio_util::sync::CancellationToken::new(),
+    );
+    let (count, turn) = (opened.clone(), gate.clone());
+    let answer = move |request: http::Request<axum::body::Body>| {
+        count.fetch_add(1, Relaxed);
+        let turn = turn.clone();
+        async move {
+            let peer: &crate::Peer = request.extensions().get().unwrap();
+            let _deferred = peer.connection.defer_request();
+            turn.cancelled().await;
+            Ok::<_, crate::BoxError>(http::Response::new(axum::body::Body::empty()))
+        }
+    };
+    let (peer, (io, server)) = (
+        crate::Peer::detached(crate::Caller::anonymous()),
+        tokio::io::duplex(1 << 20),
+    );
+    tokio::spawn(crate::serve_stream(server, tower::service_fn(answer), peer));
+    let (mut client, conversation) = h2::client::handshake(io).await.unwrap();
+    tokio::spawn(conversation);
+    tokio::time::sleep(MILLISECOND).await;
+    let request = || http::Request::get("http://cache/").body(()).unwrap();
+    let answers =
+        Vec::from_iter((0..2000).map(|_| client.send_request(request(), true).unwrap().0));
+    tokio::time::sleep(MILLISECOND).await;
+    assert!((64..=256).contains(&opened.load(Relaxed)), "{opened:?}");
+    gate.cancel();
+    assert!(join_all(answers).await.iter().all(Result::is_ok));
+}
