@@ -13,6 +13,7 @@ mod discarded_revisions;
 mod expiry;
 mod first_revision;
 mod lookahead;
+mod loudest;
 mod member;
 mod metrics;
 mod operator;

@@ -36,6 +36,7 @@ use tonic::{Request, Response, Status};
 use crate::abandoned::{Seats, Timeouts};
 use crate::admission::{Admission, Reserved, Size, live_bytes};
 use crate::expiry::Countdowns;
+use crate::loudest::LoudestWriter;
 use crate::member::Member;
 use crate::referrals::Referrals;
 use crate::replica::Reply;
@@ -67,6 +68,7 @@ pub(crate) struct Requests {
     substitutes: Arc<Substitutes>,
     referrals: Referrals,
     timeouts: Timeouts,
+    loudest: LoudestWriter,
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
     proposals: TaskTracker,
     stopping: CancellationToken,
@@ -92,6 +94,7 @@ impl Service {
             substitutes,
             referrals: Referrals::default(),
             timeouts: Timeouts::default(),
+            loudest: LoudestWriter::default(),
             proposals: TaskTracker::new(),
             stopping: CancellationToken::new(),
             aside_until: Mutex::new(Instant::now()),
@@ -224,7 +227,11 @@ impl Store for Requests {
         mut request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status> {
         let _waiting = self
-            .admit(flow.or_priority(Priority::URGENT), || Ok(Size::OF_LEASE))
+            .admit(
+                flow.or_priority(Priority::URGENT),
+                self.loudest.is_other_than(flow),
+                || Ok(Size::OF_LEASE),
+            )
             .await?;
         if request.id == 0 {
             request.id = self.lease_ids.lock().random_range(1..=i64::MAX);
@@ -542,6 +549,7 @@ impl Requests {
     async fn admit(
         &self,
         flow: FlowId,
+        is_bystander: bool,
         measure: impl Fn() -> Result<Size, Error>,
     ) -> Result<(Permit, Reserved<'_>), Status> {
         let (admission, mut seats, mut has_caught_up) = (&self.admission, None, false);
@@ -556,10 +564,10 @@ impl Requests {
                     }
                     // It is measured again afterwards, against what the store holds then.
                     drop(reserved);
-                    self.check_may_queue(flow)?;
+                    self.check_may_queue(flow, is_bystander)?;
                     seats = Some(Box::pin(admission.wait_for_seats(flow, size)).await?);
                     // If those ahead of it have timed out meanwhile, it is about to.
-                    self.check_may_queue(flow)?;
+                    self.check_may_queue(flow, is_bystander)?;
                 }
                 Err(Error::NoSpace | Error::RequestTooLarge) if !has_caught_up => {
                     Box::pin(self.member.barrier()).await?;
@@ -575,8 +583,8 @@ impl Requests {
         }
     }
 
-    fn check_may_queue(&self, flow: FlowId) -> Result<(), Error> {
-        if self.timeouts.forbid_queueing(flow) {
+    fn check_may_queue(&self, flow: FlowId, is_bystander: bool) -> Result<(), Error> {
+        if !is_bystander && self.timeouts.forbid_queueing(flow) {
             self.admission.refused_for_load.inc();
             return Err(Error::TooManyRequests);
         }
@@ -589,7 +597,11 @@ impl Requests {
         patience: Patience,
         request: pb::TxnRequest,
     ) -> Result<TxnOutcome, Status> {
-        if self.is_worse_than_others() {
+        let is_bystander = self.loudest.is_other_than(flow);
+        let is_overworked = || {
+            self.member.status.borrow().sickness == Some(tidemark_consensus::Sickness::Processor)
+        };
+        if self.is_worse_than_others() && !(is_bystander && is_overworked()) {
             self.referrals.refuse_once(&request)?;
         }
         let started = Instant::now();
@@ -597,7 +609,7 @@ impl Requests {
         let awaited = self.timeouts.watch(flow);
         let outcome = async {
             let (permit, _reserved) = self
-                .admit(flow, || self.admission.measure(&request))
+                .admit(flow, is_bystander, || self.admission.measure(&request))
                 .await?;
             let seats = Seats::new(permit, &self.member);
             let outcome = (self.member.gate.propose(&self.member, patience, request)).await;
