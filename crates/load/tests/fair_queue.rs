@@ -389,3 +389,30 @@ proptest! {
         prop_assert_eq!(queue.remembered_flows(), 0);
     }
 }
+
+#[test]
+fn the_typical_wait_is_a_fleets_and_never_that_of_a_flood() {
+    let (second, began) = (Duration::from_secs(1), Instant::now());
+    let typical_wait = |principals: u64, priority| {
+        let mut queue = FairQueue::new(Limits::NONE);
+        for nth in 0..1000 {
+            let flow = FlowId {
+                priority,
+                ..FlowId::new(1, nth % principals)
+            };
+            queue.arrive(
+                Request {
+                    flow,
+                    seats: 1,
+                    cost: 1,
+                },
+                (),
+                began,
+            );
+        }
+        queue.typical_wait(began + second)
+    };
+    assert_eq!(typical_wait(1000, Priority::NORMAL), second);
+    assert_eq!(typical_wait(1, Priority::NORMAL), Duration::ZERO);
+    assert_eq!(typical_wait(1000, Priority::LOW), Duration::ZERO);
+}

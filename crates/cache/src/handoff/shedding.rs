@@ -134,7 +134,7 @@ impl Cache {
             let load = Load {
                 pressure: Pressure {
                     feed_lag: mirror.feed_lag(),
-                    queue_delay: now - due,
+                    queue_delay: now - due + self.http().scheduler.core_delay(),
                     link_delay: link_delay(),
                 },
                 utilization: utilization.since_last_call(),

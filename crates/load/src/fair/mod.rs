@@ -18,6 +18,9 @@ use tree::{Change, Load, Node, Path};
 const SHORTEST_RETRY: Duration = Duration::from_secs(1);
 /// Refused clients come back spread over as long as their queue would take, within these bounds.
 const RETRY_SPREAD: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
+/// See [`FairQueue::typical_wait`], which looks at so many of each kind that are next in line.
+const SAMPLED_PRINCIPALS: usize = 32;
+const FEWEST_TYPICAL_PRINCIPALS: usize = 8;
 
 /// The size of a resource. A request starts while fewer seats than a limit are taken, so the last
 /// one can go past it.
@@ -72,8 +75,8 @@ pub struct Running {
 pub struct FairQueue<W> {
     limits: Limits,
     root: Node,
-    /// By serial number.
-    waiting: BTreeMap<u64, (Request, W)>,
+    /// By serial number, each with the time of its arrival.
+    waiting: BTreeMap<u64, (Request, W, Instant)>,
     /// Of each kind that has waiting requests.
     backlogs: BTreeMap<(u16, u64), Backlog>,
     last_serial: u64,
@@ -194,7 +197,7 @@ impl<W> FairQueue<W> {
     pub fn arrive(&mut self, request: Request, waiter: W, now: Instant) -> Ticket {
         let request @ Request { flow, seats, cost } = request.not_free();
         let ticket @ Ticket(serial) = self.next_ticket();
-        self.waiting.insert(serial, (request, waiter));
+        self.waiting.insert(serial, (request, waiter, now));
         (self.backlogs.entry(flow.kind_at_level())).or_insert_with(|| Backlog::new(now));
         (self.root).apply(
             &flow.path(),
@@ -215,7 +218,7 @@ impl<W> FairQueue<W> {
         may_start: impl Fn(u16) -> bool,
     ) -> Option<(W, Running)> {
         let serial = self.next_in_line(may_start)?;
-        let (request, waiter) = self.waiting.remove(&serial).expect("it is in line");
+        let (request, waiter, _) = self.waiting.remove(&serial).expect("it is in line");
         let running = self.start(request, Some(serial));
         let backlog = self.backlogs.get_mut(&request.flow.kind_at_level());
         backlog.expect("its kind has waited").note_start(now);
@@ -225,7 +228,7 @@ impl<W> FairQueue<W> {
 
     /// A request gives up waiting. This does nothing if it has started.
     pub fn withdraw(&mut self, Ticket(serial): Ticket) {
-        if let Some((Request { flow, seats, .. }, _)) = self.waiting.remove(&serial) {
+        if let Some((Request { flow, seats, .. }, ..)) = self.waiting.remove(&serial) {
             self.root
                 .apply(&flow.path(), Change::Withdraw { serial, seats });
             self.end_wait(&flow);
@@ -269,6 +272,23 @@ impl<W> FairQueue<W> {
     /// How many requests wait.
     pub fn waiting(&self) -> usize {
         self.waiting.len()
+    }
+
+    /// How long the median principal has been waiting, among those of an ordinary weight or more. It is
+    /// zero while only a few wait, so that a flood which is held back does not count.
+    pub fn typical_wait(&self, now: Instant) -> Duration {
+        let kinds = self.root.line().flat_map(|(_, level)| level.line());
+        let principals = kinds.flat_map(|(_, kind)| kind.line().take(SAMPLED_PRINCIPALS));
+        let waits = principals.filter_map(|(key, principal)| {
+            let (request, _, arrived) = &self.waiting[&principal.first_request()?.0];
+            (request.flow.priority.weight >= Priority::NORMAL.weight).then(|| (key, now - *arrived))
+        });
+        let mut waits = Vec::from_iter(BTreeMap::from_iter(waits).into_values());
+        waits.sort_unstable();
+        match waits.len() {
+            ..FEWEST_TYPICAL_PRINCIPALS => Duration::ZERO,
+            count => waits[count / 2],
+        }
     }
 
     /// A number that changes whenever a request starts under the limit that `flow` waits at.

@@ -119,6 +119,11 @@ impl Scheduler {
         self.state.lock().link.rate()
     }
 
+    /// How long a typical client waits for a turn on a core. One client's flood does not count.
+    pub fn core_delay(&self) -> Duration {
+        self.state.lock().turns.core_delay(Instant::now().into())
+    }
+
     /// How long writes wait for the link, and then for their acknowledgements beyond the round trip.
     /// A few clients that are slow, far away or dead do not count. Call it several times a second.
     pub fn link_delay(&self) -> Duration {

@@ -163,6 +163,14 @@ impl<C> Turns<C> {
         self.queue.waiting()
     }
 
+    /// How long clients wait for a core. A wait for the link is not counted.
+    pub fn core_delay(&self, now: Instant) -> Duration {
+        match self.is_holding_back() {
+            true => Duration::ZERO,
+            false => self.queue.typical_wait(now),
+        }
+    }
+
     /// Whether anybody waits who will need the link.
     pub fn has_paced(&self) -> bool {
         self.waiting_paced_bytes > 0
