@@ -113,17 +113,15 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         told_to_stop.clone(),
     );
     let _shedding = AbortOnDropHandle::new(tokio::spawn({
-        let (cache, gateway) = (cache.clone(), gateway.clone());
-        let (steering, told_to_stop) = (steering.clone(), told_to_stop.clone());
-        async move {
-            let can_serve = || {
-                !told_to_stop.is_cancelled()
-                    && cache.mirror.definitions().check_ready().is_ok()
-                    && gateway.as_ref().is_none_or(|it| it.check_ready().is_ok())
-            };
-            let link_delay = || cache.http().scheduler.link_delay();
-            cache.shed(&steering, link_delay, can_serve).await
-        }
+        let (mirror, scheduler) = (cache.mirror.clone(), cache.http().scheduler.clone());
+        let (gateway, told_to_stop) = (gateway.clone(), told_to_stop.clone());
+        let can_serve = move || {
+            !told_to_stop.is_cancelled()
+                && mirror.definitions().check_ready().is_ok()
+                && gateway.as_ref().is_none_or(|it| it.check_ready().is_ok())
+        };
+        let link_delay = move || scheduler.link_delay();
+        cache.clone().shed(steering.clone(), link_delay, can_serve)
     }));
     let stopping = async {
         told_to_stop.cancelled().await;

@@ -150,13 +150,9 @@ impl Boot {
             cache.etcd_routes(Vec::new(), &mut Registry::default(), self.shutdown.clone());
         // The ledger has no place for the keys with which caches in front of etcd share their load.
         if !scenario.emphasis.is_on_etcd() {
-            let (cache, steering) = (cache.clone(), self.steering.clone());
             let (network, host) = (self.network.clone(), self.host);
-            tokio::spawn(async move {
-                cache
-                    .shed(&steering, || network.link_delay(host), || true)
-                    .await
-            });
+            let link_delay = move || network.link_delay(host);
+            tokio::spawn((cache.clone()).shed(self.steering.clone(), link_delay, || true));
         }
         if scenario.balanced().contains(&self.host) {
             tokio::spawn(answer_balancer(

@@ -6,8 +6,8 @@
 //! because other caches would serve them sooner.
 
 mod policy;
+mod processors;
 mod shedding;
-mod utilization;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};

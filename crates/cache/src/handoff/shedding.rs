@@ -1,16 +1,17 @@
 //! Runs the [`Shedder`]: gives it the cache's load and its peers', and carries out its advice.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_load::{Advice, Cause, Load, Pressure, Shedder};
-use tidemark_net::{Connection, Steering};
-use tokio::time::{Instant, sleep_until};
+use tidemark_net::{Connection, Steering, threads};
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::utilization::Utilization;
+use super::processors::{RunQueue, Utilization};
 use crate::timing::{BALANCER_SILENCE, LONGEST_DEPARTURE, SHEDDER_STEP, UNREADY_STALENESS};
 use crate::{Cache, Settings};
 
@@ -117,32 +118,43 @@ impl Cache {
     /// serve them, since it measures how long it waits for its turn. `can_serve` adds what only the
     /// caller knows to the cache's readiness.
     pub async fn shed(
+        self: Arc<Self>,
+        steering: Steering,
+        link_delay: impl Fn() -> Duration + Send + 'static,
+        can_serve: impl Fn() -> bool + Send + 'static,
+    ) -> Infallible {
+        let (run_queue, mut utilization) = (RunQueue::default(), Utilization::new());
+        let (cache, measured) = (self.clone(), run_queue.clone());
+        let load = move |connections| Load {
+            pressure: Pressure {
+                feed_lag: cache.mirror.feed_lag(),
+                queue_delay: measured.delay() + cache.http().scheduler.core_delay(),
+                link_delay: link_delay(),
+            },
+            utilization: utilization.since_last_call(),
+            connections,
+            is_ready: cache.mirror.is_current_within(UNREADY_STALENESS)
+                && !cache.hand_off.is_evacuating()
+                && can_serve(),
+        };
+        // In a storm, each step would otherwise wait for seconds behind the clients that it is to move.
+        let acting = threads::run_apart(async move { self.follow_advice(&steering, load).await });
+        futures::future::join(run_queue.measure(), acting).await.0
+    }
+
+    async fn follow_advice(
         &self,
         steering: &Steering,
-        link_delay: impl Fn() -> Duration,
-        can_serve: impl Fn() -> bool,
+        mut load: impl FnMut(usize) -> Load,
     ) -> Infallible {
         let (shedding, mirror) = (&self.shedding, &self.mirror);
         let pool = xxh3_64(shedding.pool.as_bytes());
         let mut shedder = Shedder::new(Instant::now().into_std(), shedding.id);
-        let mut utilization = Utilization::new();
         let mut leaving: Vec<(Instant, Connection)> = Vec::new();
         loop {
-            let due = Instant::now() + SHEDDER_STEP;
-            sleep_until(due).await;
+            sleep(SHEDDER_STEP).await;
             let (peers, now) = (mirror.exchange.peers(), Instant::now());
-            let load = Load {
-                pressure: Pressure {
-                    feed_lag: mirror.feed_lag(),
-                    queue_delay: now - due + self.http().scheduler.core_delay(),
-                    link_delay: link_delay(),
-                },
-                utilization: utilization.since_last_call(),
-                connections: steering.clients(),
-                is_ready: mirror.is_current_within(UNREADY_STALENESS)
-                    && !self.hand_off.is_evacuating()
-                    && can_serve(),
-            };
+            let load = load(steering.clients());
             let advice = shedder.step(now.into_std(), &load, &peers);
             tracing::trace!(utilization = load.utilization, ?advice);
             mirror.exchange.post(pool, advice.report);

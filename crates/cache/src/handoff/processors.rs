@@ -1,0 +1,85 @@
+//! Measures how the cache is doing for processor time.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_net::monitoring::processor_time;
+use tokio::runtime::{Handle, RuntimeFlavor, RuntimeMetrics};
+use tokio::time::{Instant, sleep_until};
+
+use crate::timing::SHEDDER_STEP;
+
+/// How long a task waits among those that serve clients.
+#[derive(Clone, Default)]
+pub struct RunQueue(Arc<Mutex<Option<Turn>>>);
+
+#[derive(Clone, Copy)]
+struct Turn {
+    due: Instant,
+    last_wait: Duration,
+}
+
+impl RunQueue {
+    /// Run it as one of those tasks.
+    pub async fn measure(&self) -> Infallible {
+        let mut last_wait = Duration::ZERO;
+        loop {
+            let due = Instant::now() + SHEDDER_STEP;
+            *self.0.lock() = Some(Turn { due, last_wait });
+            sleep_until(due).await;
+            last_wait = due.elapsed();
+        }
+    }
+
+    pub fn delay(&self) -> Duration {
+        let turn = *self.0.lock();
+        turn.map_or(Duration::ZERO, |it| it.last_wait.max(it.due.elapsed()))
+    }
+}
+
+/// How busy the cache is, which tells its peers how many more clients it could take.
+pub struct Utilization {
+    /// `None` in a simulation, whose work takes none of its time. Real times would keep it from replaying.
+    threads: Option<RuntimeMetrics>,
+    cores: u32,
+    measured: Instant,
+    /// Until then, for each core and for each of the threads.
+    busy: [Duration; 2],
+}
+
+fn is_simulated() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
+}
+
+impl Utilization {
+    /// Call it on the threads that serve clients.
+    pub fn new() -> Self {
+        Self {
+            threads: (!is_simulated()).then(|| Handle::current().metrics()),
+            cores: std::thread::available_parallelism().map_or(1, |it| it.get() as u32),
+            measured: Instant::now(),
+            busy: Default::default(),
+        }
+    }
+
+    /// From 0 to 1. A thread also counts as busy while it waits for a core that another process has.
+    pub fn since_last_call(&mut self) -> f64 {
+        let Some(threads) = &self.threads else {
+            return 0.0;
+        };
+        let of_threads =
+            (0..threads.num_workers()).map(|it| threads.worker_total_busy_duration(it));
+        let busy = [
+            processor_time() / self.cores,
+            of_threads.sum::<Duration>() / threads.num_workers() as u32,
+        ];
+        let before = std::mem::replace(&mut self.busy, busy);
+        let elapsed = std::mem::replace(&mut self.measured, Instant::now()).elapsed();
+        (busy[0] - before[0])
+            .max(busy[1] - before[1])
+            .div_duration_f64(elapsed)
+            .min(1.0)
+    }
+}
