@@ -61,6 +61,7 @@ pub fn encode(post: Post) -> LoadReport {
         connections: report.connections as u32,
         capacity: report.capacity as u32,
         weight_per_million: (report.weight * MILLION) as u32,
+        speed_per_million: (report.speed * MILLION) as u32,
         is_ready: report.is_ready,
     }
 }
@@ -68,6 +69,7 @@ pub fn encode(post: Post) -> LoadReport {
 /// The opposite of [`encode`].
 pub fn decode(sent: LoadReport) -> Post {
     let time = |millis: u32| Duration::from_millis(millis.into());
+    let part = |per_million: u32| (f64::from(per_million) / MILLION).min(1.0);
     Post {
         pool: sent.pool,
         serial: sent.serial,
@@ -81,7 +83,8 @@ pub fn decode(sent: LoadReport) -> Post {
             },
             connections: sent.connections as usize,
             capacity: sent.capacity as usize,
-            weight: (f64::from(sent.weight_per_million) / MILLION).min(1.0),
+            weight: part(sent.weight_per_million),
+            speed: part(sent.speed_per_million),
             is_ready: sent.is_ready,
         },
     }

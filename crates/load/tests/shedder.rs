@@ -113,10 +113,11 @@ impl Cache {
     }
 
     fn work(&mut self, capacity: f64, random: &mut SmallRng) -> Load {
-        let processor = match self.health {
-            Health::Slow(share) => capacity * share,
-            _ => capacity,
+        let speed = match self.health {
+            Health::Slow(share) => share,
+            _ => 1.0,
         };
+        let processor = capacity * speed;
         let capacity = match self.health {
             Health::Slow(share) | Health::Thin(share) => capacity * share,
             _ => capacity,
@@ -141,6 +142,7 @@ impl Cache {
                 link_delay: measure(link),
             },
             utilization: done / processor,
+            speed,
             connections: self.connections,
             is_ready: true,
         }
@@ -300,6 +302,21 @@ fn nobody_moves_while_all_are_equally_sick_or_recover_together() {
             assert_eq!(fleet.run(120).moved, 0);
             fleet.set(0..3, Health::Well);
             assert_eq!(fleet.run(120).moved, 0);
+        }
+    }
+}
+
+#[test]
+fn a_slow_cache_leaves_a_returning_fleet_to_the_others_at_once_unless_all_are_slow() {
+    for (slow, kept) in [(0..1, 0), (0..2, 2000), (0..3, 2000)] {
+        for mut fleet in fleets(&HEEDING, 3, 0.1) {
+            fleet.set(slow.clone(), Health::Slow(0.25));
+            assert_eq!(fleet.run(2).moved, 0);
+            for connections in [0, 2000] {
+                (fleet.caches.iter_mut()).for_each(|it| it.connections = connections);
+                fleet.run(2);
+            }
+            assert_eq!(fleet.connections()[0], kept);
         }
     }
 }

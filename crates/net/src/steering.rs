@@ -17,6 +17,7 @@ use crate::{Connection, State};
 const FINISH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The kernel gives no notice when a socket has sent everything.
 const DELIVERY_RECHECK: Duration = Duration::from_millis(250);
+const SMALLEST_CROWD: usize = 32;
 
 /// A handle on a [`Listener`](crate::Listener)'s connections.
 #[derive(Clone, Debug, Default)]
@@ -87,6 +88,16 @@ impl Steering {
         connection.shared.is_moved.store(true, Relaxed);
         connection.dismiss();
         Some(connection)
+    }
+
+    /// Resets the connections that have made no request yet, which spares their handshakes. It leaves a
+    /// few alone, since those may be health checks.
+    pub fn reset_waiting_crowd(&self) {
+        let mut waiting = self.all();
+        waiting.retain(|it| it.shared.is_uncounted.load(Relaxed));
+        if waiting.len() >= SMALLEST_CROWD {
+            waiting.iter().for_each(Connection::abort);
+        }
     }
 
     /// Asks every open connection to close, so that its client dials again. The port stays open.

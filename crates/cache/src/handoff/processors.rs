@@ -5,11 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_load::Shedder;
 use tidemark_net::monitoring::processor_time;
 use tokio::runtime::{Handle, RuntimeFlavor, RuntimeMetrics};
 use tokio::time::{Instant, sleep_until};
 
 use crate::timing::SHEDDER_STEP;
+
+const NAP: Duration = Duration::from_millis(2);
+/// A busy machine keeps a woken thread waiting for less than this.
+const STANDSTILL: Duration = Duration::from_millis(15);
+/// One pause counts for no more, so it takes several in a row to halve the [`Speed`].
+const LONGEST_STANDSTILL: Duration = Duration::from_millis(40);
+const SPEED_MEMORY: Duration = Duration::from_millis(160);
 
 /// How long a task waits among those that serve clients.
 #[derive(Clone, Default)]
@@ -81,5 +89,41 @@ impl Utilization {
             .max(busy[1] - before[1])
             .div_duration_f64(elapsed)
             .min(1.0)
+    }
+}
+
+/// The part of the time for which a starting cache may run at all. A quota, a busy hypervisor or
+/// swapping takes the rest. It is 1 where that is not known.
+#[derive(Clone)]
+pub struct Speed(Arc<Mutex<f64>>);
+
+impl Speed {
+    /// A thread that only sleeps gets a core at once, even beside busy ones. So it wakes late only if
+    /// the whole process has stood still.
+    pub fn measure() -> Self {
+        let speed = Self(Arc::new(Mutex::new(1.0)));
+        let measured = speed.clone();
+        if !is_simulated() {
+            _ = std::thread::Builder::new().spawn(move || measured.nap_through_start());
+        }
+        speed
+    }
+
+    pub fn get(&self) -> f64 {
+        *self.0.lock()
+    }
+
+    fn nap_through_start(&self) {
+        let began = std::time::Instant::now();
+        let mut woke = began;
+        while woke - began < Shedder::START {
+            std::thread::sleep(NAP);
+            let slept = std::mem::replace(&mut woke, std::time::Instant::now()).elapsed();
+            let running = if slept > STANDSTILL { 0.0 } else { 1.0 };
+            let part = slept.min(LONGEST_STANDSTILL).div_duration_f64(SPEED_MEMORY);
+            let mut speed = self.0.lock();
+            *speed += part * (running - *speed);
+        }
+        *self.0.lock() = 1.0;
     }
 }

@@ -11,7 +11,7 @@ use tidemark_net::{Connection, Steering, threads};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::processors::{RunQueue, Utilization};
+use super::processors::{RunQueue, Speed, Utilization};
 use crate::timing::{BALANCER_SILENCE, LONGEST_DEPARTURE, SHEDDER_STEP, UNREADY_STALENESS};
 use crate::{Cache, Settings};
 
@@ -124,7 +124,7 @@ impl Cache {
         can_serve: impl Fn() -> bool + Send + 'static,
     ) -> Infallible {
         let (run_queue, mut utilization) = (RunQueue::default(), Utilization::new());
-        let (cache, measured) = (self.clone(), run_queue.clone());
+        let (cache, measured, speed) = (self.clone(), run_queue.clone(), Speed::measure());
         let load = move |connections| Load {
             pressure: Pressure {
                 feed_lag: cache.mirror.feed_lag(),
@@ -132,6 +132,7 @@ impl Cache {
                 link_delay: link_delay(),
             },
             utilization: utilization.since_last_call(),
+            speed: speed.get(),
             connections,
             is_ready: cache.mirror.is_current_within(UNREADY_STALENESS)
                 && !cache.hand_off.is_evacuating()
@@ -167,6 +168,9 @@ impl Cache {
                     true => leaving.extend(steering.dismiss_newest_client().map(|it| (now, it))),
                     false => _ = steering.move_oldest_client(),
                 }
+            }
+            if advice.is_outpaced {
+                steering.reset_waiting_crowd();
             }
             // A clean end would wait behind bytes that this link may need a minute for.
             leaving.retain(|(since, connection)| {

@@ -20,6 +20,10 @@ use weight::{Facts, Standing, Weight};
 
 /// How many times later than its peers a sick cache is. Healthy ones differ by less in a storm.
 const SICK_FACTOR: u32 = 4;
+/// At this part of its peers' speed, a cache takes longer over its share of a crowd than they would.
+const OUTPACED: f64 = 0.45;
+/// Until the balancer has learned of that, and the crowd has left the port's queue.
+const CROWD_PASSES: Duration = Duration::from_secs(2);
 /// A cache lacks clients if it has less than this part of its share.
 const NEARLY_ALL: f64 = 0.9;
 /// A weight has been tried once about this part of its clients have come.
@@ -53,6 +57,9 @@ pub struct Advice {
     pub connections_to_move: usize,
     /// Whether those clients are served badly here, and do not only even out the load.
     pub is_urgent: bool,
+    /// Whether a crowd has just arrived that its peers would serve far sooner. Even those who have
+    /// made no request yet should go.
+    pub is_outpaced: bool,
     /// Why the cache is sick, or was when it lost the weight that it has yet to regain.
     pub sickness: Option<Cause>,
 }
@@ -69,6 +76,8 @@ pub struct Shedder {
     /// The IDs of the peers that were ready before this cache had clients, and have got none since. They
     /// probably stand behind no balancer of its own.
     unreached: Vec<u64>,
+    /// When it left a crowd to its peers. It does so only once.
+    outpaced: Option<Instant>,
     started: Instant,
     stepped: Instant,
 }
@@ -86,6 +95,9 @@ impl Shedder {
     /// at its peers, or have nowhere else to go.
     pub const FEWEST_CONNECTIONS: usize = 10;
 
+    /// For so long after its start, a cache goes by its [speed](Load::speed) too.
+    pub const START: Duration = Duration::from_secs(30);
+
     /// For a cache that has just started, with its full weight. See [`Report::id`].
     pub fn new(now: Instant, id: u64) -> Self {
         Self {
@@ -96,6 +108,7 @@ impl Shedder {
             sickness: None,
             usual_connections: 0.0,
             unreached: Vec::new(),
+            outpaced: None,
             started: now,
             stepped: now,
         }
@@ -122,7 +135,12 @@ impl Shedder {
             lowest: self.lowest_weight(load, &peers, all, peers_weight),
         };
         self.weight.step(now, elapsed, &facts);
+        if facts.standing != Standing::Indispensable && self.is_outpaced(now, load, &peers) {
+            self.weight.give_up(now);
+            (self.outpaced, self.sickness) = (Some(now), Some(Cause::Queue));
+        }
         let weight = self.weight.get();
+        let is_outpaced = weight == 0.0 && self.outpaced.is_some_and(|at| now - at < CROWD_PASSES);
         if !self.weight.is_sick() {
             self.sickness.take_if(|_| weight == 1.0);
         } else if self.sickness.is_none() || self.weight.was_lowered_at(now) {
@@ -140,7 +158,7 @@ impl Shedder {
         let is_refuge =
             |peer: &Report| peer.weight < 1.0 && is_far_later(facts.delay, peer.pressure.delay());
         let lacking = Vec::from_iter(peers.iter().filter(is_lacking).copied());
-        let (urgency, receivers) = if self.weight.must_shed(now) {
+        let (urgency, receivers) = if is_outpaced || self.weight.must_shed(now) {
             (Urgency::AtOnce, &peers)
         } else if lacking.iter().any(is_refuge) {
             (Urgency::AtOnce, &lacking)
@@ -156,6 +174,7 @@ impl Shedder {
         }
         let wish = Wish {
             urgency,
+            is_unpaced: is_outpaced,
             connections: load.connections,
             share: share as usize,
             receivers,
@@ -176,6 +195,7 @@ impl Shedder {
                 id: self.id,
                 pressure: load.pressure,
                 connections: load.connections - connections_to_move,
+                speed: load.speed,
                 capacity,
                 weight,
                 is_ready: load.is_ready,
@@ -183,6 +203,7 @@ impl Shedder {
             wants_clients: weight == 1.0 || load.connections < wish.share,
             connections_to_move,
             is_urgent: urgency == Urgency::AtOnce,
+            is_outpaced,
             sickness: self.sickness,
         }
     }
@@ -198,10 +219,27 @@ impl Shedder {
                 && (is_new || self.unreached.contains(&peer.id))
         };
         self.unreached = peers.iter().filter(is_unreached).map(|it| it.id).collect();
-        // Caches that start together compare themselves before any of them is ready.
-        let can_stand_in =
-            |peer: &Report| peer.is_ready >= load.is_ready && !self.unreached.contains(&peer.id);
+        // Caches that start together compare themselves, whichever is ready first.
+        let demands_readiness = load.is_ready && now - self.started >= Self::START;
+        let can_stand_in = |peer: &Report| {
+            peer.is_ready >= demands_readiness && !self.unreached.contains(&peer.id)
+        };
         peers.iter().copied().filter(can_stand_in).collect()
+    }
+
+    /// A fleet's return is over before delays could prove anything, and no cache has room meanwhile. But
+    /// it is a fixed amount of work, which the others finish sooner without a cache that is this slow.
+    fn is_outpaced(&self, now: Instant, load: &Load, peers: &[Report]) -> bool {
+        let is_ahead = |peer: &&Report| {
+            peer.weight == 1.0
+                && load.speed < OUTPACED * peer.speed
+                && peer.connections >= load.connections
+        };
+        self.outpaced.is_none()
+            && now - self.started < Self::START
+            && self.capacity.is_filling(load)
+            && load.connections >= Self::FEWEST_CONNECTIONS
+            && 2 * peers.iter().filter(is_ahead).count() > peers.len()
     }
 
     fn standing(&self, now: Instant, load: &Load, peers: &[Report]) -> Standing {

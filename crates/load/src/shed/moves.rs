@@ -31,6 +31,8 @@ pub enum Urgency {
 /// What a cache would like to do with its clients.
 pub struct Wish<'a> {
     pub urgency: Urgency,
+    /// Whether they are all to go in this step.
+    pub is_unpaced: bool,
     pub connections: usize,
     /// How many of those it should keep.
     pub share: usize,
@@ -115,9 +117,12 @@ impl Moves {
         self.credit += per_second * round.connections as f64 * elapsed.min(ROUND / 5).as_secs_f64();
         // A few come back before the balancer knows. If all do, they should not be moved again.
         let allowance = round.connections + round.connections / 4 + Shedder::FEWEST_CONNECTIONS;
-        let moves = (self.credit as usize)
-            .min(excess)
-            .min(allowance - round.moved);
+        let paced = (self.credit as usize).min(allowance.saturating_sub(round.moved));
+        let moves = if wish.is_unpaced {
+            excess
+        } else {
+            paced.min(excess)
+        };
         self.credit = self.credit.fract();
         round.moved += moves;
         moves

@@ -47,6 +47,8 @@ pub struct Load {
     pub pressure: Pressure,
     /// The part of the time for which its processors were busy, from 0 to 1.
     pub utilization: f64,
+    /// The part of the time for which its process could run at all, from 0 to 1.
+    pub speed: f64,
     /// Those of its clients, without any that it has begun to close.
     pub connections: usize,
     /// Whether it could serve any read, however late.
@@ -62,6 +64,8 @@ pub struct Report {
     pub pressure: Pressure,
     /// See [`Load::connections`].
     pub connections: usize,
+    /// See [`Load::speed`].
+    pub speed: f64,
     /// How many connections it could serve in time.
     pub capacity: usize,
     /// Its claim to clients, from 0 to 1.
@@ -106,6 +110,7 @@ impl Report {
         let flags = |it: &Self| (it.is_ready, it.weight == 1.0, it.pressure.is_late());
         flags(self) != flags(earlier)
             || differs(1.1, |it| it.weight)
+            || differs(1.5, |it| it.speed)
             || differs(1.02, |it| it.connections as f64 + 50.0)
             || differs(1.25, |it| it.capacity as f64 + 50.0)
             || differs(1.5, |it| {

@@ -106,6 +106,10 @@ impl Weight {
         cut.is_some_and(|at| now - at >= SHED_AFTER)
     }
 
+    pub fn give_up(&mut self, now: Instant) {
+        (self.value, self.spell, self.lowered) = (0.0, None, Some(now));
+    }
+
     pub fn step(&mut self, now: Instant, elapsed: Duration, facts: &Facts) {
         let elapsed = elapsed.min(LONGEST_STEP);
         let (rest, period) = match facts.standing {

@@ -21,6 +21,8 @@ use tonic::Code;
 use crate::Mirror;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// In its first second, in which a whole fleet may come back.
+const FIRST_INTERVAL: Duration = Duration::from_millis(80);
 /// While no cache has enough clients to give any away.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A cache that is starved or loses packets needs long, and needs the answer most.
@@ -100,11 +102,17 @@ pub(crate) async fn keep_exchanging(mirror: Arc<Mirror>) -> anyhow::Error {
 
 async fn exchange_with(mirror: &Mirror, position: usize) -> Infallible {
     let (exchange, members) = (&mirror.exchange, &mirror.upstream.members);
-    let mut asked = Instant::now();
+    let (began, mut asked) = (Instant::now(), Instant::now());
     loop {
-        sleep(INTERVAL).await;
+        let is_starting = began.elapsed() < IDLE_INTERVAL;
+        sleep(if is_starting {
+            FIRST_INTERVAL
+        } else {
+            INTERVAL
+        })
+        .await;
         let member = members.at(position);
-        let is_due = exchange.is_needed() || asked.elapsed() >= IDLE_INTERVAL;
+        let is_due = is_starting || exchange.is_needed() || asked.elapsed() >= IDLE_INTERVAL;
         let is_usable = !mirror.store_kind().is_etcd() && !member.is_stray();
         let Some(channel) = member.probed_channel().filter(|_| is_due && is_usable) else {
             continue;
