@@ -33,6 +33,7 @@ struct Open {
     clients: BTreeMap<u64, Connection>,
     /// What a connection that is accepted now starts as.
     state: State,
+    refuses_crowd: bool,
 }
 
 /// A connection's place among the open ones, until it is dropped.
@@ -90,9 +91,13 @@ impl Steering {
         Some(connection)
     }
 
-    /// Resets the connections that have made no request yet, which spares their handshakes. It leaves a
-    /// few alone, since those may be health checks.
-    pub fn reset_waiting_crowd(&self) {
+    /// While this is on, connections that have made no request yet are reset, which spares their
+    /// handshakes. A few at a time are left alone, since those may be health checks.
+    pub fn refuse_crowd(&self, refuses: bool) {
+        self.open.lock().refuses_crowd = refuses;
+        if !refuses {
+            return;
+        }
         let mut waiting = self.all();
         waiting.retain(|it| it.shared.is_uncounted.load(Relaxed));
         if waiting.len() >= SMALLEST_CROWD {
@@ -137,6 +142,9 @@ impl Steering {
         connection.shared.is_uncounted.store(true, Relaxed);
         let mut open = self.open.lock();
         connection.advance_to(open.state);
+        if open.refuses_crowd && open.connections.len() - open.clients.len() >= SMALLEST_CROWD {
+            connection.abort();
+        }
         Registered(
             self.open.clone(),
             open.connections.insert(connection.clone()),
@@ -172,6 +180,26 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+
+    #[test]
+    fn only_a_crowd_that_has_made_no_request_is_refused() {
+        let steering = Steering::default();
+        let open = || {
+            let connection = Connection::new(None);
+            (steering.register(&connection), connection)
+        };
+        let (client, check) = (open(), open());
+        steering.count_as_client(&client.1);
+        steering.refuse_crowd(true);
+        assert_eq!(check.1.state(), State::Open);
+
+        let crowd = [(); SMALLEST_CROWD].map(|()| open());
+        assert_eq!(open().1.state(), State::Aborted);
+        steering.refuse_crowd(true);
+        assert!(crowd.iter().all(|it| it.1.state() == State::Aborted));
+        steering.refuse_crowd(false);
+        assert_eq!([client.1.state(), open().1.state()], [State::Open; 2]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn clients_can_be_sent_away_one_after_another() {

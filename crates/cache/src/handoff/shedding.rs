@@ -169,9 +169,7 @@ impl Cache {
                     false => _ = steering.move_oldest_client(),
                 }
             }
-            if advice.is_outpaced {
-                steering.reset_waiting_crowd();
-            }
+            steering.refuse_crowd(advice.is_outpaced);
             // A clean end would wait behind bytes that this link may need a minute for.
             leaving.retain(|(since, connection)| {
                 let is_stuck = advice.sickness == Some(Cause::Link) && connection.has_backlog();
