@@ -322,6 +322,24 @@ fn a_slow_cache_leaves_a_returning_fleet_to_the_others_at_once_unless_all_are_sl
 }
 
 #[test]
+fn nobody_moves_for_the_uneven_end_of_a_storm() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        (fleet.caches.iter_mut()).for_each(|it| it.connections = 0);
+        fleet.run(60);
+        for (cache, connections) in fleet.caches.iter_mut().zip([2600, 2000, 1400]) {
+            (cache.connections, cache.health) = (connections, Health::Lagging);
+        }
+        assert_eq!(fleet.run(5).moved, 0);
+        fleet.set(1..3, Health::Well);
+        assert_eq!(fleet.run(5).moved, 0);
+        fleet.set(0..1, Health::Well);
+        assert_eq!(fleet.run(15).moved, 0);
+        fleet.run(60);
+        fleet.assert_even_and_at_rest();
+    }
+}
+
+#[test]
 fn a_hiccup_moves_nobody() {
     for mut fleet in fleets(&HEEDING, 3, 0.4) {
         for _ in 0..10 {

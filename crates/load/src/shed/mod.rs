@@ -8,6 +8,7 @@
 mod board;
 mod moves;
 mod report;
+mod storm;
 mod weight;
 
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ pub use board::{Board, Post, Side};
 use moves::{Moves, Urgency, Wish};
 use report::{Capacity, NOTICEABLE_DELAY};
 pub use report::{Cause, Load, Pressure, Report};
+use storm::Storm;
 use weight::{Facts, Standing, Weight};
 
 /// How many times later than its peers a sick cache is. Healthy ones differ by less in a storm.
@@ -68,6 +70,7 @@ pub struct Advice {
 pub struct Shedder {
     id: u64,
     capacity: Capacity,
+    storm: Storm,
     weight: Weight,
     moves: Moves,
     sickness: Option<Cause>,
@@ -76,6 +79,8 @@ pub struct Shedder {
     /// The IDs of the peers that were ready before this cache had clients, and have got none since. They
     /// probably stand behind no balancer of its own.
     unreached: Vec<u64>,
+    /// Those of the peers that have yet to get their share, with no allowance for [`CHANCE`].
+    being_filled: Vec<u64>,
     /// When it left a crowd to its peers. It does so only once.
     outpaced: Option<Instant>,
     started: Instant,
@@ -103,11 +108,13 @@ impl Shedder {
         Self {
             id,
             capacity: Capacity::default(),
+            storm: Storm::default(),
             weight: Weight::default(),
             moves: Moves::new(now),
             sickness: None,
             usual_connections: 0.0,
             unreached: Vec::new(),
+            being_filled: Vec::new(),
             outpaced: None,
             started: now,
             stepped: now,
@@ -124,12 +131,16 @@ impl Shedder {
         let peers_weight: f64 = peers.iter().map(|it| it.weight).sum();
         let share_of = |weight: f64, own: f64| all * weight / (own + peers_weight).max(1.0);
 
+        // The first clients of a cache on trial are no crowd.
+        let is_filling = self.weight.get() == 1.0 && self.capacity.is_filling(load);
+        self.storm.step(now, is_filling, load.pressure.is_late());
         let share_so_far = share_of(self.weight.get(), self.weight.get());
         let facts = Facts {
             standing: self.standing(now, load, &peers),
             peers_as_of: heard.as_of,
             delay: load.pressure.delay(),
             is_link_late: load.pressure.is_link_late(),
+            is_in_storm: self.storm.is_raging(now),
             is_untried: (load.connections as f64) < MOST_OF * share_so_far - 2.0,
             has_excess: load.connections as f64 > (share_so_far / NEARLY_ALL).ceil(),
             lowest: self.lowest_weight(load, &peers, all, peers_weight),
@@ -148,7 +159,8 @@ impl Shedder {
         }
 
         let is_lacking = |peer: &&Report| {
-            let chance = if peer.weight == 1.0 { CHANCE } else { 0.0 };
+            let is_settled = peer.weight == 1.0 && !self.being_filled.contains(&peer.id);
+            let chance = if is_settled { CHANCE } else { 0.0 };
             lacks_clients(peer.connections, share_of(peer.weight, weight) - chance)
                 && peer.is_ready
                 && !peer.pressure.is_late()
@@ -158,11 +170,13 @@ impl Shedder {
         let is_refuge =
             |peer: &Report| peer.weight < 1.0 && is_far_later(facts.delay, peer.pressure.delay());
         let lacking = Vec::from_iter(peers.iter().filter(is_lacking).copied());
+        let on_trial = peers.iter().filter(|it| it.weight < 1.0);
+        self.being_filled = on_trial.chain(&lacking).map(|it| it.id).collect();
         let (urgency, receivers) = if is_outpaced || self.weight.must_shed(now) {
             (Urgency::AtOnce, &peers)
         } else if lacking.iter().any(is_refuge) {
             (Urgency::AtOnce, &lacking)
-        } else if lacking.is_empty() {
+        } else if lacking.is_empty() || self.storm.is_recent(now) {
             (Urgency::NotNow, &lacking)
         } else {
             (Urgency::Gradually, &lacking)

@@ -173,6 +173,6 @@ impl Capacity {
 
     /// While a crowd of clients arrives, every peer's last report looks low.
     pub fn is_filling(&self, load: &Load) -> bool {
-        load.connections as f64 > 1.05 * self.connections
+        load.connections as f64 > 1.05 * self.connections + 5.0
     }
 }

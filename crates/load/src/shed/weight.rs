@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const SICK_AFTER: Duration = Duration::from_millis(1500);
 /// A late link counts for this part of the time, since its samples still show a hiccup that is over.
 const LINK_EVIDENCE: f64 = 0.6;
+/// The same for any delay in a [storm](super::storm).
+const STORM_EVIDENCE: f64 = 0.25;
 /// No step counts for more, since a process that was paused has shown nothing in that time.
 const LONGEST_STEP: Duration = Duration::from_millis(500);
 /// How long the peers need to report a trouble that all have.
@@ -49,6 +51,7 @@ pub struct Facts {
     pub peers_as_of: Instant,
     pub delay: Duration,
     pub is_link_late: bool,
+    pub is_in_storm: bool,
     /// Whether the cache has far fewer clients than its weight's share, or more.
     pub is_untried: bool,
     pub has_excess: bool,
@@ -143,7 +146,9 @@ impl Weight {
             kept: if self.value < 1.0 { 0.6 } else { 0.0 },
             first_cut: None,
         });
-        let worth = if facts.is_link_late {
+        let worth = if facts.is_in_storm {
+            STORM_EVIDENCE
+        } else if facts.is_link_late {
             LINK_EVIDENCE
         } else {
             1.0
