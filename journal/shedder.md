@@ -1,52 +1,87 @@
 # Giving clients away
 
-**Result.** `Shedder` in `crates/load` turns a cache's delays and its peers' reports into a weight, a readiness, and a number of connections to move. It has only met a fluid model
-(`crates/load/tests/shedder.rs`). No server uses it yet, so [moving-watchers](moving-watchers.md) still stands. Its first design is in the commit "Add a fair queue and a shedder, with models of their loads".
+**Result.** Caches tell each other how late they are, and a sick one gives its clients to the others. From 10 s into loss, a thin link or a starved processor, the fleet's p99 is no worse than with
+that cache dead, where it was 6 to 35 s. In a restart storm, a cache at a quarter of its speed costs 1.0 to 1.3 times as much as a dead one, which is not reliably within the 1.15 that we wanted.
+This supersedes the surges of [moving-watchers](moving-watchers.md). The [manual](../docs/deployment.md#sharing-clients) has the rules.
 
 ## The problem
 
-With one cache dead, events are 18 ms late. With one that loses a fifth of its packets they are 10 to 35 s late, because `/readyz` and the hand-off never look at how late the answers are.
+With one cache dead, events were 18 ms late. With one that lost a fifth of its packets they were 10 to 35 s late, because `/readyz` and the hand-off never looked at how late the answers were.
+No cache can judge that alone: in a storm all are late, and moving clients only adds work.
 
-## The rule
+## What a cache measures
 
-1. A cache is *sick* while its delay is over 100 ms, and over four times the lower median of the peers that have at least its weight. A peer with less weight is quick only because it carries less.
-2. After a second of that it halves its weight. A second later, when the balancer knows, it closes the connections beyond its share. If its delay then does not fall fast enough, it lowers the weight again, down to none.
-3. After a rest it doubles its weight every 10 s, from 1/64. The rest begins at 10 s and doubles with each relapse, up to 320 s. A cache whose peers are far later than it waits only 10 s, and grows five times as fast.
-4. A weight changes only once the clients have followed the last change.
-5. A cache moves its excess slowly whenever a timely peer has less than 90% of its share. That also fills a restarted cache.
-6. A round of moves that gained nothing is followed by a pause, which doubles up to 640 s.
-7. A cache whose peers all lack their full weight takes its own at once. So one is always ready.
-
-## What the model shows
-
-It has 6,000 clients and reports that are 0.7 s old. One cache has a quarter or a twentieth of its processor, a tenth of its link, loss, or a late feed. The balancer takes weights, or only readiness with the fewest connections or at random.
-
-| Case | Result, with three seeds |
+| | From |
 | --- | --- |
-| One of 3 or of 24 caches is sick, at 40% utilization | From 10 s on, clients spend at most 0.9% of their time over 250 ms |
-| It stays sick | In the second quarter of an hour, its tries move fewer clients than the fleet has |
-| It heals | Even again within 240 s, or 560 s after a long sickness. Then nobody moves |
-| All are equally sick, or one has a hiccup of a second | Nobody moves |
-| Of two caches, the sickness goes from one to the other after a long time | Over within 45 s |
+| Feed | The age of its last proof, less the pause between probes and the round trip |
+| Processor | How late a timer fires among the clients' tasks, and the median principal's wait for a turn. One principal has one vote and lists of low priority have none, so a flood that is held back does not count |
+| Link | How late a tenth of the connections are acknowledged, and the wait for the paced link |
+| Room | Its connections, scaled to 85% utilization of its threads or cores. None while it is late |
+| Speed, in its first 30 s | The part of the time in which a thread that only sleeps wakes on time |
 
-| One of three is slow: mean delay, s | With the shedder | Without | If it were dead |
+## How the reports travel
+
+| Option | By reasoning |
+| --- | --- |
+| Caches dial each other | Needs addresses, open ports and fitting certificates |
+| In the probe | Probes go to one member, and caches are spread over the members on purpose |
+| **A call to every upstream server, which keeps reports in memory** | No revision and no disk. A chained cache passes on what its followers post. An answer has at most 32 peers |
+| **In front of etcd, a key with a lease** | Each write takes a revision, so a report stands until there is news. A cache with under 10 connections writes only once another has |
+
+HAProxy's `agent-check` reads one line and takes the word that ends in `%`. So `/weight` puts that in its status line, and needs no port of its own.
+
+## One sick cache
+
+`bugs/scripts/sick_cache_keeps_clients.py`, three caches behind HAProxy, on a shared machine at a load of about 70. These are p99 in ms, from 10 to 25 s into the fault, with those for a dead cache in brackets. One run, just before `b5eb22cd`. A second, after the changes for storms below, gave 9 to 11 ms. Edges and caches in front of etcd were tested, but not timed.
+
+| | Weight lowered after | Agents' events | Controllers' events | Node lists |
+| --- | --- | --- | --- | --- |
+| 20% loss | 2.1 s | 11 (20) | 11 (26) | 15 (12) |
+| A quarter of its link | 2.8 s | 10 (33) | 10 (33) | 12 (11) |
+| At most 5% of the time | 3.8 s | 10 (34) | 11 (40) | 12 (11) |
+
+## A slow cache in a restart storm
+
+`nodes-slow` at scale 0.4 with TLS and shortened phases, with the caches on six cores of a machine at a load of 80 to 300. Seconds, with `nodes --set caches=2` of the same build in brackets.
+These are single runs, and the dead cache's own times vary by half. Full size was not run. Rows are named by their commits' subjects.
+
+| | Whole nodes resume | Relist | Controllers relist |
 | --- | --- | --- | --- |
-| 70% utilization, half its speed | 0.02 | 9.4 | 15 to 16 |
-| 80%, half its speed | 8 to 15 | 9.6 | 26 |
-| 90%, a quarter of its speed | 25 to 27 | 9.9 | 28 |
+| By delays alone ("Count the wait for a turn"), three runs | 4.3, 5.7, 4.2 (1.4) | 9.3, 14.8, 11.3 (5.0) | 11.5, 18.2, 14.4 (5.7) |
+| "Run the shedder apart" and "leave a returning fleet to its peers", not measured apart | 1.74 (1.30) | 5.4 (5.1) | 5.8 (5.9) |
+| "Refuse the rest of a crowd" | 2.17 (2.04) | 6.2 (5.1) | 7.2 (6.1) |
 
-**With no room to spare, shedding is worse than doing nothing,** though no worse than a death: it overloads the healthy caches too. And in 2 of 111 runs on further seeds, the first row also ended at 12 s.
-A cut went too deep, the others saturated, and the fleet did not settle again. Delay says nothing of a peer's room until that is gone, so the next thing to try is a peer's utilization in its report.
-The model's queues are pure integrators, where real caches gain from larger batches, so real signals should decide this.
+Delays alone gained nothing. The shedder ran among the clients' tasks, so its steps came up to 2.5 s apart, and it moved everybody just as they had become fresh.
+Nor could quicker steps have been enough: the peers have no room until their own share is done. Speed shows within 0.3 s, so a cache with under 45% of its peers' speed now leaves at once.
+That sees a quota or a stopped process, but not a slow clock. Refusing connections as they arrive took the slow cache's own queue from 400 to 30 ms. Its gain for the fleet is within the noise.
+
+## With little room
+
+The model in `crates/load/tests/shedder.rs` has 6,000 clients, reports that are 0.7 s old, and four kinds of balancer. This is the mean delay in seconds, over 12 runs.
+
+| One of three is slow | Now | By delays alone, the first design | No shedding | If it were dead |
+| --- | --- | --- | --- | --- |
+| 70% utilization, half its speed | 0.02 | 0.02, but 12 in 2 of 111 runs | 9.4 | 15 to 16 |
+| 80%, half its speed | 2.2 to 6.7 | 8 to 15 | 9.6 | 26 |
+| 90%, a quarter of its speed | 9.9 | 25 to 27 | 9.9 | 28 |
+| Its link is too thin, and the others' are 77% full | 0.1 to 0.3 | | 9.4 | |
+
+At `b5eb22cd` none of 148 runs of the first row collapsed (`MODEL_SEEDS=37`). If all caches are equally sick, nobody moves. The simulation shows the same return and rest with the real servers.
 
 ## What failed
 
-| The first design | What the model showed | Now |
+| Tried | What happened | Now |
 | --- | --- | --- |
-| Halved every half second while it was sick | It was down to an eighth before any client had left. At 70% utilization that overloaded the others: 11 to 18 s, where doing nothing gave 9.4 | Rule 4 |
-| Moved clients as soon as it had lowered its weight | The balancer did not know yet, and sent them back | Rule 2 |
-| Evened out only if it was itself 10% over its share | An empty cache among 24 puts the others only 4% over. And a first try got no clients, so it showed nothing | Rule 5 |
-| Took every round for futile after which it had no fewer clients | A relapse of the cache that it had filled counted too. The pauses grew until a healed cache stayed empty | A round counts only while its reason stands |
+| Halving the weight until the delay falls | It overloaded peers that had no room. By arithmetic it also takes 8 s to empty a lossy cache | One cut, as deep as the peers' room. Only a relapse cuts in steps |
+| Moving clients as soon as the weight fell | The balancer did not know yet, and sent them back | It waits 0.6 s |
+| Room by processors alone | With nearly full links the caches dumped clients on each other in turn: 15 s, against 9.4 with no shedding | A cache whose link is late after it took clients remembers how many were too many |
+| Remembering that on the sick cache too | Once healed, it offered no room | Only receivers remember |
+| Treating a storm like any other time | Three equal, saturated caches lost 3,000 to 15,000 watches of `real-nodes` at half size. Probably the last to finish looked sick, and evening out began 2 s later | In a storm, proof takes four times as long. Evening out waits 20 s. None were lost at a fifth of the size; half size was not run again |
+| Growing a weight only while the cache has 90% of its clients | Among 90 clients it was always one short, and had 40% of its share after 100 s | 80%, less two |
+| Always allowing a lack of 20 for chance | A healed cache in a small fleet rested at 73% | Only before filling begins |
+| Evening out only when a cache is itself 10% over | An empty cache among 24 puts the others 4% over | It goes by the peer that lacks clients |
 
-The bounds in the tests were first guesses, and three were raised to what the design reaches: the return from 150 and 450 s, the change of machines from 30 s, and the tries from half the fleet.
-The demand to be no worse than without shedding at 80 and 90% became the comparison with a dead cache.
+## What stays
+
+Evacuation, being cut off, a gateway's loss of kube-apiserver and a shutdown still close connections by their own rules. They mean that the cache has nothing for anybody, and must work when it hears of no peer.
+`--rebalance-period` stays for caches that may not write to etcd. A gateway does not yet count how far its kinds lag behind kube-apiserver.

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** Caches compare their delays, and a sick one [gives its clients away](../shedder.md).
 
-**Test.** `crates/tidemark/tests/cluster/shedding.rs`, and `a_sick_cache_gives_its_watchers_away_and_gets_them_back` in the simulation. The script is `bugs/scripts/sick_cache_keeps_clients.py`.
+**Test.** `crates/tidemark/tests/cluster/shedding.rs`, and `a_sick_cache_gives_its_watchers_away_and_gets_them_back` in the simulation. The scripts are `bugs/scripts/sick_cache_keeps_clients.py` and `sick_gateway_keeps_clients.py`.
 
 **Cost.** Four small calls a second from each cache to each member. In front of etcd, a key and a lease for each cache.
 

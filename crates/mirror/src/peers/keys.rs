@@ -1,6 +1,6 @@
 //! In front of etcd, each cache keeps its report in a key of its own, which ends with a lease.
 //!
-//! Each write takes a revision, so a report stands until there is news. A steady fleet makes no
+//! Each write takes a revision, so a report stands until there is news. A steady fleet makes few
 //! writes, and one with too few clients to move makes no key.
 
 use std::convert::Infallible;
