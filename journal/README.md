@@ -76,7 +76,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time (partly superseded by scheduler and own-http2) |
 | [own-http2](own-http2.md) | A watch as a row of its connection, in an HTTP/2 server of our own |
 | [grpc-by-its-specification](grpc-by-its-specification.md) | Deadlines, and the status of a malformed call |
-| [scheduler](scheduler.md) | One place that shares the cores, the link and the memory |
+| [scheduler](scheduler.md) | One place that shares the cores, the link and the memory (partly superseded by fair-queue) |
 | [object-decoding](object-decoding.md) | Reading each object's JSON once, and splicing in its revision |
 | [hot-paths](hot-paths.md) | Where a restarted cache's time and memory go: page faults, key lookups, JSON on bitmaps |
 | [split-revisions](split-revisions.md) | Why a watch from a revision of several events is too old |

@@ -2,6 +2,7 @@
 
 **Result.** `net/src/scheduler` decides who writes next, for cores, link and memory together. It replaces the cache's lanes, their running and parked states, the courtesy,
 the flood limiter, the pacer's budget, its turns and its instalments. It stands, and supersedes [admission](admission.md) and points 2 to 4 of [whole-nodes](whole-nodes.md).
+Its places, its order of turns and its one core for floods have since given way to [one fair queue](fair-queue.md).
 It does not yet replace the refill's throttle or the members' rationing of copies and slices.
 
 ## The problem
