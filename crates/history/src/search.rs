@@ -16,6 +16,8 @@ use crate::{Event, Indexes, Topic, View};
 
 /// A block's bitmaps take 32 bytes for each event, and only once somebody has searched it.
 const BLOCK_EVENTS: usize = 512;
+/// A whole fleet searches at once, so each takes the lock on the blocks once for this many.
+const BLOCKS_PER_LOOKUP: usize = 32;
 
 /// One bit for each event of a block.
 type Bitmap = [u64; BLOCK_EVENTS / 64];
@@ -46,12 +48,33 @@ impl Block {
 }
 
 impl Blocks {
-    fn events_on(&self, number: i64, topic: Topic, build: impl FnOnce() -> Block) -> Bitmap {
-        if let Some(block) = self.0.read().get(&number).and_then(|cell| cell.get()) {
-            return block.events_on(topic);
+    /// Those of the blocks with these numbers that may have events on `topic`, and which events.
+    fn events_on(
+        &self,
+        mut numbers: Range<i64>,
+        topic: Topic,
+        build: impl Fn(i64) -> Block,
+    ) -> Vec<(i64, Bitmap)> {
+        let mut found = Vec::new();
+        while !numbers.is_empty() {
+            for (&number, cell) in self.0.read().range(numbers.clone()) {
+                let Some(block) = cell.get().filter(|_| number == numbers.start) else {
+                    break;
+                };
+                let events = block.events_on(topic);
+                if events.iter().any(|&word| word != 0) {
+                    found.push((number, events));
+                }
+                numbers.start += 1;
+            }
+            if !numbers.is_empty() {
+                let cell = self.0.write().entry(numbers.start).or_default().clone();
+                let events = cell.get_or_init(|| build(numbers.start)).events_on(topic);
+                found.push((numbers.start, events));
+                numbers.start += 1;
+            }
         }
-        let cell = self.0.write().entry(number).or_default().clone();
-        cell.get_or_init(build).events_on(topic)
+        found
     }
 
     /// Forgets the blocks that end before the event with this serial number.
@@ -71,29 +94,42 @@ impl<I: Indexes> View<I> {
         topic: Topic,
         positions: Range<usize>,
     ) -> impl Iterator<Item = (usize, &Event<I::Note>)> {
-        let into_block = |position: usize| {
-            (self.first_serial + position as i64).rem_euclid(BLOCK_EVENTS as i64) as usize
-        };
+        let length = BLOCK_EVENTS as i64;
+        let number_at = |position: usize| (self.first_serial + position as i64).div_euclid(length);
+        let first_of = move |number: i64| number * length - self.first_serial;
         let Range { start, end } = positions.start..positions.end.max(positions.start);
-        // The events before the first whole block and after the last are tested one by one.
-        let blocks_start = end.min(start + (BLOCK_EVENTS - into_block(start)) % BLOCK_EVENTS);
-        let blocks_end = blocks_start.max(end.saturating_sub(into_block(end)));
+        // The events of a short run, and of a block that the window has only a part of, are tested one by one.
+        let first_whole = number_at(start) + i64::from(first_of(number_at(start)) < 0);
+        let numbers = first_whole..number_at(end);
+        let (numbers, blocks_start, blocks_end) = match end - start >= BLOCK_EVENTS {
+            true => {
+                let from = start.max(first_of(numbers.start) as usize);
+                (numbers.clone(), from, first_of(numbers.end) as usize)
+            }
+            false => (0..0, end, end),
+        };
         let one_by_one = move |run: Range<usize>| {
             let events = run.clone().zip(self.window.slice(run));
             events.filter(move |(_, event)| event.may_concern(topic))
         };
-        let in_block = move |first: usize| {
-            let mut events = self.window.slice(first..first + BLOCK_EVENTS);
-            let number = (self.first_serial + first as i64) / BLOCK_EVENTS as i64;
-            let build = || Block::new(events.clone().map(|event| event.topics));
-            let mut next = 0;
-            set_bits(self.blocks.events_on(number, topic, build)).map(move |place| {
+        let events_of = move |number: i64| {
+            let first = first_of(number) as usize;
+            self.window.slice(first..first + BLOCK_EVENTS)
+        };
+        let build = move |number| Block::new(events_of(number).map(|event| event.topics));
+        let in_block = move |(number, bitmap): (i64, Bitmap)| {
+            let (first, mut events, mut next) = (first_of(number) as usize, events_of(number), 0);
+            let places = set_bits(bitmap).filter(move |place| first + place >= start);
+            places.map(move |place| {
                 let skipped = place - std::mem::replace(&mut next, place + 1);
                 let event = events.nth(skipped).expect("the block is whole");
                 (first + place, event)
             })
         };
-        let blocks = (blocks_start..blocks_end).step_by(BLOCK_EVENTS);
+        let blocks = (numbers.clone().step_by(BLOCKS_PER_LOOKUP)).flat_map(move |first| {
+            let some = first..numbers.end.min(first + BLOCKS_PER_LOOKUP as i64);
+            self.blocks.events_on(some, topic, build)
+        });
         one_by_one(start..blocks_start)
             .chain(blocks.flat_map(in_block))
             .chain(one_by_one(blocks_end..end))
