@@ -241,4 +241,9 @@ impl<N> Event<N> {
     pub fn bytes(&self) -> usize {
         self.bytes as usize
     }
+
+    /// The same for a holder that has no live data, and so pays for the new version too.
+    pub fn bytes_apart(&self) -> usize {
+        self.bytes as usize + self.uncounted_bytes as usize
+    }
 }

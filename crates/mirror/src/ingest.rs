@@ -16,6 +16,7 @@ use crate::Mirror;
 use crate::barrier::{Holding, Probed};
 use crate::change::Change;
 use crate::index::{Event, Index, group_of};
+use crate::past_sharing::PastSharing;
 use crate::phase::{Course, Input, Phase, Step};
 use crate::refill::Refill;
 use crate::slices::fetch_slices;
@@ -214,7 +215,8 @@ impl<'a> Ingest<'a> {
                     .congestion
                     .lock()
                     .do_nodes_wait(Instant::now());
-                if !do_nodes_wait || self.began.elapsed() > MAX_BACKFILL_REST {
+                let is_for_nodes = self.mirror.past_sharing.lock().is_shared(wanted);
+                if !do_nodes_wait || is_for_nodes || self.began.elapsed() > MAX_BACKFILL_REST {
                     backfill.reach_for(wanted);
                 }
             }
@@ -232,6 +234,11 @@ impl<'a> Ingest<'a> {
                 found = when_present(self.backfill.as_mut().map(Backfill::next)) => match found {
                     Found::Past(past) => self.prepend(past),
                     Found::Oldest(oldest) => self.mirror.reach.raise_oldest(oldest),
+                    Found::Sizes(sizes, oldest) => {
+                        self.mirror.reach.raise_oldest(oldest);
+                        let room = self.upstream.window_limit(self.history.draft());
+                        self.mirror.past_sharing.lock().learn(sizes, room);
+                    }
                     Found::Failure => self.mirror.reach.note_failure(),
                 },
                 _ = reach.changed() => {}
@@ -267,6 +274,7 @@ impl<'a> Ingest<'a> {
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
             is_extensible.then(|| Backfill::new(self.upstream, self.start, oldest, floor));
+        *self.mirror.past_sharing.lock() = PastSharing::default();
         (self.mirror.reach).open(oldest, floor, is_extensible);
         // An edge sees only some of the events.
         if !matches!(self.phase, Phase::Edge(_)) {

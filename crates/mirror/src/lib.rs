@@ -16,6 +16,7 @@ mod ingest;
 mod metrics;
 mod mirror;
 mod need;
+mod past_sharing;
 mod peers;
 mod phase;
 mod proof;

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::barrier::Holding;
 use crate::holds::Holds;
 use crate::index::{Index, View};
+use crate::past_sharing::PastSharing;
 use crate::proof::Prefix;
 use crate::reach::Reach;
 use crate::slices::Slices;
@@ -30,6 +31,7 @@ pub struct Mirror {
     pub(crate) upstream: Arc<Upstream>,
     pub(crate) slices: Arc<Slices>,
     pub(crate) reach: Reach,
+    pub(crate) past_sharing: Mutex<PastSharing>,
     pub(crate) holds: Holds,
     pub(crate) trimmed: Mutex<Trimmed>,
     /// When the window was last lost to compaction, within the present history.
@@ -66,6 +68,7 @@ impl Mirror {
             upstream,
             exchange: Exchange::default(),
             reach: Reach::default(),
+            past_sharing: Mutex::default(),
             holds: Holds::default(),
             trimmed: Mutex::default(),
             window_lost: watch::Sender::default(),

@@ -15,6 +15,8 @@ use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DE
 
 /// Longer than a storm keeps every probe slow.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(30);
+/// So many resumes within one [`LULL`] are a storm. That is 640 a second.
+const RESUMES_IN_A_STORM: usize = 32;
 
 /// The signs that the store, the network or this process has too much to do.
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub struct Congestion {
     backlog: Option<Instant>,
     /// When nodes last had to, for their own objects.
     nodes_backlog: Option<Instant>,
+    /// How many have resumed, and when that count last was a multiple of [`RESUMES_IN_A_STORM`].
+    resumes: (usize, Option<Instant>),
     probe_sent: Option<Instant>,
     last_round_trip: Duration,
     /// The least round trips of this [`ROUND_TRIP_PERIOD`] and of the one before, and when this one began.
@@ -33,6 +37,21 @@ pub struct Congestion {
 impl Congestion {
     pub fn note_backlog(&mut self, now: Instant) {
         self.backlog = Some(now);
+    }
+
+    /// A storm of resumes needs the cores, even when it asks nothing of the store.
+    pub fn note_resume(&mut self, clock: impl FnOnce() -> Instant) {
+        let (count, counted_at) = &mut self.resumes;
+        *count += 1;
+        if count.is_multiple_of(RESUMES_IN_A_STORM) {
+            let now = clock();
+            if counted_at
+                .replace(now)
+                .is_some_and(|last| now - last < LULL)
+            {
+                self.note_backlog(now);
+            }
+        }
     }
 
     pub fn note_nodes_backlog(&mut self, now: Instant) {
@@ -151,6 +170,17 @@ mod tests {
             MAX_REFILL_REST
         );
         assert_eq!([true; 4].map(after), [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_storm_of_resumes_holds_the_copy_back_and_a_trickle_does_not() {
+        let is_congested = |gap: Duration| {
+            let (mut congestion, start) = (Congestion::default(), Instant::now());
+            (1..=128).for_each(|nth| congestion.note_resume(|| start + gap * nth));
+            congestion.is_present(start + gap * 128)
+        };
+        assert!(is_congested(Duration::from_millis(1)));
+        assert!(!is_congested(Duration::from_millis(10)));
     }
 
     #[test]

@@ -13,6 +13,8 @@ pub const PROOF_TIMEOUT: Ticks = seconds(3);
 pub const REFILL_TIMEOUT: Ticks = seconds(15);
 /// How long a resuming client is held while the window is extended back to it.
 pub const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A resume that has waited this long for the past of all keys asks for that of its own slice.
+pub const SHARED_PAST_PATIENCE: Duration = Duration::from_secs(1);
 /// After this long without proof, the mirror's watchers are better off elsewhere.
 pub const CUT_OFF: Ticks = seconds(10);
 

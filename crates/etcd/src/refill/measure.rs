@@ -46,23 +46,26 @@ fn measure<I: Indexes>(
     let is_exact = Topic::fits(keys);
     let events = (view.events(floor, through).rev())
         .filter(|it| it.may_concern(topic) && (is_exact || keys.contains(&it.record.key)));
-    let (mut marks, mut bytes, mut next_mark) = (Vec::new(), 0, LEAST_STEP_BYTES);
-    let (mut after, mut outgrows_state) = (through.0, false);
+    let (mut marks, mut next_bytes, mut outgrows_state) = (Vec::new(), LEAST_STEP_BYTES, false);
+    let mut mark = Mark::default();
     for (count, event) in events.enumerate() {
         // A mark lies between two revisions.
-        if std::mem::replace(&mut after, event.revision.0) > after {
+        if std::mem::replace(&mut mark.after, event.revision.0) > mark.after {
             outgrows_state = count > key_count.max(EVENTS_ALWAYS_WORTH_READING);
             if outgrows_state {
                 break;
-            } else if bytes >= next_mark {
-                marks.push(Mark { after, bytes });
-                next_mark = bytes + LEAST_STEP_BYTES.max(bytes / 32);
+            } else if mark.sent_bytes >= next_bytes {
+                marks.push(mark);
+                next_bytes = mark.sent_bytes + LEAST_STEP_BYTES.max(mark.sent_bytes / 32);
             }
         }
-        bytes += event.bytes() as u64;
+        mark.bytes += event.bytes() as u64;
+        mark.sent_bytes += event.bytes_apart() as u64;
     }
-    let after = if outgrows_state { after } else { floor.0 };
-    marks.push(Mark { after, bytes });
+    if !outgrows_state {
+        mark.after = floor.0;
+    }
+    marks.push(mark);
     MeasurePastResponse {
         header: None,
         marks,

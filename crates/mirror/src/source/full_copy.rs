@@ -6,11 +6,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Expiry, Read};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Abilities, Age, Past, Refusal, Source, State};
 use crate::barrier::Wants;
-use crate::timing::BACKFILL_TIMEOUT;
+use crate::timing::{BACKFILL_TIMEOUT, SHARED_PAST_PATIENCE};
 use crate::views::IfNotYet;
 use crate::{Hold, Index, Mirror, View, Watch};
 
@@ -43,8 +43,33 @@ impl FullCopy {
         let (mirror, revision) = (&self.0, past.revision);
         let own = mirror.own_view(Wants::Window, Age::Any).await?;
         let (has_state, is_late) = (own.has_state, own.floor > revision);
-        drop(own);
         let wants_state = wants == Wants::State;
+        if !has_state && !wants_state {
+            mirror.upstream.congestion.lock().note_resume(Instant::now);
+        }
+        if !is_late && (has_state || !wants_state) {
+            return mirror.checked(own);
+        }
+        drop(own);
+        // Boxed, because most resumes do not get here and all would pay for its size.
+        Box::pin(self.fetch_back_to(read, wants, past, (has_state, is_late))).await
+    }
+
+    /// The same, for a mirror that lacks the state or whose window `is_late`.
+    async fn fetch_back_to(
+        &self,
+        read: &Read,
+        wants: Wants,
+        past: Past,
+        (has_state, is_late): (bool, bool),
+    ) -> Result<Arc<View>, Refusal> {
+        let (mirror, revision, wants_state) = (&self.0, past.revision, wants == Wants::State);
+        if !wants_state && mirror.past_sharing.lock().admit(revision) {
+            let shared = timeout(SHARED_PAST_PATIENCE, mirror.reach_back(revision)).await;
+            if let Some(view) = shared.ok().filter(|view| view.floor <= revision) {
+                return mirror.checked(view);
+            }
+        }
         let tries_slice = match has_state {
             // The past of all keys may have filled the window, while this reader's is short.
             true => is_late && !wants_state && revision < mirror.reach.extent().began,

@@ -50,6 +50,8 @@ pub enum Found {
     Past(Past),
     /// Upstream has no events from before this revision, or none may be fetched.
     Oldest(Revision),
+    /// The store has measured the past. The revision is as in [`Found::Oldest`].
+    Sizes(Option<PastSizes>, Revision),
     /// The next segment could not be read this time.
     Failure,
 }
@@ -166,12 +168,13 @@ impl Backfill {
             Some(sizes) = OptionFuture::from(self.measuring.as_mut()) => {
                 self.measuring = None;
                 // Without the sizes, a past that is too large is found out by fetching it.
-                if let Ok(sizes) = sizes.expect("asking does not panic") {
+                let sizes = sizes.expect("asking does not panic").ok();
+                if let Some(sizes) = &sizes {
                     let room = self.upstream.settings.window_limit(sizes.state_bytes());
                     let furthest = sizes.furthest_start(room).unwrap_or_default();
                     self.oldest = self.oldest.max(furthest.min(self.asked_after));
                 }
-                Found::Oldest(self.oldest)
+                Found::Sizes(sizes, self.oldest)
             }
             Some(checked) = OptionFuture::from(self.checking.as_mut()) => {
                 self.checking = None;

@@ -27,6 +27,7 @@ pub use feed::{Batch, Compacted};
 pub use intake::intake;
 pub use members::{Answer, Followed, Members, Server, ServerId};
 pub use old_states::OldStates;
+pub use past_sizes::PastSizes;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};

@@ -8,12 +8,13 @@ use tidemark_proto::tidemark::v1::refill_client::RefillClient;
 use tidemark_proto::tidemark::v1::{MeasurePastRequest, MeasurePastResponse};
 
 use super::Upstream;
+use super::backfill::SEGMENT_REVISIONS;
 use super::retry::Patience;
 use crate::barrier::Probed;
 use crate::timing::BULK_SILENCE;
 
 /// It only guides what is fetched. No answer's contents depend on it.
-pub struct PastSizes(MeasurePastResponse);
+pub struct PastSizes(pub MeasurePastResponse);
 
 impl PastSizes {
     /// Asks for the past that ends with `through`. Only members of Tidemark's store can tell.
@@ -41,6 +42,16 @@ impl PastSizes {
     /// The size of the live data.
     pub fn state_bytes(&self) -> usize {
         self.0.state_bytes as usize
+    }
+
+    /// How much it takes to fetch the events after `revision`. `None` if the store has not measured so far.
+    pub fn sent_bytes_after(&self, revision: Revision) -> Option<usize> {
+        let marks = &self.0.marks;
+        let last = marks.last().filter(|last| last.after <= revision.0)?;
+        // The backfill reads whole segments.
+        let start = revision.0 - revision.0 % SEGMENT_REVISIONS;
+        let mark = marks.get(marks.partition_point(|mark| mark.after > start));
+        Some(mark.unwrap_or(last).sent_bytes as usize)
     }
 
     /// A past that begins before this is not worth fetching: it would not fit into a window of

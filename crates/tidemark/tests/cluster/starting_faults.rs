@@ -71,6 +71,43 @@ async fn readers_that_do_not_read_share_one_state_and_one_past() {
     assert_eq!(cache.metric("tidemark_cache_slice_joins_total").await, 2.0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_resumes_from_one_past_or_from_slices_if_that_does_not_come() {
+    for sends_past in [true, false] {
+        let mut cluster = Cluster::start(1, 0).await;
+        let store = cluster.stores[0].etcd();
+        let before = store.put_pod("other", "other").await;
+        for nth in (0..100).chain(0..100) {
+            store.put_pod(&format!("p{nth}"), &format!("n{nth}")).await;
+        }
+        start_cache_behind(&mut cluster, &[], move |request| {
+            match request.uri().path().ends_with("/Changes") && !sends_past {
+                true => refuse(Status::unavailable("")),
+                false => Continue(request),
+            }
+        })
+        .await;
+        let cache = &cluster.caches[0];
+        cache.ready().await;
+        let agent = async |nth| {
+            let query = format!("fieldSelector=spec.nodeName=n{nth}&resourceVersion={before}");
+            let path = format!("{PODS}?watch=true&{query}");
+            let mut watch = cache.http().watch(&path).await;
+            for (kind, revision) in [
+                ("ADDED", before + 1 + nth),
+                ("MODIFIED", before + 101 + nth),
+            ] {
+                let event = watch.next().await;
+                assert_eq!(event["type"], kind);
+                assert_eq!(revision_of(&event["object"]), revision);
+            }
+        };
+        join_all((0..100).map(agent)).await;
+        let joins = cache.metric("tidemark_cache_slice_joins_total").await;
+        assert_eq!(joins < 10.0, sends_past, "{joins} slices were joined");
+    }
+}
+
 /// A refusal would make a fleet dial again, over the link that the feed needs.
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_wait_for_a_first_feed_that_is_slow_to_open() {
