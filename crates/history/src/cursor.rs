@@ -74,6 +74,7 @@ impl<I: Indexes> Reader<I> {
         Cursor {
             hub: self.hub.clone(),
             topic,
+            within: topic,
             serial,
             subscription,
             position: after,
@@ -103,6 +104,8 @@ pub enum Flow {
 pub struct Cursor<I: Indexes = ()> {
     hub: Arc<Hub<I>>,
     topic: Topic,
+    /// See [`Cursor::within`].
+    within: Topic,
     serial: u64,
     subscription: Arc<Subscription>,
     position: Revision,
@@ -111,6 +114,14 @@ pub struct Cursor<I: Indexes = ()> {
 }
 
 impl<I: Indexes> Cursor<I> {
+    /// Lets it pass over the events whose keys do not begin with `prefix`. One event in about 200 seems
+    /// to be on any given topic, which in a long backlog is far more than a narrow watcher's own.
+    #[must_use]
+    pub fn within(mut self, prefix: &[u8]) -> Self {
+        self.within = Topic::of_directories(prefix).last().unwrap_or(self.topic);
+        self
+    }
+
     /// Every event on the topic up to this revision has been visited, and none after it. It never
     /// falls, and is above the head only while a watch from the future waits.
     pub fn position(&self) -> Revision {
@@ -196,7 +207,8 @@ impl<I: Indexes> Cursor<I> {
             return Err(too_old);
         }
         let positions = view.end_of(after)..view.end_of(last.min(through));
-        let stop = visit_all(&view, self.topic, positions, &mut self.deferred, visit);
+        let topics = [self.topic, self.within];
+        let stop = visit_all(&view, topics, positions, &mut self.deferred, visit);
         through = stop.unwrap_or(through);
         self.position = self.position.max(through);
         let mut mailbox = self.subscription.mailbox.lock();
@@ -258,23 +270,23 @@ impl<I: Indexes> Replay<I> {
     ) -> Flow {
         let (view, through) = (&self.view, self.view.revision().min(limit));
         let positions = view.end_of(self.position)..view.end_of(through);
-        let stop = visit_all(view, self.topic, positions, &mut self.deferred, visit);
+        let stop = visit_all(view, [self.topic; 2], positions, &mut self.deferred, visit);
         self.position = self.position.max(stop.unwrap_or(through));
         stop.map_or(Flow::More, |_| Flow::Enough)
     }
 }
 
-/// Visits the events on `topic` at these positions. If the visitor stops it, it finishes that
+/// Visits the events on both `topics` at these positions. If the visitor stops it, it finishes that
 /// revision and returns it.
 fn visit_all<I: Indexes>(
     view: &View<I>,
-    topic: Topic,
+    topics: [Topic; 2],
     positions: Range<usize>,
     deferred: &mut Excerpt<Event<I::Note>>,
     mut visit: impl FnMut(&Event<I::Note>) -> Flow,
 ) -> Option<Revision> {
     let mut stop = None;
-    for (place, event) in view.search(topic, positions) {
+    for (place, event) in view.search(topics, positions) {
         if stop.is_some_and(|last| event.revision > last) {
             break;
         }

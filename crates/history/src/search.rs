@@ -41,18 +41,19 @@ impl Block {
         Self(bitmaps.into())
     }
 
-    fn events_on(&self, topic: Topic) -> Bitmap {
-        let bitmaps = TopicFilter::bits_of(topic).map(|bit| &self.0[bit]);
+    fn events_on(&self, topics: [Topic; 2]) -> Bitmap {
+        let bitmaps = topics.map(|topic| TopicFilter::bits_of(topic).map(|bit| &self.0[bit]));
+        let bitmaps = bitmaps.as_flattened();
         std::array::from_fn(|word| bitmaps.iter().fold(!0, |all, bitmap| all & bitmap[word]))
     }
 }
 
 impl Blocks {
-    /// Those of the blocks with these numbers that may have events on `topic`, and which events.
+    /// Those of the blocks with these numbers that may have events on both `topics`, and which events.
     fn events_on(
         &self,
         mut numbers: Range<i64>,
-        topic: Topic,
+        topics: [Topic; 2],
         build: impl Fn(i64) -> Block,
     ) -> Vec<(i64, Bitmap)> {
         let mut found = Vec::new();
@@ -61,7 +62,7 @@ impl Blocks {
                 let Some(block) = cell.get().filter(|_| number == numbers.start) else {
                     break;
                 };
-                let events = block.events_on(topic);
+                let events = block.events_on(topics);
                 if events.iter().any(|&word| word != 0) {
                     found.push((number, events));
                 }
@@ -69,7 +70,7 @@ impl Blocks {
             }
             if !numbers.is_empty() {
                 let cell = self.0.write().entry(numbers.start).or_default().clone();
-                let events = cell.get_or_init(|| build(numbers.start)).events_on(topic);
+                let events = cell.get_or_init(|| build(numbers.start)).events_on(topics);
                 found.push((numbers.start, events));
                 numbers.start += 1;
             }
@@ -88,10 +89,10 @@ impl Blocks {
 }
 
 impl<I: Indexes> View<I> {
-    /// The events at these positions of the window that may be on `topic`, with their positions.
+    /// The events at these positions of the window that may be on both `topics`, with their positions.
     pub(crate) fn search(
         &self,
-        topic: Topic,
+        topics: [Topic; 2],
         positions: Range<usize>,
     ) -> impl Iterator<Item = (usize, &Event<I::Note>)> {
         let length = BLOCK_EVENTS as i64;
@@ -110,7 +111,7 @@ impl<I: Indexes> View<I> {
         };
         let one_by_one = move |run: Range<usize>| {
             let events = run.clone().zip(self.window.slice(run));
-            events.filter(move |(_, event)| event.may_concern(topic))
+            events.filter(move |(_, event)| topics.iter().all(|&it| event.may_concern(it)))
         };
         let events_of = move |number: i64| {
             let first = first_of(number) as usize;
@@ -128,7 +129,7 @@ impl<I: Indexes> View<I> {
         };
         let blocks = (numbers.clone().step_by(BLOCKS_PER_LOOKUP)).flat_map(move |first| {
             let some = first..numbers.end.min(first + BLOCKS_PER_LOOKUP as i64);
-            self.blocks.events_on(some, topic, build)
+            self.blocks.events_on(some, topics, build)
         });
         one_by_one(start..blocks_start)
             .chain(blocks.flat_map(in_block))
@@ -147,4 +148,28 @@ fn set_bits<const WORDS: usize>(mut words: [u64; WORDS]) -> impl Iterator<Item =
         words[word] &= words[word] - 1;
         Some(word * 64 + bit)
     })
+}
+
+#[test]
+fn a_search_finds_what_a_scan_does_wherever_it_and_the_window_begin_and_end() {
+    use crate::{History, HistoryId, Record, Revision};
+
+    let record = |revision: i64| {
+        let key = format!("/{}/{}", revision % 2, revision % 37);
+        Arc::new(Record::tombstone(key.as_bytes().into(), Revision(revision)))
+    };
+    let mut history = History::without_state(HistoryId(1), Revision(1300), ());
+    history.prepend(Revision(0), (1..=1300).map(|it| (record(it), None)));
+    (1301..20_000).for_each(|it| history.pass_on(record(it), None, false));
+    let (view, edges) = (history.draft(), [0, 275, 276, 277, 787, 788, 1300, 19_999]);
+    for names in [["/1/5", "/1/5"], ["/1/5", "/1/"], ["/", "/0/"]] {
+        let topics = names.map(|name| Topic::of_name(name.as_bytes()));
+        let is_on_both = |event: &Event| topics.iter().all(|&it| event.may_concern(it));
+        for run in edges.iter().flat_map(|&start| edges.map(|end| start..end)) {
+            let scanned = (run.clone()).filter(|&at| is_on_both(view.window.get(at).unwrap()));
+            let found = view.search(topics, run.clone());
+            let found = found.inspect(|(at, event)| assert_eq!(event.revision.0, *at as i64 + 1));
+            assert!(found.map(|(at, _)| at).eq(scanned), "{names:?} in {run:?}");
+        }
+    }
 }

@@ -136,7 +136,7 @@ impl<I: Indexes> View<I> {
         through: Revision,
     ) -> impl Iterator<Item = &Event<I::Note>> {
         let positions = self.positions(after, through);
-        self.search(topic, positions).map(|(_, event)| event)
+        self.search([topic; 2], positions).map(|(_, event)| event)
     }
 
     /// The same for several topics. An event on two of them comes once.
@@ -149,7 +149,7 @@ impl<I: Indexes> View<I> {
         let positions = self.positions(after, through);
         let found = topics
             .iter()
-            .flat_map(|&topic| self.search(topic, positions.clone()));
+            .flat_map(|&topic| self.search([topic; 2], positions.clone()));
         BTreeMap::from_iter(found).into_values()
     }
 

@@ -144,7 +144,7 @@ impl Mirror {
         let window = self
             .history()
             .watch_in_group(group, topic, after, can_follow);
-        Watch::new(past, window, lease)
+        Watch::new(past, window.within(collection.prefix.as_bytes()), lease)
     }
 
     /// One of [`Mirror::fresh_view`] and [`Mirror::any_view`].
