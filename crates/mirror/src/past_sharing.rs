@@ -8,9 +8,9 @@ use tidemark_history::Revision;
 
 use crate::upstream::PastSizes;
 
-/// How much of the shared past each resume pays for. A slice costs as much as about 16 KiB of it,
-/// and a storm that has brought some resumes usually brings several times as many.
-const BYTES_PER_RESUME: usize = 64 << 10;
+/// How much of the shared past each resume pays for. It is a little less than a slice costs, so that a
+/// small storm does not end by waiting for a past that hardly anybody is left to read.
+const BYTES_PER_RESUME: usize = 8 << 10;
 /// A longer past would keep its readers waiting, and every cache fetches it from the same members.
 const MAX_BYTES: usize = 192 << 20;
 
@@ -66,6 +66,6 @@ fn a_past_is_shared_once_enough_have_resumed_and_never_if_it_is_long_or_unknown(
     };
     let by_default =
         [9000, 8999, 4999, 999].map(|revision| slices_before_sharing(revision, 1 << 30));
-    assert_eq!(by_default, [Some(16), Some(1024), None, None]);
+    assert_eq!(by_default, [Some(128), Some(8192), None, None]);
     assert_eq!(slices_before_sharing(8999, 64 << 20), None);
 }

@@ -104,7 +104,7 @@ async fn a_fleet_resumes_from_one_past_or_from_slices_if_that_does_not_come() {
         };
         join_all((0..100).map(agent)).await;
         let joins = cache.metric("tidemark_cache_slice_joins_total").await;
-        assert_eq!(joins < 10.0, sends_past, "{joins} slices were joined");
+        assert_eq!(joins < 90.0, sends_past, "{joins} slices were joined");
     }
 }
 
