@@ -1,6 +1,6 @@
 # Serving before the state has arrived
 
-[Slices](slices.md) have since replaced the subsets and own pasts that this page describes.
+[Slices](slices.md) have since replaced the subsets and own pasts that this page describes. A large storm now [shares one past](shared-past.md) again.
 
 ## The problem
 
