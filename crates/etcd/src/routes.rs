@@ -61,7 +61,10 @@ pub fn routes<B: Backend>(
         front.method(Other, "/tidemark.v1.Peers/Exchange", move |call| peers::exchange(call, board.clone())),
         front.method(Other, "/tidemark.v1.Slices/Follow", move |call| slices::follow(call, slices.clone())),
         front.method(Other, "/tidemark.v1.Refill/Replaced", refill::replaced),
-        front.method(Other, "/tidemark.v1.Refill/Split", refill::split),
+        front.method(Other, "/tidemark.v1.Refill/Split", {
+            let frames = frames.clone();
+            move |call| refill::split(call, frames.clone())
+        }),
         front.method(Other, "/tidemark.v1.Refill/MeasurePast", refill::measure_past),
         front.method(Other, "/tidemark.v1.Refill/Scan", {
             let frames = frames.clone();

@@ -1,7 +1,8 @@
-//! Compresses each block once for all the caches that refill together.
+//! Makes each block once for all the caches that refill together.
 //!
-//! Their scans start at different keys and read different revisions. But blocks are cut at keys
-//! chosen by hash, so the scans soon cut alike, and a block that no write touched is the same in all.
+//! They get the same cuts, and a copy pins no revision. So a cache is sent the blocks that were made
+//! for another since it began, whatever has been written meanwhile. One that began later still
+//! shares the blocks that no write has touched, because blocks end at keys chosen by hash.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -9,9 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::Revision;
+use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::packed::Frame;
+use tidemark_proto::etcdserverpb::ResponseHeader;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,8 +21,10 @@ use crate::front::HistoryKey;
 
 /// At the usual sevenfold compression, enough for 3.5 GB of objects.
 const MAX_FRAME_BYTES: usize = 512 << 20;
-/// Caches that restart together begin their refills within this time of each other.
-const LINGER: Duration = Duration::from_secs(3);
+/// For the keys that say where blocks begin and end. That is enough for 50,000 blocks.
+const MAX_RUN_BYTES: usize = 16 << 20;
+/// Caches that restart together begin within this time of each other, and no refill rests as long.
+const LINGER: Duration = Duration::from_secs(5);
 
 /// Whether a block that holds `length` bytes ends with `last`. Blocks average three quarters of the
 /// target.
@@ -65,6 +69,24 @@ impl Contents {
 }
 
 type Name = (HistoryKey, Contents);
+type RunName = (HistoryKey, Bytes, Option<Bytes>);
+
+/// The first block of a range of keys, as it was at some revision.
+#[derive(Clone)]
+pub struct Run {
+    pub revision: Revision,
+    pub header: Option<ResponseHeader>,
+    pub count: usize,
+    /// Where the rest of the range begins, if it held more.
+    pub next_key: Option<Bytes>,
+}
+
+/// The keys at which a range was cut, when it held `count` keys.
+struct Cuts {
+    request: (HistoryKey, KeyRange, usize),
+    count: usize,
+    keys: Vec<Bytes>,
+}
 
 /// The frames of the scans now running. They are freed shortly after the last one ends.
 #[derive(Default)]
@@ -90,6 +112,11 @@ struct Kept {
     /// Finished frames and their lengths, oldest first.
     order: VecDeque<(Name, usize)>,
     bytes: usize,
+    /// The latest for each range. None keeps its frame alive.
+    runs: BTreeMap<RunName, (Run, Weak<OnceCell<Frame>>)>,
+    /// Counts those that were replaced too.
+    run_bytes: usize,
+    latest_cuts: Option<Cuts>,
 }
 
 impl Frames {
@@ -100,26 +127,90 @@ impl Frames {
         contents: Contents,
         entries: &[Entry<'_>],
     ) -> Frame {
-        let name = (history_key, contents);
-        let cell = self
-            .0
-            .lock()
-            .by_name
-            .entry(name.clone())
-            .or_default()
-            .clone();
+        self.find_or_make((history_key, contents), entries).await.0
+    }
+
+    async fn find_or_make(
+        &self,
+        name: Name,
+        entries: &[Entry<'_>],
+    ) -> (Frame, Weak<OnceCell<Frame>>) {
+        let cell = Arc::clone(self.0.lock().by_name.entry(name.clone()).or_default());
         let compress = async {
             let frame = Frame::new(entries);
             self.0.lock().account_for(name, frame.payload.len());
             frame
         };
-        cell.get_or_init(|| compress).await.clone()
+        (
+            cell.get_or_init(|| compress).await.clone(),
+            Arc::downgrade(&cell),
+        )
+    }
+
+    /// The first block of `keys`, if one was made at `oldest` or later.
+    pub fn find_run(
+        &self,
+        history_key: HistoryKey,
+        keys: &KeyRange,
+        oldest: Revision,
+    ) -> Option<(Run, Frame)> {
+        let kept = self.0.lock();
+        let (run, frame) = kept.runs.get(&run_name(history_key, keys))?;
+        let frame = frame.upgrade().filter(|_| run.revision >= oldest)?;
+        Some((run.clone(), frame.get()?.clone()))
+    }
+
+    /// The frame of `entries`, which are the first of `keys`, as `run` says.
+    pub async fn add_run(
+        &self,
+        history_key: HistoryKey,
+        keys: &KeyRange,
+        run: &Run,
+        entries: &[Entry<'_>],
+    ) -> Frame {
+        let name = (history_key, Contents::of_records(entries));
+        let (frame, cell) = self.find_or_make(name, entries).await;
+        let mut kept = self.0.lock();
+        let bounds = [&keys.start]
+            .into_iter()
+            .chain(&keys.end)
+            .chain(&run.next_key);
+        kept.run_bytes += size_of::<(RunName, Run)>() + bounds.map(Bytes::len).sum::<usize>();
+        if kept.run_bytes > MAX_RUN_BYTES {
+            (kept.runs, kept.run_bytes) = Default::default();
+        }
+        (kept.runs).insert(run_name(history_key, keys), (run.clone(), cell));
+        frame
+    }
+
+    /// The keys that cut a range of `count` keys into `parts`. They are the last caller's if those
+    /// still fit, and otherwise what `cut` gives.
+    pub fn cuts(
+        &self,
+        history_key: HistoryKey,
+        keys: KeyRange,
+        parts: usize,
+        count: usize,
+        cut: impl FnOnce() -> Vec<Bytes>,
+    ) -> Vec<Bytes> {
+        let (request, latest) = ((history_key, keys, parts), &mut self.0.lock().latest_cuts);
+        latest.take_if(|it| it.request != request || it.count.abs_diff(count) > count / 8);
+        let new = || Cuts {
+            request,
+            count,
+            keys: cut(),
+        };
+        latest.get_or_insert_with(new).keys.clone()
     }
 
     /// Keeps the frames for scans that are about to begin.
     pub async fn linger(self: Arc<Self>) {
         tokio::time::sleep(LINGER).await;
     }
+}
+
+fn run_name(history_key: HistoryKey, keys: &KeyRange) -> RunName {
+    (history_key, keys.start.clone(), keys.end.clone())
 }
 
 impl Kept {

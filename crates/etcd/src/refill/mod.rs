@@ -5,7 +5,6 @@ mod frames;
 mod measure;
 mod replaced;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,6 +24,7 @@ use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::{access, bulk};
 pub use changes::changes;
+use frames::Run;
 pub use frames::{Contents, Frames, SharedFrames, ends_block};
 pub use measure::measure_past;
 pub use replaced::replaced;
@@ -41,7 +41,7 @@ fn authorized_keys<B>(call: &Call<B>, key: &[u8], range_end: &[u8]) -> Result<Ke
     Ok(keys)
 }
 
-pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
+pub async fn split<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> Reply {
     let request: SplitRequest = call.request().await?;
     let keys = authorized_keys(&call, &request.key, &request.range_end)?;
     if !(1..=MAX_PARTS).contains(&request.parts) {
@@ -53,6 +53,7 @@ pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
         return call.pipe(&*upstream, request).await;
     }
     call.front.backend.ready().await?;
+    let frames = frames.join();
     let answer = {
         let view = call.front.view();
         let all = view.head.positions(&keys);
@@ -62,15 +63,16 @@ pub async fn split<B: Backend>(mut call: Call<B>) -> Reply {
                 .records()
                 .get(all.start + all.len() * part / parts)
         });
+        let history_key = (view.identity.0, call.front.backend.era());
+        let cut = || Vec::from_iter(firsts.map(|record| Bytes::copy_from_slice(&record.key)));
         SplitResponse {
             header: call.front.header(view.identity, view.revision()),
-            keys: firsts
-                .map(|record| Bytes::copy_from_slice(&record.key))
-                .collect(),
+            keys: frames.cuts(history_key, keys, parts, all.len(), cut),
             count: all.len() as u64,
             bytes: state_bytes(&view, all.len()),
         }
     };
+    tokio::spawn(frames.linger());
     call.reply(answer).await
 }
 
@@ -88,24 +90,20 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     let slot = call.take(&call.front.scans, 1).await?;
     call.front.backend.ready().await?;
     let view = view_from(&call.front, Revision(request.min_revision)).await?;
-    let (snapshot, header) = (
-        view.head.clone(),
-        call.front.header(view.identity, view.revision()),
-    );
+    let scan = Scan {
+        rest: keys,
+        snapshot: view.head.clone(),
+        header: call.front.header(view.identity, view.revision()),
+        history_key: (view.identity.0, call.front.backend.era()),
+        // What a compaction has removed is sent to nobody.
+        oldest_shared: (request.mixes_revisions)
+            .then(|| Revision(request.min_revision).max(call.front.compacted(&view))),
+    };
     call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-    let history_key = (view.identity.0, call.front.backend.era());
     let frames = frames.join();
     threads::pool().spawn(async move {
-        let positions = snapshot.positions(&keys);
-        let sending = send_blocks(
-            &mut writer,
-            header,
-            snapshot,
-            positions,
-            &frames,
-            history_key,
-        );
+        let sending = scan.send(&mut writer, &frames);
         let outcome = bulk::within_lifetime(sending).await;
         writer.finish(outcome).await;
         drop(slot);
@@ -130,20 +128,35 @@ async fn view_from<B: Backend>(
     }
 }
 
-/// Sends the records at `positions`.
-async fn send_blocks<N>(
-    writer: &mut ResponseWriter,
-    header: Option<ResponseHeader>,
+struct Scan<N> {
+    rest: KeyRange,
     snapshot: Snapshot<N>,
-    positions: Range<usize>,
-    frames: &Frames,
+    header: Option<ResponseHeader>,
     history_key: HistoryKey,
-) -> Result<(), Status> {
-    let mut records = snapshot.records().slice(positions);
-    let mut entries = Vec::new();
-    loop {
-        let mut length = 0;
-        entries.clear();
+    /// Another scan's block will do if it is of this revision or a later one.
+    oldest_shared: Option<Revision>,
+}
+
+impl<N> Scan<N> {
+    async fn send(mut self, writer: &mut ResponseWriter, frames: &Frames) -> Result<(), Status> {
+        loop {
+            let (run, frame) = self.next_block(frames).await;
+            send_block(writer, run.header, run.revision, run.count, frame).await?;
+            match run.next_key {
+                Some(next) => self.rest.start = next,
+                None => return Ok(()),
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn next_block(&self, frames: &Frames) -> (Run, Frame) {
+        let shared = |oldest| frames.find_run(self.history_key, &self.rest, oldest);
+        if let Some(found) = self.oldest_shared.and_then(shared) {
+            return found;
+        }
+        let mut records = self.snapshot.range(&self.rest);
+        let (mut entries, mut length) = (Vec::new(), 0);
         for entry in records.by_ref().map(|record| Entry::from(&**record)) {
             length += entry.encoded_len();
             entries.push(entry);
@@ -151,13 +164,17 @@ async fn send_blocks<N>(
                 break;
             }
         }
-        let contents = Contents::of_records(&entries);
-        let frame = frames.compress(history_key, contents, &entries).await;
-        send_block(writer, header, snapshot.revision, entries.len(), frame).await?;
-        if records.len() == 0 {
-            return Ok(());
-        }
-        tokio::task::yield_now().await;
+        let last = entries.last().filter(|_| records.len() > 0);
+        let run = Run {
+            revision: self.snapshot.revision,
+            header: self.header,
+            count: entries.len(),
+            next_key: last.map(|entry| KeyRange::successor(entry.key)),
+        };
+        let frame = frames
+            .add_run(self.history_key, &self.rest, &run, &entries)
+            .await;
+        (run, frame)
     }
 }
 

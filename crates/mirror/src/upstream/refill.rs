@@ -72,7 +72,7 @@ struct Part {
 
 /// Copies the range at `start` or later. It keeps trying until it has all of it.
 pub async fn refill(upstream: Arc<Upstream>, start: Probed) -> Copy {
-    let mut source = Source::new(&upstream, start, upstream.members.preferred());
+    let mut source = Source::new(&upstream, start, upstream.members.in_turn(0));
     let cuts = loop {
         match survey(&mut source).await {
             Ok(cuts) => break cuts,
@@ -175,7 +175,8 @@ fn take_part(source: &Source, queue: &mut Vec<(usize, KeyRange)>) -> Option<(usi
     }
 }
 
-/// Finds the keys to cut the range at. They only balance the work, so any member's will do.
+/// Finds the keys to cut the range at. Any member's will do. But mirrors that ask the same one get the
+/// same parts, and so the same blocks.
 async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
     let mut rest = source.upstream.keys().clone();
     let (key, range_end) = rest.to_etcd();
@@ -226,6 +227,7 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
         range_end,
         min_revision: start.revision.0,
         reads_codes: true,
+        mixes_revisions: std::env::var("X_NOMIX").is_err(),
     };
     let scan = source.call(|mut client| async move { client.scan(request).await });
     if let Some(mut blocks) = scan.await? {
