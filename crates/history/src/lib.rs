@@ -28,6 +28,6 @@ pub use last_changes::LastChanges;
 pub use record::{Event, HistoryId, Indexes, Key, Record, Revision};
 pub use snapshot::{Place, Snapshot};
 pub use topic::Topic;
-pub use tree::{Iter, Tree};
+pub use tree::{Fingerprint, Iter, Tree};
 pub use value::{Contents, Packed, Value, ValueRef, portable};
 pub use view::{Origin, TooOld, Unreachable, View};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_history::{Key, KeyRange, Revision, Topic};
+use tidemark_history::{Fingerprint, Key, KeyRange, Revision, Topic};
 use tidemark_kube::{Decoded, Read, Selector, Status, Term, TermKind};
 
 use crate::index::{
@@ -68,6 +68,27 @@ impl Selection {
             Some(postings) => postings.keys(at..at + 1).next(),
             None => Some(&self.snapshot.records().get(at)?.key),
         }
+    }
+
+    /// That of the records from its next candidate to its last. With the selector, they decide its matches.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let records = self.snapshot.records();
+        let Some(postings) = self.indexed.as_ref().filter(|_| !self.is_exhausted()) else {
+            return records.fingerprint(self.rest.clone());
+        };
+        let key = |at| postings.keys(at..at + 1).next().expect("it is a candidate");
+        let (first, last) = (key(self.rest.start), key(self.rest.end - 1));
+        let start = records.partition_point(|record| *record.key < *first);
+        records.fingerprint(start..records.partition_point(|record| *record.key <= *last))
+    }
+
+    /// How many of the remaining candidates have keys up to `key`.
+    pub fn candidates_through(&self, key: &[u8]) -> usize {
+        let end = match &self.indexed {
+            Some(postings) => postings.positions(key..&KeyRange::successor(key)).end,
+            None => (self.snapshot.records()).partition_point(|record| *record.key <= *key),
+        };
+        (self.rest.start..end.min(self.rest.end)).len()
     }
 
     /// All the matches, if finding and writing them is no more work than a get.

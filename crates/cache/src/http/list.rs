@@ -142,7 +142,7 @@ async fn in_turn(
     // Already while it waits, since its snapshot counts against the allowance.
     let transfer = OpenTransfer::new(&call.api, &call.transfer);
     let hold = call.source.hold_window(meta.revision);
-    let mut objects = Objects::admit(call, selection, limit).await?;
+    let mut objects = Objects::admit(call, selection, limit, Framing::Item).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
     if let Some((last, remaining)) = &page_end {
         meta.next = Some(Continue::after(identity, meta.revision, &last.key));
@@ -158,13 +158,13 @@ async fn in_turn(
     if renderer.marks_empty_list() && objects.selection.clone().take_one().await.is_none() {
         return at_once(call, meta, &[]);
     }
-    meta.item_bytes = prepare::all(call, &objects.selection, &mut renderer).await?;
+    meta.item_bytes = objects.prepare(call, &mut renderer).await?;
     let content_type = renderer.format().encoding.content_type();
     let mut head = Vec::new();
     renderer.list_head(&mut head, &meta);
     let is_gzipped = objects.is_gzipped;
     let tail = renderer.list_tail().to_vec();
-    let pieces = objects.pieces(call, renderer, Framing::Item, head, tail);
+    let pieces = objects.pieces(call, renderer, head, tail);
     Ok(encoding::streamed(
         transfer,
         content_type,

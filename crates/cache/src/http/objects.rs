@@ -1,6 +1,7 @@
 //! Streams the objects of a selection, as list items or as ADDED events.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::{FutureExt, Stream};
@@ -11,9 +12,9 @@ use tidemark_mirror::selection::{SCAN_STEP, Selection};
 use tidemark_net::{Class, Permit, RetryAfter};
 use tokio::time::Instant;
 
-use super::Call;
-use super::blocks::{self, Block};
+use super::blocks::{Answer, Block, Plan, Reading};
 use super::encoding::Piece;
+use super::{Call, prepare};
 
 /// A chunk is sent once it has this length. A socket takes that much in one write, so the chunk's
 /// memory is free for the next answer while it is still in the processor's cache.
@@ -49,6 +50,9 @@ pub struct Objects {
     pub selection: Selection,
     pub is_gzipped: bool,
     is_shared: bool,
+    has_many_readers: bool,
+    plan: Option<Arc<Plan>>,
+    framing: Framing,
     bytes: usize,
     /// A tiny answer needs none.
     permit: Option<Permit>,
@@ -106,7 +110,12 @@ pub async fn large_object(
 
 impl Objects {
     /// Waits until the answer may be sent.
-    pub async fn admit(call: &Call, selection: Selection, limit: usize) -> Result<Self, Status> {
+    pub async fn admit(
+        call: &Call,
+        selection: Selection,
+        limit: usize,
+        framing: Framing,
+    ) -> Result<Self, Status> {
         let (api, read) = (&call.api, &call.read);
         // A crowd may be about to watch it, however little it holds now.
         let is_wide_watch = matches!(read.verb, Verb::Watch { .. }) && !read.selector.is_narrow();
@@ -134,9 +143,36 @@ impl Objects {
             selection,
             is_gzipped: call.may_gzip && (is_shared || is_wide_watch || bytes >= MIN_GZIP_BYTES),
             is_shared,
+            has_many_readers,
+            plan: None,
+            framing,
             bytes,
             permit,
         })
+    }
+
+    /// Does [`prepare::all`], unless an equal read has. The selection of a shared answer must not
+    /// change after this.
+    pub async fn prepare(&mut self, call: &Call, renderer: &mut Renderer) -> Result<usize, Status> {
+        let format = renderer.format();
+        self.plan = (self.is_shared && self.has_many_readers).then(|| {
+            call.api.blocks.plans.of(Reading {
+                records: self.selection.fingerprint(),
+                selector: call.read.selector.clone(),
+                format,
+                framing: self.framing,
+                is_deflated: self.is_gzipped,
+            })
+        });
+        if let Some(&known) = self.plan.as_ref().and_then(|plan| plan.item_bytes.get()) {
+            return Ok(known);
+        }
+        let item_bytes = prepare::all(call, &self.selection, renderer).await?;
+        self.plan.take_if(|_| renderer.format() != format);
+        if let Some(plan) = &self.plan {
+            _ = plan.item_bytes.set(item_bytes);
+        }
+        Ok(item_bytes)
     }
 
     /// The objects in order, after `head` and before `tail`. They must have been prepared for `renderer`.
@@ -144,7 +180,6 @@ impl Objects {
         self,
         call: &Call,
         mut renderer: Renderer,
-        framing: Framing,
         head: Vec<u8>,
         tail: Vec<u8>,
     ) -> impl Stream<Item = Piece> + Send + use<> {
@@ -152,9 +187,13 @@ impl Objects {
             mut selection,
             is_gzipped,
             is_shared,
+            plan,
+            framing,
             bytes,
             mut permit,
+            ..
         } = self;
+        let shared_selector = is_shared.then(|| call.read.selector.clone());
         let chunk_bytes = match is_gzipped {
             true => GZIP_CHUNK_BYTES,
             false => CHUNK_BYTES,
@@ -163,59 +202,61 @@ impl Objects {
             (bytes * 9 / 8 + tail.len() + 256).min(chunk_bytes + CHUNK_CAPACITY - CHUNK_BYTES);
         let (api, transfer, format) = (call.api.clone(), call.transfer.clone(), renderer.format());
         async_stream::stream! {
-                    let mut out = head;
-                    let mut hold = |bytes| {
-                        if let Some(permit) = permit.as_mut().filter(|it| it.seats() < seats_for(bytes)) {
-        permit.resize(seats_for(bytes));
-                        }
-                    };
-                    if is_shared {
-                        yield Piece::Own(std::mem::take(&mut out));
-                        for await block in blocks::of(&api, &transfer, selection, renderer, framing, is_gzipped) {
-                            hold(block.bytes.len());
-                            yield Piece::Shared(block);
-                        }
-                    } else {
-                        // Compressing a chunk or computing its cells takes long enough to yield after each.
-                        let is_slow = is_gzipped || format.is_table();
-                        if let Some(first) = selection.take_one().await {
-                            framing.first().write(&mut out, &mut renderer, &first);
-                        }
-                        loop {
-                            out.reserve(capacity.saturating_sub(out.len()));
-                            if out.len() < chunk_bytes {
-                                selection.advance(SCAN_STEP, |record| {
-                                    framing.write(&mut out, &mut renderer, record);
-                                    out.len() < chunk_bytes
-                                });
-                            }
-                            let is_full = out.len() >= chunk_bytes;
-                            if is_full && is_gzipped {
-                                // Only the compressed bytes are kept while the reader takes them.
-                                let block = Block::compress(&std::mem::take(&mut out));
-                                hold(block.bytes.len());
-                                yield Piece::Shared(block.into());
-                            } else if is_full {
-                                hold(out.len());
-                                yield Piece::Own(std::mem::take(&mut out));
-                            }
-                            if selection.is_exhausted() {
-                                break;
-                            }
-                            if is_slow || !is_full {
-                                tidemark_net::threads::end_step().await;
-                            }
-                        }
-                        drop(selection);
-                    }
-                    transfer.release_snapshot();
-                    out.extend(tail);
-                    yield match permit {
-                        Some(_) => Piece::Own(out),
-                        None => Piece::Live(out),
-                    };
-                    drop(permit);
+            let mut out = head;
+            let mut hold = |bytes| {
+                if let Some(permit) = permit.as_mut().filter(|it| it.seats() < seats_for(bytes)) {
+                    permit.resize(seats_for(bytes));
                 }
+            };
+            if let Some(selector) = shared_selector {
+                yield Piece::Own(std::mem::take(&mut out));
+                let is_deflated = is_gzipped;
+                let answer = Answer { selection, selector, bytes, plan, renderer, framing, is_deflated };
+                for await block in answer.blocks(&api, &transfer) {
+                    hold(block.bytes.len());
+                    yield Piece::Shared(block);
+                }
+            } else {
+                // Compressing a chunk or computing its cells takes long enough to yield after each.
+                let is_slow = is_gzipped || format.is_table();
+                if let Some(first) = selection.take_one().await {
+                    framing.first().write(&mut out, &mut renderer, &first);
+                }
+                loop {
+                    out.reserve(capacity.saturating_sub(out.len()));
+                    if out.len() < chunk_bytes {
+                        selection.advance(SCAN_STEP, |record| {
+                            framing.write(&mut out, &mut renderer, record);
+                            out.len() < chunk_bytes
+                        });
+                    }
+                    let is_full = out.len() >= chunk_bytes;
+                    if is_full && is_gzipped {
+                        // Only the compressed bytes are kept while the reader takes them.
+                        let block = Block::compress(&std::mem::take(&mut out));
+                        hold(block.bytes.len());
+                        yield Piece::Shared(block.into());
+                    } else if is_full {
+                        hold(out.len());
+                        yield Piece::Own(std::mem::take(&mut out));
+                    }
+                    if selection.is_exhausted() {
+                        break;
+                    }
+                    if is_slow || !is_full {
+                        tidemark_net::threads::end_step().await;
+                    }
+                }
+                drop(selection);
+            }
+            transfer.release_snapshot();
+            out.extend(tail);
+            yield match permit {
+                Some(_) => Piece::Own(out),
+                None => Piece::Live(out),
+            };
+            drop(permit);
+        }
     }
 }
 

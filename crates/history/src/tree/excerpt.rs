@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::{Child, Node, Tree};
+use super::Tree;
 
 /// A queue of consecutive items that shares its tree's nodes. It takes O(log n) memory.
 pub(crate) struct Excerpt<T> {
@@ -21,11 +21,12 @@ impl<T> Default for Excerpt<T> {
 
 impl<T: Clone> Excerpt<T> {
     pub fn new(tree: &Tree<T>, positions: Range<usize>) -> Self {
-        let mut excerpt = Self::default();
-        if let Some(root) = &tree.root {
-            excerpt.add(root, positions);
-        }
-        excerpt
+        let mut parts = VecDeque::new();
+        tree.cover(positions, |child, run| {
+            let root = Some(child.clone());
+            parts.push_back((Tree { root }, run));
+        });
+        Self { parts }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,24 +50,6 @@ impl<T: Clone> Excerpt<T> {
             self.parts.shrink_to_fit();
         }
         found
-    }
-
-    fn add(&mut self, child: &Child<T>, positions: Range<usize>) {
-        let positions = positions.start..positions.end.min(child.len);
-        match &*child.node {
-            _ if positions.is_empty() => {}
-            Node::Branch { children, .. } if positions.len() < child.len => {
-                let Range { mut start, mut end } = positions;
-                for next in children {
-                    self.add(next, start..end);
-                    (start, end) = (start.saturating_sub(next.len), end.saturating_sub(next.len));
-                }
-            }
-            _ => {
-                let root = Some(child.clone());
-                self.parts.push_back((Tree { root }, positions));
-            }
-        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod copied_path;
 mod excerpt;
+mod fingerprint;
 mod lookup;
 mod splice;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub(crate) use copied_path::CopiedPath;
 pub(crate) use excerpt::Excerpt;
+pub use fingerprint::Fingerprint;
 
 /// Items in a leaf and children in a branch. An edit after a clone copies one node per level, and
 /// touches the reference count of every entry in it. In a large tree each of those is a wait for
@@ -175,6 +177,14 @@ impl<T: Clone> Tree<T> {
         result
     }
 
+    /// Visits the fewest nodes that hold these positions, in order: whole subtrees and, at either
+    /// end, part of a leaf. No run is empty.
+    fn cover(&self, positions: Range<usize>, mut visit: impl FnMut(&Child<T>, Range<usize>)) {
+        if let Some(root) = &self.root {
+            root.cover(positions, &mut visit);
+        }
+    }
+
     /// The items from `position` to the end of its leaf.
     fn run_at(&self, position: usize) -> &[T] {
         let (items, index) = self.leaf_at(position);
@@ -254,6 +264,21 @@ impl<T: Clone> Child<T> {
 
     fn first(&self) -> &T {
         self.node.first_of(0).expect("nodes are never empty")
+    }
+
+    fn cover(&self, positions: Range<usize>, visit: &mut impl FnMut(&Self, Range<usize>)) {
+        let positions = positions.start..positions.end.min(self.len);
+        match &*self.node {
+            _ if positions.is_empty() => {}
+            Node::Branch { children, .. } if positions.len() < self.len => {
+                let Range { mut start, mut end } = positions;
+                for next in children {
+                    next.cover(start..end, visit);
+                    (start, end) = (start.saturating_sub(next.len), end.saturating_sub(next.len));
+                }
+            }
+            _ => visit(self, positions),
+        }
     }
 
     /// The node, copied first if another tree shares it. `count` reads an item's reference count.

@@ -96,7 +96,7 @@ fn find_or_add(
 ) -> Arc<Slot> {
     let both = [previous.unwrap_or(event), event];
     let parts = &both[usize::from(previous.is_none())..];
-    let name = Name::new(renderer, parts);
+    let name = Arc::new(Name::new(renderer, parts));
     let mut kept = api.blocks.events.lock();
     if let Some(entry) = kept.read(&name) {
         api.metrics.blocks_shared.inc();

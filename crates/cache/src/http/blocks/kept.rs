@@ -1,6 +1,7 @@
 //! A bounded store of blocks, which forgets the oldest first.
 
 use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use tidemark_kube::{CollectionId, Format, Renderer};
@@ -15,8 +16,10 @@ use crate::http::objects::Framing;
 const KEPT_FOR: Ticks = seconds(20);
 
 /// Everything that a block's bytes depend on, besides whether it is compressed.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq)]
 pub struct Name {
+    /// Of the parts. It is found before the lock is taken, and once for all the readers of a plan.
+    hash: u64,
     collection: CollectionId,
     format: Format,
     /// The records are named by address. A key and a revision would not do: a store that was put
@@ -35,6 +38,7 @@ pub struct Kept<B> {
 
 pub struct Entry<B> {
     pub block: B,
+    pub name: Weak<Name>,
     /// How many have asked for it.
     pub readers: usize,
     read_at: Ticks,
@@ -51,11 +55,19 @@ struct Made {
 impl Name {
     pub fn new(renderer: &Renderer, parts: &[Part]) -> Self {
         let address = |&(record, framing): &Part| (Arc::as_ptr(record).addr(), framing);
+        let parts = Vec::from_iter(parts.iter().map(address));
         Self {
+            hash: foldhash::quality::FixedState::default().hash_one(&parts),
             collection: renderer.collection().id,
             format: renderer.format(),
-            parts: parts.iter().map(address).collect(),
+            parts,
         }
+    }
+}
+
+impl Hash for Name {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.hash.hash(state);
     }
 }
 
@@ -72,7 +84,7 @@ impl<B> Default for Kept<B> {
 
 impl<B> Kept<B> {
     /// Counts one more reader of the block, if it is here.
-    pub fn read(&mut self, name: &Name) -> Option<&mut Entry<B>> {
+    pub fn read(&mut self, name: &Arc<Name>) -> Option<&mut Entry<B>> {
         let entry = self.blocks.get_mut(name)?;
         entry.readers += 1;
         entry.read_at = self.now;
@@ -80,10 +92,10 @@ impl<B> Kept<B> {
     }
 
     /// Adds the block of `parts`, and forgets others until all their values would fit in `room`.
-    pub fn insert(&mut self, name: Name, parts: &[Part], block: B, room: usize) {
+    pub fn insert(&mut self, name: Arc<Name>, parts: &[Part], block: B, room: usize) {
         let made = Made {
             at: self.now,
-            name: Arc::new(name),
+            name,
             value_bytes: parts.iter().map(|(record, _)| record.value.len()).sum(),
             _addresses: parts
                 .iter()
@@ -93,6 +105,7 @@ impl<B> Kept<B> {
         self.value_bytes += made.value_bytes;
         let entry = Entry {
             block,
+            name: Arc::downgrade(&made.name),
             readers: 1,
             read_at: self.now,
         };
@@ -124,13 +137,16 @@ impl<B> Kept<B> {
 
 #[test]
 fn a_block_stays_for_as_long_as_it_is_read_and_goes_once_it_is_not() {
-    let name = || Name {
-        collection: CollectionId(1),
-        format: Format {
-            shape: tidemark_kube::Shape::Object,
-            encoding: tidemark_kube::Encoding::Json,
-        },
-        parts: Vec::new(),
+    let name = || {
+        Arc::new(Name {
+            hash: 0,
+            collection: CollectionId(1),
+            format: Format {
+                shape: tidemark_kube::Shape::Object,
+                encoding: tidemark_kube::Encoding::Json,
+            },
+            parts: Vec::new(),
+        })
     };
     let mut kept = Kept::default();
     kept.insert(name(), &[], (), usize::MAX);

@@ -4,9 +4,11 @@
 //! decides whether a block ends there, and a block is looked up by the records in it. A write then
 //! changes one block, and two answers still share all the others.
 
+mod convoy;
 mod events;
 mod job;
 mod kept;
+mod plans;
 mod selection;
 
 use std::cell::RefCell;
@@ -25,11 +27,14 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zlib_rs::crc32::{crc32_combine_gen, crc32_combine_op};
 
+use self::convoy::Convoys;
 use self::events::Slot;
 pub use self::events::event;
 use self::job::Job;
 use self::kept::{Kept, Name};
-pub use self::selection::of;
+use self::plans::Plans;
+pub use self::plans::{Plan, Reading};
+pub use self::selection::Answer;
 use super::HttpApi;
 use super::objects::Framing;
 use super::transfers::Transfer;
@@ -45,8 +50,7 @@ const READERS_FOR_THOROUGH: usize = 128;
 /// How much is kept compressed, as a multiple of the live data. It is counted before compression,
 /// so the memory is about a quarter of the live data.
 const DEFLATED_PER_LIVE_BYTE: f64 = 1.25;
-/// Few plain blocks are kept, since they take their full size. Readers stay close together anyway:
-/// the one in front does the rendering, so the others catch up with it.
+/// Few plain blocks are kept, since they take their full size. Their readers go in a [`convoy`].
 const PLAIN_PER_LIVE_BYTE: f64 = 0.05;
 /// With little data, those shares would not hold even the blocks that one reader is sending.
 const MIN_KEPT_BYTES: usize = 48 << 20;
@@ -98,6 +102,8 @@ pub struct SharedBlocks {
     deflated: Mutex<Kept<KeptBlock>>,
     /// Compressed blocks of one small event, which all who want it want at the same moment.
     events: Mutex<Kept<Arc<Slot>>>,
+    pub plans: Plans,
+    convoys: Convoys,
     /// How many lists and initial states are being sent from plain blocks, and from compressed ones.
     plain_readers: AtomicUsize,
     deflated_readers: AtomicUsize,
@@ -122,6 +128,14 @@ impl SharedBlocks {
         self.plain.lock().tick(now);
         self.deflated.lock().tick(now);
         self.events.lock().tick(now);
+        self.plans.tick(now);
+    }
+
+    fn kept(&self, is_deflated: bool) -> &Mutex<Kept<KeptBlock>> {
+        match is_deflated {
+            true => &self.deflated,
+            false => &self.plain,
+        }
     }
 }
 
@@ -145,10 +159,16 @@ pub fn find_or_make(
     renderer: &Renderer,
     is_deflated: bool,
 ) -> FutureBlock {
-    let (kept, share_of_live) = match is_deflated {
-        true => (&api.blocks.deflated, DEFLATED_PER_LIVE_BYTE),
-        false => (&api.blocks.plain, PLAIN_PER_LIVE_BYTE),
-    };
+    find_or_make_named(api, transfer, parts, renderer, is_deflated).0
+}
+
+fn find_or_make_named(
+    api: &HttpApi,
+    transfer: &Arc<Transfer>,
+    parts: &[Part],
+    renderer: &Renderer,
+    is_deflated: bool,
+) -> (FutureBlock, Weak<Name>) {
     let deflate = |effort| {
         let render = render_later(parts, renderer);
         let compress = move |raw: &mut Vec<u8>| {
@@ -162,18 +182,13 @@ pub fn find_or_make(
         let block = block.map(|it| it.expect("the job does not panic"));
         (block.boxed().shared(), unfinished)
     };
-    let name = Name::new(renderer, parts);
-    let mut kept = kept.lock();
+    let name = Arc::new(Name::new(renderer, parts));
+    let mut kept = api.blocks.kept(is_deflated).lock();
     if let Some(entry) = kept.read(&name) {
-        api.metrics.blocks_shared.inc();
         if is_deflated && entry.readers == READERS_FOR_THOROUGH {
             entry.block = deflate(Effort::Thorough);
         }
-        let (block, job) = &entry.block;
-        if let Some(job) = job.upgrade() {
-            job.request(api, transfer);
-        }
-        return block.clone();
+        return (take(api, transfer, &entry.block), entry.name.clone());
     }
     api.metrics.blocks_made.inc();
     let (block, job) = if is_deflated {
@@ -191,10 +206,46 @@ pub fn find_or_make(
         };
         (plain.boxed().shared(), Weak::new())
     };
+    let named = (block.clone(), Arc::downgrade(&name));
+    kept.insert(name, parts, (block, job), room(api, is_deflated));
+    named
+}
+
+/// The block of this name, unless its records are needed: to make it, or to compress it thoroughly.
+fn find(
+    api: &HttpApi,
+    transfer: &Arc<Transfer>,
+    name: &Weak<Name>,
+    is_deflated: bool,
+) -> Option<FutureBlock> {
+    let name = name.upgrade()?;
+    let mut kept = api.blocks.kept(is_deflated).lock();
+    let entry = kept.read(&name)?;
+    if is_deflated && entry.readers == READERS_FOR_THOROUGH {
+        // This reader is counted again when it brings them.
+        entry.readers -= 1;
+        return None;
+    }
+    Some(take(api, transfer, &entry.block))
+}
+
+/// Shares a block that another reader has asked for.
+fn take(api: &HttpApi, transfer: &Arc<Transfer>, (block, job): &KeptBlock) -> FutureBlock {
+    api.metrics.blocks_shared.inc();
+    if let Some(job) = job.upgrade() {
+        job.request(api, transfer);
+    }
+    block.clone()
+}
+
+/// How much is kept of one sort of block, counted as the length of their values.
+fn room(api: &HttpApi, is_deflated: bool) -> usize {
+    let share_of_live = match is_deflated {
+        true => DEFLATED_PER_LIVE_BYTE,
+        false => PLAIN_PER_LIVE_BYTE,
+    };
     let live = api.source.history().view().head.bytes();
-    let room = MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize);
-    kept.insert(name, parts, (block.clone(), job), room);
-    block
+    MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize)
 }
 
 /// Lends an empty buffer for text that is compressed at once. It is still in the core's cache from the last time.

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::{FutureExt, Stream, StreamExt};
-use tidemark_kube::Renderer;
+use tidemark_kube::{Renderer, Selector};
 use tidemark_mirror::selection::{SCAN_STEP, Selection};
 use tidemark_net::threads;
+use tokio::time::{Instant, sleep};
 
-use super::{Block, FutureBlock, ends_block, find_or_make};
+use super::convoy::PAUSE;
+use super::plans::{Plan, Step};
+use super::{Block, FutureBlock, ends_block, find, find_or_make_named, room};
 use crate::http::HttpApi;
 use crate::http::objects::Framing;
 use crate::http::transfers::Transfer;
@@ -31,21 +34,27 @@ const JOB_BYTES: usize = 1 << 20;
 /// Rendering takes about twice as long as sending, so three jobs keep ahead of the socket.
 const AHEAD_BYTES: usize = 3 * JOB_BYTES;
 
-/// The matches of `selection`, in blocks.
-pub fn of(
-    api: &HttpApi,
-    transfer: &Arc<Transfer>,
-    selection: Selection,
-    renderer: Renderer,
-    framing: Framing,
-    is_deflated: bool,
-) -> impl Stream<Item = Arc<Block>> {
-    let blocks = cut(api, transfer, selection, renderer, framing, is_deflated);
-    match is_deflated {
-        true => compress_ahead(&api.blocks.deflated_readers, blocks).left_stream(),
-        false => render_ahead(api, transfer, blocks)
-            .buffered(PLAIN_LOOKAHEAD)
-            .right_stream(),
+/// An answer that is made of shared blocks.
+pub struct Answer {
+    pub selection: Selection,
+    pub selector: Selector,
+    /// About the length of its values.
+    pub bytes: usize,
+    pub plan: Option<Arc<Plan>>,
+    pub renderer: Renderer,
+    pub framing: Framing,
+    pub is_deflated: bool,
+}
+
+impl Answer {
+    pub fn blocks(self, api: &HttpApi, transfer: &Arc<Transfer>) -> impl Stream<Item = Arc<Block>> {
+        let (is_deflated, blocks) = (self.is_deflated, cut(api, transfer, self));
+        match is_deflated {
+            true => compress_ahead(&api.blocks.deflated_readers, blocks).left_stream(),
+            false => render_ahead(api, transfer, blocks)
+                .buffered(PLAIN_LOOKAHEAD)
+                .right_stream(),
+        }
     }
 }
 
@@ -53,30 +62,76 @@ pub fn of(
 fn cut(
     api: &HttpApi,
     transfer: &Arc<Transfer>,
-    selection: Selection,
-    renderer: Renderer,
-    framing: Framing,
-    is_deflated: bool,
+    answer: Answer,
 ) -> impl Stream<Item = (FutureBlock, usize)> {
+    let Answer {
+        selection,
+        plan,
+        renderer,
+        framing,
+        is_deflated,
+        ..
+    } = answer;
+    let (candidates, kept_bytes) = (selection.candidates(), room(api, is_deflated));
+    let kept_candidates = kept_bytes.saturating_mul(candidates) / answer.bytes.max(1);
+    let route = (answer.selector, renderer.format(), framing);
+    let mut place = (!is_deflated && kept_candidates < candidates)
+        .then(|| api.blocks.convoys.join(route, candidates));
     async_stream::stream! {
         // Borrowed, since readers that go side by side would fight over the reference counts.
-        let (mut parts, mut bytes, mut tested) = (Vec::new(), 0, 0);
-        let mut next_framing = framing.first();
-        while tested < selection.candidates() {
-            let mut is_complete = false;
-            tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
-                parts.push((record, std::mem::replace(&mut next_framing, framing)));
-                bytes += record.value.len();
-                is_complete = ends_block((record, framing), bytes);
-                !is_complete
-            });
-            if is_complete || (tested == selection.candidates() && !parts.is_empty()) {
-                yield (find_or_make(api, transfer, &parts, &renderer, is_deflated), bytes);
-                parts.clear();
-                bytes = 0;
-            } else {
+        let (mut parts, mut tested) = (Vec::new(), 0);
+        // Where the plan has led, if that is beyond `tested`.
+        let mut planned_through = None;
+        for nth in 0.. {
+            if let Some(plan) = &plan {
+                if plan.length.get() == Some(&nth) {
+                    return;
+                }
+                if let Some(step) = plan.step(nth)
+                    && let Some(block) = find(api, transfer, &step.name, is_deflated)
+                {
+                    planned_through = Some(step.last_key);
+                    yield (block, step.value_bytes);
+                    continue;
+                }
+            }
+            if let Some(key) = planned_through.take() {
+                tested = selection.candidates_through(&key);
+            }
+            while let Some(place) = &mut place
+                && place.should_pause(candidates - tested, kept_candidates)
+            {
+                let began = Instant::now();
+                sleep(PAUSE).await;
+                place.has_paused(began.elapsed());
+            }
+            let (mut bytes, mut is_complete) = (0, false);
+            let mut next_framing = if nth == 0 { framing.first() } else { framing };
+            parts.clear();
+            loop {
+                tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
+                    parts.push((record, std::mem::replace(&mut next_framing, framing)));
+                    bytes += record.value.len();
+                    is_complete = ends_block((record, framing), bytes);
+                    !is_complete
+                });
+                if is_complete || tested == candidates {
+                    break;
+                }
                 tidemark_net::threads::end_step().await;
             }
+            let Some((last, _)) = parts.last() else {
+                plan.inspect(|plan| _ = plan.length.set(nth));
+                return;
+            };
+            let (block, name) = find_or_make_named(api, transfer, &parts, &renderer, is_deflated);
+            if let Some(plan) = &plan {
+                plan.note(nth, Step { name, last_key: last.key.clone(), value_bytes: bytes });
+            }
+            if let Some(place) = &mut place {
+                place.has_sent(bytes);
+            }
+            yield (block, bytes);
         }
     }
 }

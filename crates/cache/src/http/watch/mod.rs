@@ -125,8 +125,8 @@ async fn large_state(
     renderer: &mut Renderer,
     end: Option<Revision>,
 ) -> Result<(BoxStream<'static, Piece>, bool), Status> {
-    let mut objects = Objects::admit(call, selection, usize::MAX).await?;
-    prepare::all(call, &objects.selection, renderer).await?;
+    let mut objects = Objects::admit(call, selection, usize::MAX, Framing::Event).await?;
+    objects.prepare(call, renderer).await?;
     let (mut head, mut tail) = (Vec::new(), Vec::new());
     // The first event of a table names the columns, so the live renderer must be the one to write it.
     if call.read.format.is_table()
@@ -139,7 +139,7 @@ async fn large_state(
         renderer.initial_events_end(&mut tail, revision);
     }
     let is_gzipped = objects.is_gzipped;
-    let state = objects.pieces(call, renderer.clone(), Framing::Event, head, tail);
+    let state = objects.pieces(call, renderer.clone(), head, tail);
     Ok((state.boxed(), is_gzipped))
 }
 

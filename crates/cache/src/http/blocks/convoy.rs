@@ -1,0 +1,86 @@
+//! Keeps the readers of a large plain answer close together, so that each block is rendered once.
+//!
+//! Few plain blocks are kept. A reader that falls further behind than that renders every block again,
+//! and so never catches up. So the one in front pauses for it, but only briefly: a reader that is
+//! slow is left behind.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slab::Slab;
+use tidemark_kube::{Format, Selector};
+
+use crate::http::objects::Framing;
+
+/// The shortest pause that the runtime's timer makes reliably.
+pub const PAUSE: Duration = Duration::from_millis(2);
+/// A reader earns this much time for pauses with each byte.
+fn patience_per_byte() -> Duration {
+    Duration::from_nanos(x("X_NS", 2))
+}
+/// It starts with this much, and saves up no more.
+fn max_patience() -> Duration {
+    Duration::from_millis(x("X_MS", 100))
+}
+fn x(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
+/// What readers must have in common to share blocks.
+pub type Route = (Selector, Format, Framing);
+
+/// For each route, how many candidates each of its readers has left. Their snapshots differ too little to matter.
+#[derive(Default)]
+pub struct Convoys(Mutex<HashMap<Route, Slab<usize>>>);
+
+/// One reader's place in a convoy, until it is dropped.
+pub struct Place<'a> {
+    convoys: &'a Convoys,
+    route: Route,
+    number: usize,
+    patience: Duration,
+}
+
+impl Convoys {
+    pub fn join(&self, route: Route, left: usize) -> Place<'_> {
+        let mut routes = self.0.lock();
+        Place {
+            number: routes.entry(route.clone()).or_default().insert(left),
+            convoys: self,
+            route,
+            patience: max_patience(),
+        }
+    }
+}
+
+impl Place<'_> {
+    /// Notes how far the reader has come. Says whether it should pause for another, who is about to
+    /// fall out of the blocks behind it, which hold `kept` candidates.
+    pub fn should_pause(&mut self, left: usize, kept: usize) -> bool {
+        let mut routes = self.convoys.0.lock();
+        let readers = routes.get_mut(&self.route).expect("it has this reader");
+        readers[self.number] = left;
+        let at_risk = left + kept / 4..left + kept;
+        self.patience >= PAUSE && readers.iter().any(|(_, other)| at_risk.contains(other))
+    }
+
+    pub fn has_sent(&mut self, bytes: usize) {
+        self.patience = max_patience().min(self.patience + patience_per_byte() * bytes as u32);
+    }
+
+    pub fn has_paused(&mut self, time: Duration) {
+        self.patience = self.patience.saturating_sub(time);
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut routes = self.convoys.0.lock();
+        let readers = routes.get_mut(&self.route).expect("it has this reader");
+        readers.remove(self.number);
+        if readers.is_empty() {
+            routes.remove(&self.route);
+        }
+    }
+}
