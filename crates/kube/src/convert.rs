@@ -1,8 +1,11 @@
-//! Gives an object a twin in the encoding that it is not stored in, once for all its readers.
+//! Gives an object a twin in the encoding that it is not stored in, which its readers share.
 //!
-//! A twin is made when a client first needs it and lives as long as that version of the object.
-//! It is a value like any stored one: packed, with a layout, and with no revision of its own.
+//! A twin is a value like any stored one: with a layout, and with no revision of its own. Packing and
+//! keeping it costs more than making it, and most are read only once or at one moment. So at first it
+//! stays unpacked, until newer ones push it out. One that had to be made for several answers is
+//! packed, and lives as long as that version of the object.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -16,12 +19,35 @@ use crate::protobuf::envelope::Type;
 use crate::protobuf::{self, Mismatch};
 use crate::render::{Stored, write_json};
 
+/// The most that one collection's unpacked twins take.
+const MAX_RECENT_BYTES: usize = 128 << 20;
+/// A twin is kept for good once it has been made for this many answers.
+const ANSWERS_TO_KEEP: u8 = 3;
+
 /// One object's twins: that of its metadata alone, and that of all of it.
 #[derive(Debug, Default)]
-pub(crate) struct Conversions(OnceLock<Box<[Attempt; 2]>>);
+pub(crate) struct Conversions(OnceLock<Arc<[Slot; 2]>>);
 
-/// A twin, or why there can be none.
-type Attempt = OnceLock<Result<Twin, Arc<String>>>;
+#[derive(Debug, Default)]
+struct Slot {
+    /// The twin that is kept for good, or why there can be none.
+    settled: OnceLock<Result<Box<Twin>, Arc<String>>>,
+    /// Locked while a twin is being made.
+    recent: Mutex<Recent>,
+}
+
+#[derive(Debug, Default)]
+struct Recent {
+    twin: Option<Arc<Twin>>,
+    answers: u8,
+}
+
+/// The slots with unpacked twins, oldest first. Each has its position in its pair, and the twin's length.
+#[derive(Default)]
+struct RecentSlots {
+    slots: VecDeque<(Weak<[Slot; 2]>, usize, usize)>,
+    bytes: usize,
+}
 
 /// What a collection's conversions share, for each encoding that they produce.
 #[derive(Debug, Default)]
@@ -31,6 +57,7 @@ pub(crate) struct Converter([Target; 2]);
 struct Target {
     /// What twins are packed against, for metadata and for whole objects: the first one made.
     bases: [OnceLock<Base>; 2],
+    recent: Mutex<RecentSlots>,
     /// The failure that a reader met last. It is gone once its object has left memory.
     last_failure: Mutex<Weak<String>>,
 }
@@ -49,39 +76,89 @@ impl Converter {
 }
 
 impl Conversions {
-    /// Whether [`Object::twin`] would return at once.
-    pub fn has_tried(&self, is_whole: bool) -> bool {
-        let twins = self.0.get();
-        twins.is_some_and(|twins| twins[usize::from(is_whole)].get().is_some())
+    /// Whether [`Object::with_twin`] has nothing to convert just now.
+    pub fn is_ready(&self, is_whole: bool) -> bool {
+        let Some(slot) = self.0.get().map(|slots| &slots[usize::from(is_whole)]) else {
+            return false;
+        };
+        slot.settled.get().is_some() || slot.recent.try_lock().is_some_and(|it| it.twin.is_some())
+    }
+}
+
+impl Target {
+    /// Counts a new unpacked twin, and drops the oldest to make room for it.
+    fn note_recent(&self, slots: &Arc<[Slot; 2]>, position: usize, length: usize) {
+        let bytes = length + size_of::<([Slot; 2], Twin)>();
+        let mut recent = self.recent.lock();
+        recent
+            .slots
+            .push_back((Arc::downgrade(slots), position, bytes));
+        recent.bytes += bytes;
+        let mut oldest = Vec::new();
+        while recent.bytes > MAX_RECENT_BYTES
+            && let Some((slots, position, bytes)) = recent.slots.pop_front()
+        {
+            recent.bytes -= bytes;
+            oldest.push((slots, position));
+        }
+        drop(recent);
+        for (slots, position) in oldest {
+            if let Some(slots) = slots.upgrade() {
+                slots[position].recent.lock().twin = None;
+            }
+        }
     }
 }
 
 impl Object {
-    /// The twin in `encoding` of this object, which is `stored`, or why it has none.
-    pub(crate) fn twin(
+    /// Shows the twin in `encoding` of this object, which is `stored`, or says why it has none. If it
+    /// has to be made, `is_new_answer` says whether that counts towards keeping it.
+    pub(crate) fn with_twin<T>(
         &self,
         collection: &Collection,
         stored: Stored,
         encoding: Encoding,
         is_whole: bool,
-    ) -> Result<&Twin, &str> {
+        is_new_answer: bool,
+        show: impl FnOnce(&Twin) -> T,
+    ) -> Result<T, &str> {
         let target = &collection.converter.0[encoding as usize];
-        let make = || match convert(collection, &self.layout, stored, is_whole) {
-            Ok(twin) => {
-                // A base outlives the object that it was taken from, which a secret must not.
-                if !collection.secret {
-                    let base = &target.bases[usize::from(is_whole)];
-                    twin.value
-                        .pack(|own| base.get_or_init(|| Base::new(own)).clone());
-                }
-                Ok(twin)
+        let (slots, position) = (
+            self.conversions.0.get_or_init(Arc::default),
+            usize::from(is_whole),
+        );
+        let slot = &slots[position];
+        if slot.settled.get().is_none()
+            && let mut recent = slot.recent.lock()
+            && slot.settled.get().is_none()
+        {
+            if let Some(twin) = recent.twin.clone() {
+                drop(recent);
+                return Ok(show(&twin));
             }
-            Err(mismatch) => Err(mismatch.to_string().into()),
-        };
-        let twin =
-            self.conversions.0.get_or_init(Box::default)[usize::from(is_whole)].get_or_init(make);
+            recent.answers += u8::from(is_new_answer);
+            let outcome = match convert(collection, &self.layout, stored, is_whole) {
+                Ok(twin) if recent.answers < ANSWERS_TO_KEEP => {
+                    let twin = recent.twin.insert(Arc::new(twin)).clone();
+                    drop(recent);
+                    target.note_recent(slots, position, twin.value.len());
+                    return Ok(show(&twin));
+                }
+                Ok(twin) => {
+                    // A base outlives the object that it was taken from, which a secret must not.
+                    if !collection.secret {
+                        let base = &target.bases[position];
+                        (twin.value).pack(|own| base.get_or_init(|| Base::new(own)).clone());
+                    }
+                    Ok(Box::new(twin))
+                }
+                Err(mismatch) => Err(mismatch.to_string().into()),
+            };
+            _ = slot.settled.set(outcome);
+        }
+        let settled = slot.settled.get().expect("it has been set");
         // Noted at every meeting, since the object may have been converted under an earlier catalog.
-        twin.as_ref().map_err(|why| {
+        settled.as_deref().map(show).map_err(|why| {
             *target.last_failure.lock() = Arc::downgrade(why);
             why.as_str()
         })
@@ -90,7 +167,7 @@ impl Object {
 
 /// Converts the object as a client would be sent it, which has its name and one place for a
 /// revision, and decodes the outcome like a stored value.
-pub(crate) fn convert(
+fn convert(
     collection: &Collection,
     layout: &Layout,
     stored: Stored,

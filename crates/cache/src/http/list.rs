@@ -96,7 +96,18 @@ pub async fn list(
     let tiny = selection.if_tiny();
     let mut response = match tiny.filter(|all| all.len() <= limit && bad.selected.is_none()) {
         Some(records) => at_once(call, meta, &records)?,
-        None => in_turn(call, identity, meta, selection, limit, bad.selected).await?,
+        None => {
+            in_turn(
+                call,
+                identity,
+                meta,
+                selection,
+                limit,
+                continued.is_some(),
+                bad.selected,
+            )
+            .await?
+        }
     };
     describe(
         &mut response,
@@ -137,6 +148,7 @@ async fn in_turn(
     mut meta: ListMeta,
     selection: Selection,
     limit: usize,
+    is_later_page: bool,
     unreadable: Option<Arc<Record>>,
 ) -> Result<Response<Body>, Status> {
     // Already while it waits, since its snapshot counts against the allowance.
@@ -144,12 +156,12 @@ async fn in_turn(
     let hold = call.source.hold_window(meta.revision);
     let mut objects = Objects::admit(call, selection, limit, Framing::Item).await?;
     let page_end = end_page(&mut objects.selection, limit).await;
-    if let Some((last, remaining)) = &page_end {
+    if let Some(PageEnd { last, rest }) = &page_end {
         meta.next = Some(Continue::after(identity, meta.revision, &last.key));
-        meta.remaining = remaining.map(|remaining| remaining as u64);
+        meta.remaining = rest.remaining().map(|remaining| remaining as u64);
     }
     if let Some(record) =
-        unreadable.filter(|bad| page_end.is_none_or(|(last, _)| bad.key <= last.key))
+        unreadable.filter(|bad| page_end.as_ref().is_none_or(|end| bad.key <= end.last.key))
     {
         return Err(call.unreadable(&record));
     }
@@ -159,6 +171,10 @@ async fn in_turn(
         return at_once(call, meta, &[]);
     }
     meta.item_bytes = objects.prepare(call, &mut renderer).await?;
+    // A client that has come back for one page will come back for the next.
+    if let Some(end) = page_end.filter(|_| is_later_page) {
+        prepare::ahead(call, &end.rest, limit, &renderer);
+    }
     let content_type = renderer.format().encoding.content_type();
     let mut head = Vec::new();
     renderer.list_head(&mut head, &meta);
@@ -173,9 +189,14 @@ async fn in_turn(
     ))
 }
 
-/// Cuts `selection` down to `limit` matches. If that leaves any out, returns the page's last
-/// record, and how many follow if that is known.
-async fn end_page(selection: &mut Selection, limit: usize) -> Option<(Arc<Record>, Option<usize>)> {
+/// Where a page ends that is not the last.
+struct PageEnd {
+    last: Arc<Record>,
+    rest: Selection,
+}
+
+/// Cuts `selection` down to `limit` matches. Returns `None` if that leaves none out.
+async fn end_page(selection: &mut Selection, limit: usize) -> Option<PageEnd> {
     if selection.candidates() <= limit {
         return None;
     }
@@ -193,10 +214,7 @@ async fn end_page(selection: &mut Selection, limit: usize) -> Option<(Arc<Record
         });
     }
     selection.end_at(&ahead);
-    let remaining = ahead.remaining();
-    ahead
-        .take_one()
-        .await
-        .and(last)
-        .map(|last| (last, remaining))
+    let rest = ahead.clone();
+    ahead.take_one().await?;
+    Some(PageEnd { last: last?, rest })
 }

@@ -42,6 +42,20 @@ pub fn few(records: &[Arc<Record>], renderer: &mut Renderer) -> Result<usize, St
     }
 }
 
+/// Has other cores convert the first `count` candidates of `selection`, which a client is about to ask for.
+pub fn ahead(call: &Call, selection: &Selection, count: usize, renderer: &Renderer) {
+    let mut unconverted = Vec::new();
+    selection.look_at(0..count.min(SCAN_STEP), |record| {
+        unconverted.extend(must_convert(renderer, record).then(|| record.clone()));
+        true
+    });
+    start_jobs(call, &unconverted, renderer).for_each(drop);
+}
+
+fn must_convert(renderer: &Renderer, record: &Record) -> bool {
+    (record.note.as_ref()).is_some_and(|it| renderer.must_convert(it))
+}
+
 fn total(records: &[Arc<Record>], renderer: &Renderer) -> Result<usize, Status> {
     records.iter().map(|record| one(renderer, record)).sum()
 }
@@ -62,11 +76,7 @@ async fn in_one_encoding(
         }
         let (mut unconverted, mut failure) = (Vec::new(), None);
         tested += selection.look_at(tested..tested + SCAN_STEP, |record| {
-            if record
-                .note
-                .as_ref()
-                .is_some_and(|it| renderer.must_convert(it))
-            {
+            if must_convert(renderer, record) {
                 unconverted.push(record.clone());
             } else {
                 match one(renderer, record) {
@@ -92,10 +102,18 @@ async fn convert(
     if records.len() <= CONVERTED_TOGETHER {
         return total(&records, renderer);
     }
-    let jobs = records.chunks(CONVERTED_TOGETHER).map(|records| {
+    let jobs = start_jobs(call, &records, renderer);
+    Ok(try_join_all(jobs).await?.into_iter().sum())
+}
+
+fn start_jobs(
+    call: &Call,
+    records: &[Arc<Record>],
+    renderer: &Renderer,
+) -> impl Iterator<Item = impl Future<Output = Result<usize, Status>>> {
+    records.chunks(CONVERTED_TOGETHER).map(|records| {
         let (records, renderer) = (records.to_vec(), renderer.clone());
         call.api
             .on_other_cores(&call.transfer, move || total(&records, &renderer))
-    });
-    Ok(try_join_all(jobs).await?.into_iter().sum())
+    })
 }

@@ -15,8 +15,8 @@ use tidemark_history::{Revision, ValueRef};
 
 pub(crate) use self::json::write_shape as write_json;
 use crate::collection::Collection;
-use crate::convert::{Twin, convert};
-use crate::decoded::{Decoded, Layout, Object};
+use crate::convert::Twin;
+use crate::decoded::{Decoded, Layout};
 use crate::format::{Encoding, Format, Shape};
 use crate::status::Status;
 use crate::token::Continue;
@@ -135,21 +135,26 @@ impl Renderer {
     pub fn must_convert(&self, decoded: &Decoded) -> bool {
         matches!(decoded, Decoded::Object(object)
             if object.layout.encoding() != self.format.encoding
-                && !object.conversions.has_tried(self.is_whole()))
+                && !object.conversions.is_ready(self.is_whole()))
     }
 
     /// Makes sure that writing `stored` will not fail, converting it if need be. Returns its share
     /// of [`ListMeta::item_bytes`]. Unless there is a conversion to do, the value is not read.
     pub fn prepare(&self, stored: Stored) -> Result<usize, Status> {
-        self.with_source(stored, |layout, stored| match layout {
-            Layout::Json(_) => 0,
-            Layout::Protobuf(layout) => self.protobuf().item_length(layout, stored),
-        })
+        // Even many a `kubectl get` of everything should not leave a second copy of it in memory.
+        self.with_source(
+            stored,
+            !self.format.is_table(),
+            |layout, stored| match layout {
+                Layout::Json(_) => 0,
+                Layout::Protobuf(layout) => self.protobuf().item_length(layout, stored),
+            },
+        )
     }
 
     /// The answer to a get.
     pub fn object(&mut self, out: &mut Vec<u8>, stored: Stored, now: i64) -> Result<(), Status> {
-        self.with_source(stored, |layout, stored| match layout {
+        self.with_source(stored, false, |layout, stored| match layout {
             Layout::Json(layout) => self.json().object(out, layout, stored, now),
             Layout::Protobuf(layout) => self.protobuf().object(out, layout, stored),
         })
@@ -171,7 +176,7 @@ impl Renderer {
         is_first: bool,
         now: i64,
     ) -> Result<(), Status> {
-        self.with_source(stored, |layout, stored| match layout {
+        self.with_source(stored, false, |layout, stored| match layout {
             Layout::Json(layout) => self.json().list_item(out, layout, stored, is_first, now),
             Layout::Protobuf(layout) => self.protobuf().list_item(out, layout, stored),
         })
@@ -215,7 +220,7 @@ impl Renderer {
             EventType::Modified => "MODIFIED",
             EventType::Deleted => "DELETED",
         };
-        self.with_source(stored, |layout, stored| match layout {
+        self.with_source(stored, false, |layout, stored| match layout {
             Layout::Json(layout) => self.json().event(out, name, layout, stored, now),
             Layout::Protobuf(layout) => self.protobuf().event(out, name, layout, stored),
         })?;
@@ -250,6 +255,7 @@ impl Renderer {
     fn with_source<T>(
         &self,
         stored: Stored,
+        is_new_answer: bool,
         write: impl FnOnce(&Layout, Stored) -> T,
     ) -> Result<T, Status> {
         let Decoded::Object(object) = stored.decoded else {
@@ -260,27 +266,18 @@ impl Renderer {
         if object.layout.encoding() == self.format.encoding {
             return Ok(write(&object.layout, stored));
         }
-        let mut passing = None;
-        let twin = self
-            .twin(object, stored, &mut passing)
-            .map_err(|why| Status::unconvertible(stored.key, self.format.encoding, &why))?;
-        Ok(write(&twin.layout, twin.standing_for(stored)))
-    }
-
-    /// A table's twin is put in `passing` and not kept: one `kubectl get` of everything should not
-    /// leave a second copy of everything in memory.
-    fn twin<'a>(
-        &self,
-        object: &'a Object,
-        stored: Stored,
-        passing: &'a mut Option<Twin>,
-    ) -> Result<&'a Twin, String> {
-        let (collection, is_whole) = (&self.collection, self.is_whole());
-        if self.format.is_table() && !object.conversions.has_tried(is_whole) {
-            let twin = convert(collection, &object.layout, stored, is_whole);
-            return Ok(passing.insert(twin.map_err(|mismatch| mismatch.to_string())?));
-        }
-        Ok(object.twin(collection, stored, self.format.encoding, is_whole)?)
+        let (encoding, is_whole) = (self.format.encoding, self.is_whole());
+        let write = |twin: &Twin| write(&twin.layout, twin.standing_for(stored));
+        object
+            .with_twin(
+                &self.collection,
+                stored,
+                encoding,
+                is_whole,
+                is_new_answer,
+                write,
+            )
+            .map_err(|why| Status::unconvertible(stored.key, encoding, why))
     }
 
     fn is_whole(&self) -> bool {
