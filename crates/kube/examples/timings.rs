@@ -77,7 +77,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let (mut renderer, mut out) = (renderer(wanted), Vec::new());
             if wanted != encoding {
                 // A copy of what was decoded has no conversions yet.
-                time("convert and pack", count, |nth| {
+                time("convert", count, |nth| {
                     _ = black_box(renderer.prepare(stored(&values[nth], &decoded[nth].clone())));
                 });
             }

@@ -69,15 +69,43 @@ pub(crate) fn write(out: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized))
 
 /// Appends `text` as a JSON string. As in Go, each byte that is not UTF-8 becomes U+FFFD.
 pub(crate) fn write_string(out: &mut Vec<u8>, text: &[u8]) {
-    let is_plain = |byte: &u8| matches!(byte, b' '..0x7f) & (*byte != b'"') & (*byte != b'\\');
-    // With no early exit, the compiler tests many bytes at once.
-    if text.iter().fold(true, |all, byte| all & is_plain(byte)) {
+    if is_plain(text) {
         out.push(b'"');
         out.extend_from_slice(text);
         out.push(b'"');
     } else {
         write(out, &repair::lossy(text));
     }
+}
+
+/// Whether `text` is ASCII that needs no escapes. Most texts are short, so it tests words, of which the
+/// last overlaps the one before.
+fn is_plain(text: &[u8]) -> bool {
+    const ONES: u64 = u64::MAX / 0xff;
+    // Each sets the top bit of some byte exactly if there is such a byte among ASCII ones.
+    let below = |word: u64, byte: u8| word.wrapping_sub(ONES * u64::from(byte));
+    let equal = |word: u64, byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
+    let flaws = |word: [u8; 8]| {
+        let word = u64::from_le_bytes(word);
+        word | below(word, b' ') | equal(word, b'"') | equal(word, b'\\')
+    };
+    let last = match (text.last_chunk(), text) {
+        (Some(&last), _) => last,
+        (None, &[a, b, c, d, ..]) => [
+            a,
+            b,
+            c,
+            d,
+            d,
+            text[text.len() - 3],
+            text[text.len() - 2],
+            text[text.len() - 1],
+        ],
+        (None, &[a, ..]) => [a, a, a, a, a, a, text[text.len() / 2], text[text.len() - 1]],
+        (None, []) => return true,
+    };
+    let words = text.as_chunks().0.iter();
+    words.fold(flaws(last), |all, &word| all | flaws(word)) & (ONES * 0x80) == 0
 }
 
 /// Fails unless `text` is exactly one JSON value.
@@ -93,4 +121,16 @@ fn require_utf8(text: &[u8]) -> Result<(), Defect> {
         str::from_utf8(text).map_err(|error| Defect::Unicode(error.valid_up_to() as u32))?;
     }
     Ok(())
+}
+
+#[test]
+fn every_byte_that_needs_care_is_seen_at_every_place_in_a_text() {
+    for (length, byte) in (1..26).flat_map(|length| (0..=255).map(move |byte| (length, byte))) {
+        for place in 0..length {
+            let mut text = vec![b' '; length];
+            text[place] = byte;
+            let expected = matches!(byte, b' '..0x80) && !b"\"\\".contains(&byte);
+            assert_eq!(is_plain(&text), expected, "{text:?}");
+        }
+    }
 }

@@ -22,23 +22,30 @@ pub(crate) use schema::MessageId;
 pub(crate) use to_json::to_json;
 
 /// Why an object cannot be converted without loss.
+///
+/// It is boxed, so that the outcome of each small step of a conversion fits in a register.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Mismatch {
+pub(crate) struct Mismatch(Box<Cause>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Cause {
     /// The members that lead to the problem, innermost first.
     path: Vec<&'static str>,
     problem: String,
 }
 
 impl Mismatch {
+    #[cold]
     pub(crate) fn new(problem: impl ToString) -> Self {
-        Self {
+        Self(Box::new(Cause {
             path: Vec::new(),
             problem: problem.to_string(),
-        }
+        }))
     }
 
+    #[cold]
     fn within(mut self, member: &'static str) -> Self {
-        self.path.extend(Some(member).filter(|it| !it.is_empty()));
+        self.0.path.extend(Some(member).filter(|it| !it.is_empty()));
         self
     }
 }
@@ -51,10 +58,10 @@ impl From<crate::Defect> for Mismatch {
 
 impl std::fmt::Display for Mismatch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let path: Vec<_> = self.path.iter().rev().copied().collect();
+        let path: Vec<_> = self.0.path.iter().rev().copied().collect();
         match path.join(".").as_str() {
-            "" => formatter.write_str(&self.problem),
-            path => write!(formatter, "at {path}, {}", self.problem),
+            "" => formatter.write_str(&self.0.problem),
+            path => write!(formatter, "at {path}, {}", self.0.problem),
         }
     }
 }

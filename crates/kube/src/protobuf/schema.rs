@@ -51,6 +51,8 @@ pub(super) struct Message {
     pub by_number: Vec<Option<u8>>,
     /// The members of its JSON object: its fields, with each inlined one replaced by its members.
     pub members: Vec<Field>,
+    /// A bit for each position in `fields`, unless JSON surely leaves that field out when it is absent.
+    pub shown_if_absent: u64,
 }
 
 /// What a message looks like in JSON.
@@ -223,6 +225,9 @@ impl Schema {
         let numbers = message.by_number.len().max(field.number + 1);
         message.by_number.resize(numbers, None);
         message.by_number[field.number] = Some(message.fields.len() as u8);
+        // See `Collection::has_null_devices`.
+        let may_show = !field.is_optional || field.inlined().is_some() || field.name == "devices";
+        message.shown_if_absent |= u64::from(may_show) << message.fields.len();
         message.fields.push(field);
     }
 

@@ -5,7 +5,7 @@ use base64::engine::general_purpose::STANDARD;
 use time::OffsetDateTime;
 
 use super::Mismatch;
-use super::schema::{Count, Field, Form, Message, MessageId, Type};
+use super::schema::{Count, Field, Form, Message, MessageId, NUMBERS, Type};
 use super::wire::{self, Payload, Reader};
 use crate::collection::Collection;
 use crate::json;
@@ -48,9 +48,9 @@ pub(super) fn to_json_as_far_as_possible(message: MessageId, object: &[u8]) -> V
 
 struct Writer<'a> {
     out: Vec<u8>,
-    /// A slot for each field of each message that is being written, outermost first. JSON has the
+    /// The fields of each message that is being written, outermost first. JSON has the
     /// fields in another order than protobuf, so a message's are all found before any is written.
-    found: Vec<Option<Found<'a>>>,
+    found: Vec<Found<'a>>,
     drops_retired: bool,
     has_null_devices: bool,
     drops_anything: bool,
@@ -63,6 +63,22 @@ struct Found<'a> {
     /// How many further elements there are, somewhere in `rest`.
     further: usize,
     rest: Reader<'a>,
+}
+
+/// Where one message's fields are in [`Writer::found`].
+struct Fields {
+    first: usize,
+    /// A bit for each position that was found.
+    present: u64,
+    /// At those positions, how far after `first` the field is.
+    offsets: [u8; NUMBERS],
+}
+
+impl Fields {
+    fn index(&self, position: usize) -> Option<usize> {
+        (self.present >> position & 1 == 1)
+            .then(|| self.first + usize::from(self.offsets[position]))
+    }
 }
 
 impl<'a> Writer<'a> {
@@ -85,10 +101,15 @@ impl<'a> Writer<'a> {
     }
 
     fn members(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome {
-        let first = self.find_fields(message, bytes)?;
-        for (position, field) in message.fields.iter().enumerate() {
+        let fields = self.find_fields(message, bytes)?;
+        // Most of a message's fields are absent, and need no look.
+        let mut unwritten = fields.present | message.shown_if_absent;
+        while unwritten != 0 {
+            let position = unwritten.trailing_zeros() as usize;
+            unwritten &= unwritten - 1;
+            let field = &message.fields[position];
             let before = (self.out.len(), self.found.len());
-            match self.member(field, self.found[first + position]) {
+            match self.member(field, fields.index(position).map(|at| self.found[at])) {
                 Err(_) if self.drops_anything => {
                     self.out.truncate(before.0);
                     self.found.truncate(before.1);
@@ -96,14 +117,18 @@ impl<'a> Writer<'a> {
                 outcome => outcome.map_err(|mismatch| mismatch.within(field.name))?,
             }
         }
-        self.found.truncate(first);
+        self.found.truncate(fields.first);
         Ok(())
     }
 
-    /// Fills a slot for each field of `message`, and returns where these begin.
-    fn find_fields(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome<usize> {
-        let (first, mut rest) = (self.found.len(), Reader(bytes));
-        self.found.resize(first + message.fields.len(), None);
+    #[inline(always)]
+    fn find_fields(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome<Fields> {
+        let mut rest = Reader(bytes);
+        let mut fields = Fields {
+            first: self.found.len(),
+            present: 0,
+            offsets: [0; NUMBERS],
+        };
         while let Some((number, payload)) = rest.field()? {
             let Some(position) = message.position(number) else {
                 // Numbers are never used again, so a gap is a field that was retired. Older
@@ -116,21 +141,26 @@ impl<'a> Writer<'a> {
                 return Err(unknown(message, number));
             };
             let field = &message.fields[position];
-            match (&mut self.found[first + position], field.count, field.kind) {
+            let new = Found {
+                payload,
+                further: 0,
+                rest,
+            };
+            let known = fields.index(position).map(|at| &mut self.found[at]);
+            match (known, field.count, field.kind) {
                 (Some(found), Count::List | Count::Map, _) => found.further += 1,
                 (Some(_), _, Type::Message(_)) if !self.drops_anything => {
                     return Err(Mismatch::new(format!("{} is given twice", field.name)));
                 }
-                (slot, ..) => {
-                    *slot = Some(Found {
-                        payload,
-                        further: 0,
-                        rest,
-                    });
+                (Some(found), ..) => *found = new,
+                (None, ..) => {
+                    fields.present |= 1 << position;
+                    fields.offsets[position] = (self.found.len() - fields.first) as u8;
+                    self.found.push(new);
                 }
             }
         }
-        Ok(first)
+        Ok(fields)
     }
 
     fn member(&mut self, field: &Field, found: Option<Found<'a>>) -> Outcome {
@@ -236,8 +266,8 @@ impl<'a> Writer<'a> {
             },
             Form::Strings if bytes.is_empty() => self.out.extend_from_slice(b"[]"),
             Form::Strings => {
-                let first = self.find_fields(message, bytes)?;
-                let found = self.found.drain(first..).next().flatten();
+                let first = self.find_fields(message, bytes)?.first;
+                let found = self.found.drain(first..).next();
                 self.elements(&message.fields[0], found.ok_or(wire::Invalid)?, *b"[]")?;
             }
         }
@@ -282,20 +312,29 @@ fn write_time(out: &mut Vec<u8>, seconds: i64, nanos: Option<i32>) -> Outcome {
         .filter(|time| time.year() >= 0 && (0..1_000_000_000).contains(&nanos.unwrap_or(0)))
         .ok_or_else(|| Mismatch::new("the time is out of range"))?;
     let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.to_hms());
-    let mut part = |separator: u8, number: u32, digits: u32| {
-        out.push(separator);
-        let digit = |place| b'0' + (number / 10_u32.pow(place) % 10) as u8;
-        out.extend((0..digits).rev().map(digit));
-    };
-    part(b'"', year as u32, 4);
-    part(b'-', month as u32, 2);
-    part(b'-', day.into(), 2);
-    part(b'T', hour.into(), 2);
-    part(b':', minute.into(), 2);
-    part(b':', second.into(), 2);
-    if let Some(nanos) = nanos {
-        part(b'.', nanos as u32 / 1000, 6);
+    let mut text = *b"\"0000-00-00T00:00:00.000000";
+    let micros = nanos.unwrap_or(0) / 1000;
+    let numbers = [
+        year / 100,
+        year,
+        month as i32,
+        day.into(),
+        hour.into(),
+        minute.into(),
+        second.into(),
+        micros / 10_000,
+        micros / 100,
+        micros,
+    ];
+    for (number, at) in numbers
+        .into_iter()
+        .zip([1, 3, 6, 9, 12, 15, 18, 21, 23, 25])
+    {
+        let pair = (number % 100) as u8;
+        (text[at], text[at + 1]) = (b'0' + pair / 10, b'0' + pair % 10);
     }
+    let left_out = if nanos.is_some() { 0 } else { ".000000".len() };
+    out.extend_from_slice(&text[..text.len() - left_out]);
     out.extend_from_slice(b"Z\"");
     Ok(())
 }
