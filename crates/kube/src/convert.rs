@@ -236,3 +236,35 @@ impl std::fmt::Debug for Target {
         formatter.debug_struct("Target").finish_non_exhaustive()
     }
 }
+
+#[test]
+fn a_twin_is_dropped_for_newer_ones_until_several_answers_have_needed_it() {
+    let catalog = crate::Catalog::new("/registry/", "").unwrap();
+    let (key, value) = (b"/registry/pods/a/b", br#"{"spec":{"nodeName":"n"}}"#);
+    let pods = catalog.collection_of(key).unwrap();
+    let stored = Stored {
+        key,
+        value: ValueRef::Slice(value),
+        decoded: &crate::decode(pods, value),
+        revision: Revision(7),
+    };
+    let (shape, encoding) = (Shape::Object, Encoding::Protobuf);
+    let mut renderer = crate::Renderer::new(pods.clone(), crate::Format { shape, encoding });
+    let target = &pods.converter.0[encoding as usize];
+    let push_out = || target.note_recent(&Arc::default(), 0, MAX_RECENT_BYTES);
+    let mut first = None;
+    for answer in 1..=ANSWERS_TO_KEEP + 1 {
+        renderer.prepare(stored).unwrap();
+        assert!(!renderer.must_convert(stored.decoded));
+        for _ in 0..2 {
+            let mut out = Vec::new();
+            renderer.object(&mut out, stored, 0).unwrap();
+            assert_eq!(*first.get_or_insert(out.clone()), out);
+            push_out();
+            assert_eq!(
+                renderer.must_convert(stored.decoded),
+                answer < ANSWERS_TO_KEEP
+            );
+        }
+    }
+}

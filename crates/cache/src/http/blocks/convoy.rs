@@ -15,17 +15,10 @@ use crate::http::objects::Framing;
 
 /// The shortest pause that the runtime's timer makes reliably.
 pub const PAUSE: Duration = Duration::from_millis(2);
-/// A reader earns this much time for pauses with each byte.
-fn patience_per_byte() -> Duration {
-    Duration::from_nanos(x("X_NS", 2))
-}
+/// A reader earns this much time for pauses with each byte. So others can cost it 2 s for each GB.
+const PATIENCE_PER_BYTE: Duration = Duration::from_nanos(2);
 /// It starts with this much, and saves up no more.
-fn max_patience() -> Duration {
-    Duration::from_millis(x("X_MS", 100))
-}
-fn x(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
+const MAX_PATIENCE: Duration = Duration::from_millis(100);
 
 /// What readers must have in common to share blocks.
 pub type Route = (Selector, Format, Framing);
@@ -49,7 +42,7 @@ impl Convoys {
             number: routes.entry(route.clone()).or_default().insert(left),
             convoys: self,
             route,
-            patience: max_patience(),
+            patience: MAX_PATIENCE,
         }
     }
 }
@@ -66,7 +59,7 @@ impl Place<'_> {
     }
 
     pub fn has_sent(&mut self, bytes: usize) {
-        self.patience = max_patience().min(self.patience + patience_per_byte() * bytes as u32);
+        self.patience = MAX_PATIENCE.min(self.patience + PATIENCE_PER_BYTE * bytes as u32);
     }
 
     pub fn has_paused(&mut self, time: Duration) {
@@ -83,4 +76,35 @@ impl Drop for Place<'_> {
             routes.remove(&self.route);
         }
     }
+}
+
+#[test]
+fn a_reader_pauses_for_one_that_is_close_behind_but_only_as_long_as_it_has_earned() {
+    let catalog = tidemark_kube::Catalog::new("/registry/", "").unwrap();
+    let selector = Selector::parse(catalog.collections()[0].clone(), "", "").unwrap();
+    let format = Format {
+        shape: tidemark_kube::Shape::Object,
+        encoding: tidemark_kube::Encoding::Json,
+    };
+    let convoys = Convoys::default();
+    let join = |framing| convoys.join((selector.clone(), format, framing), 1000);
+    let [mut first, mut second, other] = [Framing::Event, Framing::Event, Framing::Item].map(join);
+    assert!(!first.should_pause(990, 100) && first.should_pause(950, 100));
+    assert!(!second.should_pause(960, 100) && !first.should_pause(950, 100));
+
+    // The second one stalls.
+    let mut paused = Duration::ZERO;
+    for left in (0..950).rev() {
+        while first.should_pause(left, 100) {
+            first.has_paused(PAUSE);
+            paused += PAUSE;
+        }
+        first.has_sent(500_000);
+    }
+    assert!(
+        (MAX_PATIENCE..2 * MAX_PATIENCE).contains(&paused),
+        "{paused:?}"
+    );
+    drop((first, second, other));
+    assert!(convoys.0.lock().is_empty());
 }

@@ -7,7 +7,7 @@ use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::*;
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::refill_client::RefillClient;
-use tidemark_proto::tidemark::v1::{ScanRequest, SplitRequest};
+use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest};
 
 use super::{bytes, chain, put_of, range_of, txn_of};
 use crate::harness::{Cluster, Etcd, patiently, prefix_end};
@@ -145,6 +145,7 @@ async fn split_and_scan_copy_a_range_exactly() {
                 range_end: part[1].clone(),
                 min_revision,
                 reads_codes: true,
+                mixes_revisions: round % 4 > 1,
             };
             let mut blocks = refill.scan(request).await.unwrap().into_inner();
             while let Some(block) = blocks.message().await.unwrap() {
@@ -159,6 +160,50 @@ async fn split_and_scan_copy_a_range_exactly() {
         }
         assert!(copied == expected, "{} in round {round}", node.name);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn caches_that_start_together_get_one_copy_whatever_is_written_meanwhile() {
+    let cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    load(&store, PREFIX, 3000, 2000).await;
+    let refill = || RefillClient::new(store.channel.clone());
+    let cuts = async || {
+        let request = SplitRequest {
+            key: bytes(PREFIX),
+            range_end: prefix_end(PREFIX),
+            parts: 4,
+        };
+        refill().split(request).await.unwrap().into_inner().keys
+    };
+    let copy = async |min_revision, mixes_revisions| {
+        let request = ScanRequest {
+            key: bytes(PREFIX),
+            range_end: prefix_end(PREFIX),
+            min_revision,
+            reads_codes: true,
+            mixes_revisions,
+        };
+        let blocks = refill().scan(request).await.unwrap().into_inner();
+        blocks.try_collect::<Vec<_>>().await.unwrap()
+    };
+    let began = store.revision().await;
+    let (first_cuts, first) = (cuts().await, copy(began, true).await);
+    assert!(first.len() > 5);
+    let mut latest = began;
+    for number in (0..3000).step_by(300) {
+        latest = store.delete(&format!("{PREFIX}{number:06}")).await;
+    }
+    assert!(cuts().await == first_cuts && copy(began, true).await == first);
+
+    // Neither one that began later nor one that needs a single snapshot gets those blocks.
+    let is_exact = |blocks: Vec<Block>, revision, count| {
+        blocks.iter().all(|block| block.revision == revision)
+            && blocks.iter().map(|block| block.count).sum::<u32>() == count
+    };
+    assert!(is_exact(copy(began + 1, true).await, latest, 2990));
+    let latest = store.delete(&format!("{PREFIX}000001")).await;
+    assert!(is_exact(copy(began, false).await, latest, 2989));
 }
 
 #[tokio::test(flavor = "multi_thread")]

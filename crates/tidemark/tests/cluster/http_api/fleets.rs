@@ -1,6 +1,7 @@
 //! Many clients that read the same thing.
 
-use std::io::Read;
+use std::collections::BTreeMap;
+use std::io::{Read, read_to_string};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -45,6 +46,63 @@ async fn a_small_collection_is_compressed_once_for_its_many_readers_whatever_the
     let made = cache.metric(MADE).await;
     assert!((1.0..=20.0).contains(&made), "{made} blocks were made");
     assert!(lengths[READERS - 1] < lengths[20], "{lengths:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_reads_see_every_change_between_them() {
+    let cluster = Cluster::builder()
+        .cache_args(&["--gzip", "always"])
+        .start()
+        .await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let put = async |number: usize, is_rare: bool| {
+        let name = format!("p{number:03}");
+        let mut pod = pod(&name, "n1");
+        pod["metadata"]["labels"] = json!({ "rare": is_rare.to_string() });
+        pod["spec"]["hostname"] = "x".repeat(if is_rare { 12_000 } else { 1 }).into();
+        let revision = store.put(&pod_key(&name), pod.to_string()).await;
+        (name, (revision, is_rare))
+    };
+    let pods = join_all((0..400).map(|number| put(2 * number, number % 10 == 0))).await;
+    let mut pods = BTreeMap::from_iter(pods);
+    // It takes this many for some of a plan's blocks to be compressed again, and others not.
+    for reader in 0..160 {
+        let number = reader / 6 * 140 % 800;
+        match reader % 24 {
+            0 => pods.extend([put(number, true).await]),
+            6 => pods.extend([put(number + 1, true).await]),
+            12 => pods.extend([put(number, false).await]),
+            18 => {
+                let name = format!("p{number:03}");
+                store.delete(&pod_key(&name)).await;
+                pods.remove(&name);
+            }
+            _ => {}
+        }
+        // By the index, by a scan, and a page.
+        for (query, only_rare, limit) in [
+            ("labelSelector=rare%3Dtrue", true, usize::MAX),
+            ("labelSelector=rare!%3Dfalse", true, usize::MAX),
+            ("limit=200", false, 200),
+        ] {
+            let http = cache.http().header("accept-encoding", "gzip");
+            let body = http.get(&format!("/api/v1/pods?{query}")).await.body;
+            let text = read_to_string(flate2::read::GzDecoder::new(&body[..])).unwrap();
+            let list: Value = serde_json::from_str(&text).unwrap();
+            let version =
+                |pod: &Value| json!([pod["metadata"]["name"], pod["metadata"]["resourceVersion"]]);
+            let selected = pods
+                .iter()
+                .filter(|(_, (_, is_rare))| *is_rare || !only_rare);
+            let expected =
+                selected.map(|(name, (revision, _))| json!([name, revision.to_string()]));
+            assert_eq!(
+                Vec::from_iter(list["items"].as_array().unwrap().iter().map(version)),
+                Vec::from_iter(expected.take(limit)),
+                "reader {reader} with {query}"
+            );
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
