@@ -69,6 +69,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients (superseded by scheduler) |
 | [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
 | [balancer](balancer.md) | A balancer that holds connections, and health checks that do not slow a restart |
+| [relist-once](relist-once.md) | One copy for all starting caches, shared lists of blocks, convoys, and conversions that are not kept |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [fair-queue](fair-queue.md) | Sharing a resource among priorities, kinds of caller and principals, by real cost |

@@ -46,7 +46,7 @@ Readers used to count references to each record that they passed. They now borro
 counts. That removes a few percent of the profile, too little to show in these times.
 
 Readers drift further apart than the plain blocks kept, so each is rendered one to three times. Keeping 15% of the
-live data instead of 5% made it once, and saved about 2% for 200 MB.
+live data instead of 5% made it once, and saved about 2% for 200 MB. They now [go in a convoy](relist-once.md).
 
 We expected most from `sendfile` out of a memory file. In a bare program with twenty senders it cost them 6.5 to
 8.7 core-seconds for 41 GB, against 7.7 to 8.9 for `write`, and the readers more. Probably counting references to

@@ -42,6 +42,8 @@ kept. The walk waits for each length before it can find the next field.
 
 ## Keeping conversions
 
+Superseded by [relist-once](relist-once.md): a conversion is now kept only for its third answer.
+
 A protobuf list begins with its length, so a JSON object must have been converted before the list starts.
 
 | Option | Cost |
