@@ -245,6 +245,7 @@ impl Definition {
             OUTLINE_VERSION,
             identity[0],
             namespaced,
+            identity[2],
             identity[3],
             identity[4]
         ]);

@@ -4,6 +4,7 @@ use tidemark_history::{Revision, ValueRef};
 use tidemark_kube::{Catalog, Decoded, Stored, decode, outline};
 
 use crate::protobuf::{in_protobuf, pod};
+use crate::spellings::field;
 use crate::{POD_KEY, pods, read};
 
 fn values() -> [Vec<u8>; 5] {
@@ -26,6 +27,18 @@ fn an_outline_gives_what_decoding_gives_under_the_same_definition_only() {
         assert_eq!(under(pods()), Some(decode(pods(), &value)));
         assert_eq!(under(other.collection_of(POD_KEY).unwrap()), None);
     }
+}
+
+#[test]
+fn an_outline_is_passed_over_once_its_objects_version_is_no_longer_equivalent() {
+    let declared = "[[collection]]\nplural = 'pods'\nequivalent-versions = ['v1beta1']";
+    let earlier = Catalog::new("/registry/", declared).unwrap();
+    let kind = field(1, &[field(1, b"v1beta1"), field(2, b"Pod")].concat());
+    let value = [b"k8s\0".to_vec(), kind, field(2, &field(2, b""))].concat();
+    let outline = outline(earlier.collection_of(POD_KEY).unwrap(), POD_KEY, &value);
+    assert!(!outline.is_empty());
+    assert!(matches!(decode(pods(), &value), Decoded::Malformed(_)));
+    assert_eq!(Decoded::from_outline(pods(), &outline, value.len()), None);
 }
 
 #[test]
