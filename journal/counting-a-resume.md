@@ -33,9 +33,9 @@ At first, aggregated kinds and those in another etcd were not counted, because t
 
 | Option for those | Outcome |
 |---|---|
-| **Count, and answer 410 until the store's next write** | Chosen. It costs lists, and never an event |
+| Count, and answer 410 until the store's next write | Built first. It never costs an event, but [informers listed in a loop](bugs/restart_in_quiet_store_loops_lists.md) after every restart of a quiet server |
 | Watch from R if the server refuses R−1 | Not built. A server that crashes inside R and restarts is exactly the one that refuses |
-| Compare exact lists at R−1 and R if it refuses | Not built. It would spare the relists after a restart, for two lists at each resume |
+| **Count. If that fails and the store is still at R, compare exact lists at R−1 and R** | Chosen. If one object differs at most, later resumes from R are not counted. It costs each cache two lists and one 410 |
 
 A resource version that is no number is passed on as it is. If a server sends an object from before R, it has ignored the revision, and the cache drops nothing more.
 

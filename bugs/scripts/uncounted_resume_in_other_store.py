@@ -3,6 +3,7 @@
 One `etcdctl del --prefix` deletes three config maps there, and a client that has only the first deletion resumes. Cases (all by default):
   found   the cache has found out that config maps lie elsewhere
   unread  it has not, because their only reader impersonates
+Then kube-apiserver restarts, once after such a deletion and once after a single write. Only in the latter case may a new list be watched.
 """
 
 from rig import *
@@ -44,6 +45,20 @@ def run(rig, is_found):
     later, _ = create("later-"), create("last-")
     if (got := watch(later)) != ["ADDED"]:
         faults.append(f"a resume from the next write got {got}")
+
+    def after_restart():
+        rig.kill(rig.api)
+        rig.start_api()
+        need(until(lambda: rig.call(CACHE, PATH, headers=AS_OTHER).status == 200, 30), "the cache does not list after the restart")
+        listed = rig.call(CACHE, PATH, headers=AS_OTHER).json()["metadata"]["resourceVersion"]
+        watch(listed)
+        return watch(listed)
+
+    if got := after_restart():
+        faults.append(f"after a restart, the second watch from a new list got {got}, so informers list in a loop")
+    rig.run(TOOLS / "bin/etcdctl", "--endpoints", other, "del", "--prefix", "/registry/configmaps/default/la")
+    if (got := after_restart()) != [410]:
+        faults.append(f"after a restart, a resume from the first of two deletions got {got}")
     return faults
 
 

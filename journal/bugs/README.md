@@ -77,6 +77,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of etcd, a cancelled Lock call could give a lock two holders](cancelled_lock_at_etcd_frees_holder.md)
 - [A Lock call that was cancelled at a cache freed a lock that etcd itself had granted](cancelled_lock_frees_direct_holder.md)
 - [A passed-on watch of a kind in another store resumed past the rest of a revision](uncounted_resume_in_other_store.md)
+- [An outline vouched for an object whose version was no longer equivalent](outline_outlives_equivalent_version.md)
 - [Behind HAProxy in `mode http`, a write can take effect twice](proxy_refusal_repeats_write.md)
 - [A proxy's error page reached etcd's clients as a gRPC answer](proxy_page_passed_as_grpc.md)
 - [An exported store went on confirming renewals](exported_store_renews_leases.md)
@@ -498,6 +499,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache went on refusing reads after the only misplaced key was deleted](refusal_outlasts_misplaced_key.md)
 - [Overwrites took the live data to twice the quota](overwrites_pass_quota.md)
 - [A passed-on watch of events was broken off after its state](watch_of_events_breaks_off.md)
+- [After a server restarted on a quiet store of its own, informers listed in a loop](restart_in_quiet_store_loops_lists.md)
 - [After a restore, a watch in protobuf or over a WebSocket gets 410 as its status](restore_refuses_watch_by_status.md)
 - [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
 - [A cache with `--prefix /services/` did not start](prefix_named_services_stops_cache.md)

@@ -16,4 +16,4 @@ And for a kind that nobody had read yet, the cache looked the revision up in its
 
 **Test.** `every_resume_is_counted_unless_its_kind_is_known_to_lie_in_the_caches_store` in `crates/gateway` and `bugs/scripts/uncounted_resume_in_other_store.py` failed without the fix.
 
-**Cost.** The cache cannot make a revision in another store. So if that store's newest revision has several events, or its server has just started there, watches from new lists get 410 until the next write. Informers list again meanwhile.
+**Cost.** The cache cannot make a revision in another store. So if that store's newest revision has several events, watches from new lists get 410 until the next write. Informers list again meanwhile.

@@ -3,6 +3,7 @@
 //! A client that is told "too old" lists again. If that list had the same revision, as it would in a
 //! quiet cluster, the client would go round in circles. See journal/counting-a-resume.md.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::kinds::Routes;
 use crate::memory::{SharedMemory, group_path};
-use crate::passed_watch::{Resume, list_of};
+use crate::passed_watch::{MAX_CHECKED_OBJECTS, METADATA, Resume, list_of};
 use crate::rounds::Rounds;
 use crate::visit::Visit;
 
@@ -40,6 +41,9 @@ pub struct ResumePoints {
     routes: Arc<Routes>,
     /// By the path of a kind's list, and the revision to get past.
     attempts: Rounds<(String, i64), ()>,
+    /// By the path of a kind's list: the last revision at which its store stood still, and whether that
+    /// is known to have changed at most one of its objects.
+    compared: Mutex<HashMap<String, (i64, bool)>>,
     /// The revision whose event kube-apiserver has forbidden, until it takes one.
     forbidden: Mutex<Option<i64>>,
 }
@@ -51,6 +55,7 @@ impl ResumePoints {
             servers,
             routes,
             attempts: Rounds::default(),
+            compared: Mutex::default(),
             forbidden: Mutex::default(),
         }
     }
@@ -76,6 +81,7 @@ impl ResumePoints {
         // A server refuses the revision before its own first list, so a needless count can cost a relist.
         if self.routes.shares_revisions(&kind) == Some(true)
             && self.memory.is_single_change(revision)
+            || self.compared.lock().get(&list_path(&kind)) == Some(&(revision, true))
         {
             return None;
         }
@@ -98,8 +104,7 @@ impl ResumePoints {
         content_type: &str,
         was_refused: bool,
     ) -> Bytes {
-        let root = group_path(&kind.group, &kind.version);
-        let list = format!("{root}/{}?limit=1", kind.plural);
+        let list = list_path(kind);
         let attempt = |()| async {
             if let Err(why) = self.get_past(&list, is_events(kind), revision).await {
                 let resource = kind.resource();
@@ -125,13 +130,55 @@ impl ResumePoints {
     async fn get_past(&self, list: &str, is_events: bool, revision: i64) -> anyhow::Result<()> {
         self.memory.leave_split_revision().await;
         // A consistent list also brings kube-apiserver's watch cache up to etcd's revision.
-        let page: Value = self.servers.ask(Query::get(list, JSON)).await?.json()?;
+        let first = format!("{list}?limit=1");
+        let page: Value = self.servers.ask(Query::get(&first, JSON)).await?.json()?;
         let current = page["metadata"]["resourceVersion"].as_str();
-        if !is_events || current != Some(&revision.to_string()) {
+        if current != Some(&revision.to_string()) {
+            Ok(())
+        } else if is_events {
+            // Events have an etcd of their own, in which only an event makes a revision.
+            self.write_marker(revision).await
+        } else {
+            self.compare_lists(list, revision).await
+        }
+    }
+
+    /// Counts the changes of `revision` without a watch, which a server that started there refuses.
+    async fn compare_lists(&self, list: &str, revision: i64) -> anyhow::Result<()> {
+        if (self.compared.lock().get(list)).is_some_and(|&(last, _)| last == revision) {
             return Ok(());
         }
-        // Events have an etcd of their own, in which only an event makes a revision.
-        self.write_marker(revision).await
+        let before = self.versions_at(list, revision - 1).await?;
+        let after = self.versions_at(list, revision).await?;
+        let is_single = before.zip(after).is_some_and(|(before, after)| {
+            let changed = before.symmetric_difference(&after);
+            HashSet::<_>::from_iter(changed.map(|[namespace, name, _]| (namespace, name))).len()
+                <= 1
+        });
+        (self.compared.lock()).insert(list.to_owned(), (revision, is_single));
+        ensure!(is_single, "it may have changed several objects");
+        Ok(())
+    }
+
+    /// Each object's namespace, name and revision. `None` if there are too many, or the server has
+    /// no exact lists.
+    async fn versions_at(
+        &self,
+        list: &str,
+        revision: i64,
+    ) -> anyhow::Result<Option<HashSet<[String; 3]>>> {
+        let exact = format!(
+            "{list}?limit={MAX_CHECKED_OBJECTS}&resourceVersionMatch=Exact&resourceVersion={revision}"
+        );
+        let page: Value = (self.servers.ask(Query::get(&exact, METADATA)).await?).json()?;
+        let stated = |name| page["metadata"][name].as_str().unwrap_or_default();
+        let is_whole =
+            stated("resourceVersion").parse() == Ok(revision) && stated("continue").is_empty();
+        let version = |item: &Value| {
+            ["namespace", "name", "resourceVersion"].map(|it| item["metadata"][it].to_string())
+        };
+        let items = page["items"].as_array().into_iter().flatten();
+        Ok(is_whole.then(|| items.map(version).collect()))
     }
 
     /// If another cache has just written the same event, kube-apiserver writes nothing.
@@ -176,6 +223,10 @@ impl ResumePoints {
 fn kind_of(request: &Parts) -> Option<Attributes> {
     let list = Request::get(list_of(&request.uri).0).body(()).ok()?;
     Attributes::of(&list.into_parts().0).filter(|it| it.verb == Verb::List)
+}
+
+fn list_path(kind: &Attributes) -> String {
+    format!("{}/{}", group_path(&kind.group, &kind.version), kind.plural)
 }
 
 fn is_events(kind: &Attributes) -> bool {

@@ -32,7 +32,7 @@ use self::events::{CBOR, CLOSE, Events, Framing};
 use self::recount::Recount;
 pub use self::recount::Resume;
 use self::state_check::StateCheck;
-pub use self::state_check::{list_of, state_check};
+pub use self::state_check::{MAX_CHECKED_OBJECTS, METADATA, list_of, state_check};
 use crate::attributes::{is_true, is_watch, option, wants_table};
 use crate::refusal::Refusal;
 

@@ -28,7 +28,7 @@ pub const MAX_CHECKED_OBJECTS: usize = 10_000;
 /// Room in the list for objects that were created a moment ago.
 const MAX_NEWCOMERS: usize = 100;
 const PATIENCE: Duration = Duration::from_secs(3);
-const METADATA: &str =
+pub const METADATA: &str =
     "application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1,application/json";
 
 /// One version of one object. Its revision alone would not do, since one transaction can write many.

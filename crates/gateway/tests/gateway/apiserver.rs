@@ -19,6 +19,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::memory::{REVISION, page};
 
 pub const PODS: &str = "/api/v1/pods";
+/// A kind in a quiet store of its own, whose server has just started.
+pub const THINGS: &str = "/apis/other.example/v1/things";
 const EVENTS: &str = "/api/v1/events";
 pub const REVIEWS: &str = "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews";
 
@@ -47,6 +49,8 @@ pub struct Script {
     pub revision_offset: i64,
     /// Each watch of events gets two deletions at this revision.
     pub events_expired_at: Option<i64>,
+    /// The lists of [`THINGS`] just before `REVISION`, and at it.
+    pub things: [Value; 2],
     pub forbids_the_marker: bool,
     pub denies: bool,
     pub reviews_fail: bool,
@@ -154,6 +158,10 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         // A resume that is counted.
         PODS if request.uri.to_string().contains("&watch=1&") => return silent_watch(),
         EVENTS if request.uri.to_string().contains("watch=1") => return expiry(&script.lock()),
+        THINGS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
+        THINGS if request.uri.to_string().contains("&watch=1") => {
+            return silent_watch().map(|_| "{\"type\":\"ERROR\",\"object\":{}}\n".into());
+        }
         "/api/v1/watch/events" => return expiry(&script.lock()),
         // The cache measures how long this lasts.
         "/api/v1/namespaces" if request.uri.to_string().contains("?watch=true") => {
@@ -257,6 +265,10 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         "apiservices" => (200, json!({"items": script.api_services})),
         "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
         "events" => (200, page(&[], REVISION, request)),
+        "things" if query.ends_with(&format!("={}", REVISION - 1)) => {
+            (200, script.things[0].clone())
+        }
+        "things" => (200, script.things[1].clone()),
         "tidemark-resume-point" if script.forbids_the_marker => (403, json!({})),
         "tidemark-resume-point" => (201, json!({})),
         "default" => (200, json!({"metadata": {"resourceVersion": "7"}})),

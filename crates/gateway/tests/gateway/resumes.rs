@@ -1,8 +1,9 @@
 //! A resume that is passed on is counted, and a client that fails the count does not fail it again.
 
 use http_body_util::BodyExt;
+use serde_json::json;
 
-use crate::apiserver::PODS;
+use crate::apiserver::{PODS, THINGS};
 use crate::memory::{REVISION, SPLIT_REVISION};
 use crate::world::{World, eventually, get};
 
@@ -39,7 +40,7 @@ async fn every_resume_is_counted_unless_its_kind_is_known_to_lie_in_the_caches_s
     for reason in ["aggregated", "elsewhere", "unused"] {
         let world = World::new(1);
         if reason == "aggregated" {
-            let service = serde_json::json!({"metadata": {"name": "v1."}, "spec": {"service": {}}});
+            let service = json!({"metadata": {"name": "v1."}, "spec": {"service": {}}});
             world.script.lock().api_services.push(service);
         }
         world.script.lock().revision_offset = 1;
@@ -70,6 +71,39 @@ async fn the_store_of_events_is_past_a_revision_before_a_client_hears_that_it_is
         assert_eq!(events.await.unwrap().to_bytes(), "too old\n");
         assert_eq!(world.memory.0.lock().advances, 1);
         assert_eq!(world.seen(MARKER).len(), markers);
+    }
+}
+
+#[tokio::test]
+async fn a_second_resume_at_a_restarted_server_is_served_if_exact_lists_differ_in_one_object() {
+    const OLD: i64 = REVISION - 1;
+    let list = |revision: i64, token: &str, items: &[(&str, i64)]| {
+        let item = |(name, at): &(&str, i64)| json!({"metadata": {"name": name, "resourceVersion": at.to_string()}});
+        let metadata = json!({"resourceVersion": revision.to_string(), "continue": token});
+        json!({"metadata": metadata, "items": Vec::from_iter(items.iter().map(item))})
+    };
+    let before = [("a", 5), ("b", 6)];
+    for (listed_at, token, after, is_served) in [
+        (OLD, "", &before[..], true),
+        (OLD, "", &[("a", 5), ("b", REVISION)], true),
+        (OLD, "", &[("a", 5)], true),
+        (OLD, "", &[("b", REVISION)], false),
+        (OLD, "", &[], false),
+        (OLD, "more", &before, false),
+        (REVISION, "", &before, false),
+    ] {
+        let world = World::new(1);
+        world.script.lock().things = [list(listed_at, token, &before), list(REVISION, "", after)];
+        let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+        let resume = |revision| format!("{THINGS}?watch=1&resourceVersion={revision}");
+        let first = get(&gateway, &ann, &resume(REVISION), &AS_BOB).await;
+        let events = first.into_body().collect().await.unwrap();
+        assert!(events.to_bytes().starts_with(br#"{"type":"ERROR""#));
+        for (revision, is_served) in [(REVISION, is_served), (OLD, false)] {
+            get(&gateway, &ann, &resume(revision), &AS_BOB).await;
+            let uncounted = world.seen(&resume(revision)).len();
+            assert_eq!(uncounted, usize::from(is_served), "{revision} {after:?}");
+        }
     }
 }
 
