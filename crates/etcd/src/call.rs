@@ -339,12 +339,13 @@ impl<B: Backend> Call<B> {
 
     /// For a cache's feed or copy, which has a connection of its own. On a member, it moves that off the
     /// threads that serve writes and Raft. Returns the threads that serve it now.
-    pub fn leave_write_path(&self, threads: fn() -> Handle) -> Handle {
+    pub fn leave_write_path(&self, threads: impl FnOnce() -> Handle) -> Handle {
         if self.front.is_cache() {
             return Handle::current();
         }
-        self.peer.connection.move_to(threads());
-        threads()
+        let threads = threads();
+        self.peer.connection.move_to(threads.clone());
+        threads
     }
 
     /// Begins an answer that a task will write piece by piece.

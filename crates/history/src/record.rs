@@ -4,9 +4,9 @@ use std::fmt;
 use std::ops::{Add, RangeInclusive, Sub};
 use std::sync::Arc;
 
+use crate::Value;
 use crate::history::CHECKPOINT_BYTES_PER_EVENT;
 use crate::topic::{Topic, TopicFilter};
-use crate::{Value, ValueRef};
 
 /// However well a value packs, it counts for this fraction of its length. That bounds the work of
 /// unpacking a whole history.
@@ -129,8 +129,7 @@ impl<N> Record<N> {
     /// Roughly the memory that it holds now. Packing the value lowers it.
     fn held_bytes(&self) -> usize {
         let length = self.value.len();
-        let packed = ValueRef::Value(&self.value).if_packed(|it| it.code.len() + it.outline.len());
-        let held = packed.unwrap_or(length);
+        let held = self.value.held_len();
         self.bytes() - length + held.max(length / LEAST_COUNTED_FRACTION)
     }
 }

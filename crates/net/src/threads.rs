@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
@@ -73,6 +74,26 @@ pub fn apart() -> Handle {
         Handle::current()
     } else {
         APART.handle().clone()
+    }
+}
+
+/// Threads for a stream that every write wakes, which keeps the permit for as long as it lasts.
+///
+/// The first few streams share one thread. Those of [`apart`] would wake each other for each write,
+/// which doubles what a feed costs (journal/one-record.md).
+pub fn for_feed() -> (Handle, Option<SemaphorePermit<'static>>) {
+    static SEATS: Semaphore = Semaphore::const_new(4);
+    static FIRST: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread()
+            .thread_name("feeds")
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .expect("threads can be started")
+    });
+    match SEATS.try_acquire() {
+        Ok(seat) if !is_single_threaded() => (FIRST.handle().clone(), Some(seat)),
+        _ => (apart(), None),
     }
 }
 

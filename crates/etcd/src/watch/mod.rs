@@ -58,11 +58,15 @@ pub async fn watch<B: Backend>(
     if call.peer.caller.acts_for().is_some() {
         writer = writer.allowing_pauses();
     }
-    let mut apart = None;
+    let (mut apart, mut seat) = (None, None);
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);
         // Not the pool, where its events would wait behind the copies of other caches.
-        apart = Some(call.leave_write_path(threads::apart));
+        apart = Some(call.leave_write_path(|| {
+            let threads;
+            (threads, seat) = threads::for_feed();
+            threads
+        }));
     }
     let mut stream = WatchStream {
         call,
@@ -79,6 +83,7 @@ pub async fn watch<B: Backend>(
         relays_refused_until: None,
     };
     let serving = async move {
+        let _seat = seat;
         let Err(status) = stream.serve(requests).await;
         while let Some(&id) = stream.watches.keys().next() {
             stream.remove(id);
