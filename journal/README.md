@@ -18,6 +18,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [history-structure](history-structure.md) | One structure for the keys, past states and watchers of both servers |
 | [bad-values](bad-values.md) | Whom a damaged value concerns, and how the store notes that |
 | [refusing-damage](refusing-damage.md) | Why the store refuses a damaged value, what it still has to take, and what that costs a put |
+| [one-record](one-record.md) | Packing and outlining a value once, for the log, memory, snapshots and feeds, and why no base can be lost |
 | [records](records.md) | Sending a value as it is held, with its outline, so that no cache decodes it |
 | [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory |
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |

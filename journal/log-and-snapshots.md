@@ -28,6 +28,8 @@ see [write-path.md](write-path.md).
 
 ## Compression
 
+Values are [now packed before they enter the log](one-record.md), and only entries of 8 KiB or more are compressed as well.
+
 Three members at 15,000 pods a second wrote 225 MB/s, and the leader sent 150 MB/s. It could be
 compressed by each log writer (larger groups, but three times the work and no help to the network) or
 once by the member that takes the write. We do the latter, with zstd level 1, on all commands of one

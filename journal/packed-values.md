@@ -1,6 +1,6 @@
 # Holding values packed
 
-[Records](records.md) has since replaced LZ4 with a code of our own. The rest stands.
+[Records](records.md) has since replaced LZ4 with a code of our own. [One record](one-record.md) supersedes who packs and when, and how a base is replaced. The rest stands.
 
 ## The problem
 

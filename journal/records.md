@@ -1,5 +1,7 @@
 # Sending a value as it is held, with its outline
 
+[One record](one-record.md) has since moved packing and outlining to the write path, and into the files. The code stands.
+
 **Result.** A member keeps an outline with each value that it packs, and a cache takes the value in without unpacking or decoding it.
 Values are packed in a code of our own. All three goals for a copy's cost are missed.
 
