@@ -1,5 +1,7 @@
 # A balancer that does not slow a restart
 
+[Spare dials](spare-dials.md#the-balancers-file) has since made one backend of the two described here.
+
 `deploy/haproxy.cfg` holds connections while no cache listens, sends the dials of one node to one cache, and has no limit of its own on
 connections. With 2,000 dials in an outage, the file of `c3b6403` closed all of them. Its successor closed 9 to 22, and sent the rest on when a cache listened. [A later fix](bugs/balancer_closes_first_dials.md) holds those too.
 

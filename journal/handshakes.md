@@ -1,5 +1,7 @@
 # Whose handshake goes first, and what a connection and a start cost
 
+[Spare dials](spare-dials.md) supersedes the order of handshakes described here.
+
 In a storm, 99% of nodes now have a connection after 5% of the handshakes, where it took 17 to 39%. With the proxy protocol, a node's pods resume in 0.7 of the time.
 **Whole nodes are no sooner,** because a node's second program still waits among the spare handshakes. A process reaches its first handshake in 0.35 of the time of `c3b6403`, against a goal of 0.3. A connection costs about 1.4 times the
 floor, against a goal of 1.2.

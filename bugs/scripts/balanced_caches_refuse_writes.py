@@ -1,6 +1,6 @@
 """Right: a cache whose --upstream is one address with several healthy caches behind it passes writes on, as 0.4.0 does.
 
-One store, two full caches, a TCP balancer (HAProxy, `balance leastconn` as in deploy/haproxy.cfg) in front of their etcd ports, and a
+One store, two full caches, a TCP balancer (HAProxy, `balance leastconn`) in front of their etcd ports, and a
 third cache behind that. Nothing fails. The third cache is started up to four times, since it depends on where its connections land.
 CONTROL=1 puts only one cache behind the balancer. EDGE=1 makes the third an edge. BALANCE names another method.
 """

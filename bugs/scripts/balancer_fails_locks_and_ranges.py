@@ -1,6 +1,6 @@
 """Right: a cache whose --upstream is a TCP balancer in front of healthy caches passes on every call, as 0.4.0 does (E3).
 
-One store, caches A and B behind HAProxy (`balance leastconn`, as in deploy/haproxy.cfg), and a third cache behind that. B is stopped for a
+One store, caches A and B behind HAProxy (`balance leastconn`), and a third cache behind that. B is stopped for a
 moment, so the third cache and 40 idle clients sit on A. B is back, and every new connection goes to it. All servers are healthy.
 CONTROL=1: B stays down. BALANCE=backup: B is the primary and A its backup, with no other clients.
 """

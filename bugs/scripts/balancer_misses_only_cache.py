@@ -32,7 +32,7 @@ def check(rig):
         Path("deploy/haproxy.cfg")
         .read_text()
         .replace("10.0.0.10:7420", f"127.0.0.1:{BALANCER}")
-        .replace("tidemark-outage", f"tidemark-outage-{BASE}")
+        .replace("abns@tidemark", f"abns@tidemark-{BASE}")
     )
     for i, port in enumerate(CACHES):
         config = config.replace(f"10.0.0.{4 + i}:7420", f"127.0.0.1:{port}")

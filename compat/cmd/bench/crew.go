@@ -65,7 +65,7 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 		require.NoError(s, err)
 		worker := rpc.NewClient(connection)
 		s.Cleanup(func() { worker.Close() })
-		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), ports, members, keys, s.verbose, s.pins}
+		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), ports, members, keys, s.verbose, s.pins, len(shares)}
 		require.NoError(s, worker.Call("Worker.Take", share, &None{}))
 		s.crew.workers = append(s.crew.workers, worker)
 	}

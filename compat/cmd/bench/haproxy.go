@@ -17,7 +17,7 @@ import (
 type haproxy struct{ address string }
 
 // startHAProxy starts a balancer for the servers at these addresses. It ends with this process.
-func startHAProxy(servers []string, pins pins) (*haproxy, error) {
+func startHAProxy(servers []string, balancers int, pins pins) (*haproxy, error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, err
@@ -36,6 +36,7 @@ func startHAProxy(servers []string, pins pins) (*haproxy, error) {
 	arguments := pins.wrap("balancers", "bash", "-c", script, program, harness.InRepository("scripts/haproxy-config"), "fd@3")
 	command := exec.Command(arguments[0], append(arguments[1:], servers...)...)
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, os.Stderr
+	command.Env = append(os.Environ(), fmt.Sprint("SHARING=", balancers))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return &haproxy{listener.Addr().String()}, command.Start()
 }

@@ -48,6 +48,8 @@ type Share struct {
 	Keys    map[string][]string
 	Verbose bool
 	Pins    pins
+	// Workers is how many there are. Their balancers together stand for one.
+	Workers int
 }
 
 // Balancing is the state of the balancer. Unless it is HAProxy, it is part of each client's dialer, so that no relay adds to the times.
@@ -124,7 +126,7 @@ func (w *Worker) Learn(news map[string][]fleet.Entry, _ *None) error {
 // Balance changes where new connections go.
 func (w *Worker) Balance(balancing Balancing, _ *None) (err error) {
 	if balancing.IsHAProxy && w.haproxy == nil {
-		if w.haproxy, err = startHAProxy(w.addresses(w.share.Ports), w.share.Pins); err != nil {
+		if w.haproxy, err = startHAProxy(w.addresses(w.share.Ports), w.share.Workers, w.share.Pins); err != nil {
 			return err
 		}
 	}

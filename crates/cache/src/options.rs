@@ -18,12 +18,14 @@ pub struct Options {
     /// balancer [default: the URL that the client used]
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_url, requires = "etcd_listen")]
     pub etcd_advertise_urls: Vec<String>,
-    /// Balancers that may name each client of --listen by the proxy protocol, so that every node gets
-    /// its first handshake before any gets a second
-    // Behind HAProxy, 400 nodes' pods resumed in 0.40 s with it and 0.54 s without, though whole nodes
-    // were no sooner. It is off because only the operator knows the balancers. Turn it on if they hide
-    // the clients' addresses. See journal/handshakes.md.
-    #[arg(long, value_name = "IP[/BITS],..", value_delimiter = ',')]
+    /// Balancers that may name each client of --listen by the proxy protocol. The name only tells which
+    /// of that balancer's own connections come from one node, so by default anybody may
+    #[arg(
+        long,
+        value_name = "IP[/BITS],..",
+        value_delimiter = ',',
+        default_value = "0.0.0.0/0,::/0"
+    )]
     pub proxy_protocol_from: Vec<tidemark_net::Network>,
     /// The time over which a stopping cache sends its clients away, so that they do not all arrive
     /// at the other caches at once. With 0s it sends 4,000 watchers a second, and takes at most 2s

@@ -13,7 +13,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
 
 use crate::capacity::{CAPACITY, Slot};
-use crate::handshake_queue::HandshakeQueue;
+use crate::dials::Dials;
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
 use crate::{Limits, Network, Steering, socket};
@@ -146,11 +146,11 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
 }
 
 /// Accepts the next connection, and waits for a slot in which to serve it or tell it why not.
-pub(crate) async fn next(queue: &RegisteredQueue, handshakes: &HandshakeQueue) -> Accepted {
+pub(crate) async fn next(queue: &RegisteredQueue, dials: &Dials) -> Accepted {
     loop {
-        // Most of a storm's connections are spare, and close once their handshakes are done. So it is
+        // Most of a storm's connections are spare, and will soon be closed. So it is
         // better to leave the next ones in the kernel than to refuse them.
-        while handshakes.is_busy() && CAPACITY.open() + QUEUES >= CAPACITY.limit {
+        while CAPACITY.open() + QUEUES >= CAPACITY.limit && dials.has_parked() {
             tokio::time::sleep(BACKLOG_PAUSE).await;
         }
         match queue.accept().await {

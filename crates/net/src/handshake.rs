@@ -6,22 +6,18 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rustls::pki_types::UnixTime;
 use rustls::server::Acceptor;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::Caller;
-use crate::handshake_queue::Turn;
 use crate::monitoring::COUNTERS;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::{HTTP2, Tls};
 use crate::verifier::{Chain, explain};
 
-/// The first byte that a TLS client sends. No HTTP request starts with it.
-const TLS_HANDSHAKE_RECORD: u8 = 22;
 /// The most that is encrypted for one write. With rustls's 64 KiB, a bulk reader is woken four
 /// times as often. Only a connection that is behind holds any of it.
 const ENCRYPTED_BYTES: usize = 256 << 10;
@@ -58,30 +54,24 @@ impl Client {
             chose_http2: false,
         }
     }
+
+    pub fn without_tls() -> Self {
+        Self {
+            caller: Caller::unauthenticated(),
+            lack: Some(Lack::Tls),
+            ..Self::on_plain_port()
+        }
+    }
 }
 
-/// `turn` is awaited only once a hello has come, so a health check in plain text never waits.
+/// Calls `answered` once most of the work is done, and before it waits for the client.
 pub(crate) async fn accept(
     tls: &Tls,
     is_open: bool,
     socket: Socket,
     address: SocketAddr,
-    turn: Option<impl Future<Output = Turn>>,
+    answered: impl FnOnce(),
 ) -> anyhow::Result<(Box<dyn Io>, Client)> {
-    let mut first = [0];
-    socket.peek(&mut first).await?;
-    if first != [TLS_HANDSHAKE_RECORD] {
-        let client = Client {
-            caller: Caller::unauthenticated(),
-            certificate: None,
-            lack: Some(Lack::Tls),
-            chose_http2: false,
-        };
-        return Ok((Box::new(socket), client));
-    }
-    // The hello stays in the kernel meanwhile, so waiting takes no buffer.
-    let turn = OptionFuture::from(turn).await;
-    anyhow::ensure!(!socket.has_peer_closed(), "the client gave up");
     let serving = tls.serving().expect("binding needs a certificate");
     let began = UnixTime::now();
     let accepting = async {
@@ -95,7 +85,7 @@ pub(crate) async fn accept(
     // The first poll answers the hello, which is most of the work.
     let mut accepting = pin!(accepting);
     let begun = futures::poll!(&mut accepting);
-    OptionFuture::from(turn.map(Turn::end)).await;
+    answered();
     let accepted = match begun {
         Poll::Ready(accepted) => accepted,
         Poll::Pending => accepting.await,

@@ -38,6 +38,7 @@ pub(crate) struct Counters {
     pub accepted: Counter,
     pub refused: Counter,
     pub failed_handshakes: Counter,
+    pub spare_dials: Counter,
     /// For each file in use, when each of its certificates expires.
     pub certificate_expiry: Mutex<BTreeMap<String, Vec<i64>>>,
 }
@@ -135,6 +136,11 @@ impl Collector for Process {
             "tidemark_connections_refused",
             "Connections refused for want of descriptors.",
             &COUNTERS.refused,
+        )?;
+        emit(
+            "tidemark_connections_spare",
+            "Connections closed with no handshake, because their client had another.",
+            &COUNTERS.spare_dials,
         )?;
         emit(
             "tidemark_tls_handshake_failures",

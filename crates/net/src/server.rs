@@ -2,7 +2,6 @@
 
 use std::future::{poll_fn, ready};
 use std::io;
-use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -20,24 +19,23 @@ use hyper_util::rt::TokioIo;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tower::ServiceExt;
 
 use crate::accept::{self, Accepted};
-use crate::capacity::CAPACITY;
-use crate::handshake::{self, Client, Lack};
-use crate::handshake_queue::HandshakeQueue;
+use crate::dials::Dials;
+use crate::greeting::{Greeter, Speaking};
+use crate::handshake::Lack;
 use crate::http2::{self, Respond};
 use crate::monitoring::HEALTH_PATHS;
 use crate::over_limit::{self, OverLimit};
 use crate::preface::Sniffed;
 use crate::recheck::while_trusted;
 use crate::socket::{Io, Socket};
-use crate::tls::Tls;
 use crate::upgrade::{Lent, Takeover};
 use crate::{
-    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Network, Peer, State, Steering,
-    inherited, proxy_protocol, refusal,
+    BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, State, Steering, inherited,
+    refusal,
 };
 
 /// The time that open requests get to finish after a shutdown begins.
@@ -98,12 +96,16 @@ pub async fn serve(
     let _guards = (stop.drop_guard_ref(), CutOff(steering.clone()));
     let connections = TaskTracker::new();
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    let dials = Dials::new(2 * threads);
+    let _clock = AbortOnDropHandle::new(tokio::spawn(dials.clone().keep_time()));
     let port = Arc::new(Port {
         service,
-        tls: listener.tls.clone(),
-        is_open: listener.is_open,
-        balancers: listener.balancers,
-        handshakes: HandshakeQueue::new(2 * threads),
+        greeter: Arc::new(Greeter {
+            tls: listener.tls.clone(),
+            is_open: listener.is_open,
+            balancers: listener.balancers,
+            dials,
+        }),
         clock: CoarseClock::default(),
         limits: listener.limits,
         steering: steering.clone(),
@@ -116,7 +118,7 @@ pub async fn serve(
             loop {
                 tracker.spawn(
                     port.clone()
-                        .run(accept::next(&queue, &port.handshakes).await),
+                        .run(accept::next(&queue, &port.greeter.dials).await),
                 );
             }
         }));
@@ -143,11 +145,8 @@ pub async fn serve(
 pub async fn serve_stream(io: impl Io, service: impl Service, peer: Peer) -> anyhow::Result<()> {
     let connection = peer.connection.clone();
     let conversation = async move {
-        let mut io = Sniffed::new(Box::new(io));
-        let is_http2 = timeout(Limits::OWN.greeting, io.is_http2()).await??;
         speak(
-            io,
-            is_http2,
+            timeout(Limits::OWN.greeting, Speaking::wait(Box::new(io))).await??,
             service,
             peer,
             CoarseClock::default(),
@@ -169,11 +168,7 @@ impl Drop for CutOff {
 
 struct Port<S> {
     service: S,
-    tls: Option<Arc<Tls>>,
-    /// See [`Listener::open_to_all`].
-    is_open: bool,
-    balancers: Vec<Network>,
-    handshakes: HandshakeQueue,
+    greeter: Arc<Greeter>,
     clock: CoarseClock,
     limits: &'static Limits,
     steering: Steering,
@@ -206,12 +201,11 @@ impl<S: Service> Port<S> {
         let greeting = Box::pin(async {
             tokio::select! {
                 biased;
-                greeted = timeout(self.limits.greeting, self.greet(socket, address, slot.is_over_limit)) => greeted.ok(),
+                greeted = timeout(self.limits.greeting, self.greeter.greet(socket, address, slot.is_over_limit)) => greeted.ok(),
                 () = over_limit::turn_ends(), if slot.is_over_limit => None,
-                () = CAPACITY.crowds_out_others(|| self.handshakes.is_busy()), if self.tls.is_some() && !slot.is_over_limit => None,
             }
         });
-        let (io, is_http2, client) = greeting.await.context("no request in time")??;
+        let (speaking, client) = greeting.await.context("no request in time")??;
         slot.assign(&client.caller);
         let peer = Peer {
             caller: client.caller,
@@ -221,7 +215,7 @@ impl<S: Service> Port<S> {
         };
         let service = self.service.clone();
         // The service of an open port judges certificates itself.
-        if let Some(tls) = self.tls.as_ref().filter(|_| !self.is_open) {
+        if let Some(tls) = (self.greeter.tls.as_ref()).filter(|_| !self.greeter.is_open) {
             peer.connection.shared.judge.get_or_init(|| tls.clone());
         }
         if slot.is_over_limit {
@@ -232,7 +226,7 @@ impl<S: Service> Port<S> {
             return Box::pin(async move {
                 tokio::select! {
                     biased;
-                    outcome = speak(io, is_http2, service, peer, self.clock, self.limits) => outcome,
+                    outcome = speak(speaking, service, peer, self.clock, self.limits) => outcome,
                     () = place.ends() => Ok(()),
                 }
             })
@@ -240,35 +234,15 @@ impl<S: Service> Port<S> {
         }
         let Some(lack) = client.lack else {
             let service = while_trusted(service);
-            return speak(io, is_http2, service, peer, self.clock, self.limits).await;
+            return speak(speaking, service, peer, self.clock, self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let checks = FromFn(move |request| health_checks_only(&service, request, lack));
         Box::pin(timeout(
             self.limits.greeting,
-            speak(io, is_http2, checks, peer, self.clock, self.limits),
+            speak(speaking, checks, peer, self.clock, self.limits),
         ))
         .await?
-    }
-
-    /// Does the handshake, if any, and finds out whether the client speaks HTTP/2.
-    async fn greet(
-        &self,
-        mut socket: Socket,
-        address: SocketAddr,
-        is_over_limit: bool,
-    ) -> anyhow::Result<(Sniffed, bool, Client)> {
-        let source = proxy_protocol::source(&mut socket, address.ip(), &self.balancers).await?;
-        // A connection over the limit has no time to wait, and may be another member's.
-        let turn = (!is_over_limit).then(|| self.handshakes.turn(source));
-        let (io, client) = match &self.tls {
-            Some(tls) => handshake::accept(tls, self.is_open, socket, address, turn).await?,
-            None => (Box::new(socket) as Box<dyn Io>, Client::on_plain_port()),
-        };
-        let mut io = Sniffed::new(io);
-        let is_http2 = io.is_http2().await?;
-        anyhow::ensure!(is_http2 || !client.chose_http2, "a wrong HTTP/2 preface");
-        Ok((io, is_http2, client))
     }
 }
 
@@ -286,18 +260,28 @@ fn health_checks_only(service: &impl Service, request: Request<Body>, lack: Lack
 }
 
 async fn speak<S: Service>(
-    io: Sniffed,
-    is_http2: bool,
+    speaking: Speaking,
     service: S,
     peer: Peer,
     clock: CoarseClock,
     limits: &Limits,
 ) -> anyhow::Result<()> {
+    let Speaking {
+        io,
+        is_http2,
+        first_requests,
+    } = speaking;
     if !is_http2 {
         return Box::pin(speak_http1(io, service, peer, clock, limits)).await;
     }
     let respond: Respond = Box::new(move |request| service.respond(request));
-    let mut serving = std::pin::pin!(http2::serve(io.into_rest(), peer, respond, limits));
+    let mut serving = std::pin::pin!(http2::serve(
+        io.into_rest(),
+        peer,
+        respond,
+        first_requests,
+        limits
+    ));
     match limits.gathers_answers {
         true => last_in_line(serving).await,
         false => serving.as_mut().await,

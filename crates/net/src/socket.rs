@@ -1,16 +1,17 @@
 //! A TCP stream that holds little kernel memory and tells a dead peer from a slow one.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::LazyLock;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::FutureExt;
 use rustix::io::Errno;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
@@ -95,15 +96,19 @@ impl Socket {
         self
     }
 
-    /// Copies the next bytes, which stay unread. There are none if the peer has closed.
-    pub async fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.stream.peek(buffer).await
+    /// Shows `look` up to `N` of the next bytes, which stay unread. There are none if the peer has closed.
+    pub async fn peek<const N: usize, T>(&self, look: impl Fn(&[u8]) -> T) -> io::Result<T> {
+        poll_fn(|cx| {
+            let mut space = [MaybeUninit::uninit(); N];
+            let mut buffer = ReadBuf::uninit(&mut space);
+            (self.stream.poll_peek(cx, &mut buffer)).map_ok(|_| look(buffer.filled()))
+        })
+        .await
     }
 
-    /// Whether the peer is known to have closed, even if bytes of it are still unread.
-    pub fn has_peer_closed(&self) -> bool {
-        let ready = self.stream.ready(Interest::READABLE).now_or_never();
-        ready.is_some_and(|ready| ready.is_ok_and(|ready| ready.is_read_closed()))
+    /// Completes once the peer has closed, even if bytes of it are still unread.
+    pub async fn peer_closes(&self) {
+        kernel::peer_closes(&self.stream).await;
     }
 
     fn is_check_due(&mut self, cx: &mut Context<'_>) -> bool {
@@ -249,6 +254,11 @@ pub(crate) mod kernel {
         }
     }
 
+    /// Nothing here has priority data, so only the peer's close makes it ready for that.
+    pub async fn peer_closes(stream: &TcpStream) {
+        _ = stream.ready(tokio::io::Interest::PRIORITY).await;
+    }
+
     /// Goes by the option that is set last.
     pub fn has_options(socket: &SockRef<'_>) -> bool {
         (socket.tcp_notsent_lowat()).is_ok_and(|bytes| bytes == UNSENT_BYTES)
@@ -305,6 +315,10 @@ pub(crate) mod kernel {
 
     pub fn bound_backlog(_: &SockRef<'_>, _: bool) -> io::Result<()> {
         Ok(())
+    }
+
+    pub async fn peer_closes(_: &TcpStream) {
+        std::future::pending().await
     }
 
     pub fn has_options(_: &SockRef<'_>) -> bool {

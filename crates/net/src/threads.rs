@@ -5,8 +5,8 @@
 pub mod overflow;
 
 use std::future::poll_fn;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{LazyLock, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -41,10 +41,16 @@ pub fn make_pool_give_way() {
 }
 
 fn give_way_if_asked() {
+    if POOL_GIVES_WAY.load(Ordering::Relaxed) {
+        give_way();
+    }
+}
+
+fn give_way() {
     // Such a thread gets a third as much of a busy core as another.
     const NICENESS: i32 = 5;
     // Elsewhere it would apply to the whole process.
-    if cfg!(target_os = "linux") && POOL_GIVES_WAY.load(Ordering::Relaxed) {
+    if cfg!(target_os = "linux") {
         _ = rustix::process::nice(NICENESS);
     }
 }
@@ -131,6 +137,27 @@ pub async fn end_step() {
         Poll::Pending
     };
     poll_fn(pause).await
+}
+
+/// Runs a TLS handshake on threads that give way to those that serve. There are as many of each.
+pub(crate) async fn run_handshake<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    static THREADS: OnceLock<Runtime> = OnceLock::new();
+    if is_single_threaded() {
+        return work.await;
+    }
+    let threads = THREADS.get_or_init(|| {
+        Builder::new_multi_thread()
+            .thread_name("handshake")
+            .worker_threads(Handle::current().metrics().num_workers())
+            .on_thread_start(give_way)
+            .enable_time()
+            .build()
+            .expect("threads can be started")
+    });
+    let task = AbortOnDropHandle::new(threads.spawn(work));
+    task.await.expect("the work does not panic")
 }
 
 /// How many cores there are to spread work over.

@@ -3,9 +3,12 @@
 #[path = "../src/p521.rs"]
 mod p521;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
+use rustix::time::{ClockId, clock_gettime};
 use rustls::crypto::aws_lc_rs::{self, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::{ClientConfig, HandshakeKind, NamedGroup, RootCertStore};
@@ -17,15 +20,15 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-/// Starts a server, and connects with these key exchanges and this protocol on offer.
-async fn connect(groups: &[&'static dyn SupportedKxGroup], protocol: &str) -> TlsStream<TcpStream> {
+/// Starts a server. Returns its address, and a client with these key exchanges and this protocol on offer.
+fn start(groups: &[&'static dyn SupportedKxGroup], protocol: &str) -> (SocketAddr, TlsConnector) {
     let directory = tempfile::tempdir().unwrap();
     let authority = Authority::open_or_create(directory.path()).unwrap();
     let files = authority
         .issue(&Subject::cache("cache", &["127.0.0.1".into()]))
         .unwrap();
     let listener = files.load().unwrap().bind("127.0.0.1:0").unwrap();
-    let socket = TcpStream::connect(listener.local_addr()).await.unwrap();
+    let address = listener.local_addr();
     tokio::spawn(serve(listener, Router::new(), CancellationToken::new()));
 
     let mut roots = RootCertStore::empty();
@@ -41,7 +44,11 @@ async fn connect(groups: &[&'static dyn SupportedKxGroup], protocol: &str) -> Tl
         .with_root_certificates(roots)
         .with_no_client_auth();
     config.alpn_protocols = vec![protocol.into()];
-    let connector = TlsConnector::from(Arc::new(config));
+    (address, TlsConnector::from(Arc::new(config)))
+}
+
+async fn connect((address, connector): &(SocketAddr, TlsConnector)) -> TlsStream<TcpStream> {
+    let socket = TcpStream::connect(address).await.unwrap();
     connector
         .connect("127.0.0.1".try_into().unwrap(), socket)
         .await
@@ -62,7 +69,7 @@ async fn every_usual_offer_of_key_exchanges_is_taken_in_one_round_trip() {
         (&[SECP384R1], NamedGroup::secp384r1),
         (&[&p521::P521], NamedGroup::secp521r1),
     ] {
-        let stream = connect(offer, "h2").await;
+        let stream = connect(&start(offer, "h2")).await;
         let (_, session) = stream.get_ref();
         assert_eq!(
             session.negotiated_key_exchange_group().unwrap().name(),
@@ -83,11 +90,25 @@ async fn once_http2_is_agreed_nothing_is_answered_in_http1() {
             "these words are no preface\r\n\r\n",
             "GET / HTTP/1.1\r\nhost: a\r\n\r\n",
         ] {
-            let mut stream = connect(&[kx_group::X25519], protocol).await;
+            let mut stream = connect(&start(&[kx_group::X25519], protocol)).await;
             stream.write_all(text.as_bytes()).await.unwrap();
             let mut start = [0; 7];
             _ = stream.read_exact(&mut start).await;
             assert_eq!(&start == b"HTTP/1.", is_answered, "{protocol}: {text}");
         }
     }
+}
+
+/// It compares processor times, which a busy machine stretches alike. A server's half of a handshake
+/// costs about as much as its client's, and this curve makes all else small beside that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_flood_of_hellos_costs_the_serving_thread_little() {
+    let own_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (server, before) = (start(&[&p521::P521], "h2"), own_time());
+    for _ in 0..200 {
+        connect(&server).await;
+    }
+    let serving = tokio::spawn(async move { own_time() }).await.unwrap();
+    let dialling = own_time() - before;
+    assert!(serving < dialling / 2, "{serving:?} beside {dialling:?}");
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use crate::clock::{self, Micros};
 use crate::dial::Target;
 
-/// One try and three retries, as in `deploy/haproxy.cfg`.
+/// One try and three retries, which is the default of HAProxy.
 const TRIES_PER_ATTEMPT: usize = 4;
 
 /// While every server refuses, one try in this time goes out and the others fail here, as they

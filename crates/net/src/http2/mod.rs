@@ -30,6 +30,7 @@ use self::liveness::{Liveness, Verdict};
 pub(crate) use self::session::Respond;
 use self::session::{Session, Stage};
 use self::stream::{Pause, WRITE_BYTES};
+use crate::dials::{FirstRequests, RequestCounter};
 use crate::task::Wishes;
 use crate::{Class, Io, Limits, Peer, State};
 
@@ -68,9 +69,11 @@ pub(crate) async fn serve(
     io: Box<dyn Io>,
     peer: Peer,
     respond: Respond,
+    first_requests: FirstRequests,
     limits: &Limits,
 ) -> anyhow::Result<()> {
     let mut driver = Box::new(Driver::new(io, peer, respond, limits));
+    driver.session.first_requests = Some(RequestCounter::new(first_requests));
     let Some(outcome) = poll_fn(|cx| driver.poll(cx)).await? else {
         return Ok(());
     };

@@ -15,6 +15,7 @@ use super::headers::{Fields, Unacceptable};
 use super::hpack::Decoder;
 use super::stream::{Sender, Stream};
 use super::upload::{Backlog, FIRST_WINDOW_BYTES, Unread, Upload};
+use crate::dials::RequestCounter;
 use crate::{Peer, Responding};
 
 const MAX_STREAMS: usize = 10_000;
@@ -44,6 +45,8 @@ pub struct Session {
     /// How many streams have been opened in this batch.
     opened: usize,
     last_opened: u32,
+    /// Present while a request may be one that has waited for this connection.
+    pub first_requests: Option<RequestCounter>,
     decoder: Decoder,
     /// A header block that further frames continue.
     continued: Option<Box<Block>>,
@@ -103,6 +106,7 @@ impl Session {
             searched: 0,
             opened: 0,
             last_opened: 0,
+            first_requests: None,
             decoder: Decoder::default(),
             continued: None,
             has_settings: false,
@@ -399,6 +403,8 @@ impl Session {
         let mut stream = Stream::new(responding, is_head, upload, waker, self.first_send_window);
         stream.wake(id, &mut self.woken);
         self.streams.insert(id, stream);
+        (self.first_requests)
+            .take_if(|it| !it.count(Instant::now(), self.streams.len(), has_no_body));
         (self.opened, self.last_opened) = (self.opened + 1, id);
         Ok(())
     }

@@ -1,0 +1,293 @@
+//! The queue against a model of clients, in virtual time.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::FutureExt;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const BALANCER: [u8; 4] = [10, 0, 0, 10];
+const GO_HELLO: u16 = 1496;
+
+#[derive(Clone, Copy)]
+struct Program {
+    dials: u32,
+    requests: u32,
+    hello_bytes: u16,
+    /// It never goes on with a handshake.
+    stalls: bool,
+}
+
+const fn go(requests: u32) -> Program {
+    Program {
+        dials: requests,
+        requests,
+        hello_bytes: GO_HELLO,
+        stalls: false,
+    }
+}
+
+const NODE: &[Program] = &[go(18), go(4)];
+
+#[derive(Clone, Copy)]
+struct Call {
+    /// Its index among the programs of all addresses.
+    caller: usize,
+    program: Program,
+    origin: Origin,
+    dial: Dial,
+}
+
+/// The dials of these addresses, numbered as by a balancer that has held them all.
+fn calls_of<P: AsRef<[Program]>>(addresses: impl IntoIterator<Item = P>) -> Vec<Call> {
+    let (mut calls, mut caller) = (Vec::new(), 0);
+    for (address, programs) in (0u32..).zip(addresses) {
+        let open = programs.as_ref().iter().map(|it| it.dials).sum();
+        let (mut numbers, latest) = (51.., 50 + open);
+        for &program in programs.as_ref() {
+            let own = numbers.by_ref().take(program.dials as usize);
+            calls.extend(own.map(|number| Call {
+                caller,
+                program,
+                origin: Origin {
+                    peer: BALANCER.into(),
+                    client: Some(address.to_be_bytes().into()),
+                },
+                dial: Dial {
+                    hello_bytes: program.hello_bytes,
+                    numbering: Some(Numbering {
+                        number,
+                        latest,
+                        open,
+                    }),
+                },
+            }));
+            caller += 1;
+        }
+    }
+    calls
+}
+
+#[derive(Debug, Default)]
+struct Seen {
+    handshakes: usize,
+    closed: usize,
+    /// Dials that were closed while their program had no connection.
+    failed: usize,
+    /// When each program got its connection, in milliseconds.
+    connected: BTreeMap<usize, u32>,
+}
+
+enum Event {
+    Arrive(Call),
+    EndTurn,
+    Reply(Call),
+    Requests(FirstRequests, u32),
+}
+
+/// Twenty dials arrive in each millisecond, and four handshakes take one.
+fn play(calls: &[Call]) -> Seen {
+    let (start, mut seen) = (Instant::now(), Seen::default());
+    let (mut queue, mut events) = (Queue::new(start, 4), BTreeMap::<u32, Vec<Event>>::new());
+    for (at, calls) in (0..).zip(calls.chunks(20)) {
+        events.insert(at, calls.iter().copied().map(Event::Arrive).collect());
+    }
+    for at in 0.. {
+        assert!(at < 10_000, "Go would have given up");
+        let now = start + MILLISECOND * at;
+        let due = events.remove(&at).unwrap_or_default();
+        let mut after = |delay: u32, event| events.entry(at + delay).or_default().push(event);
+        for event in due {
+            match event {
+                Event::Arrive(call) => _ = queue.arrive(now, call.origin, call.dial, call),
+                Event::EndTurn => queue.end_turn(now),
+                Event::Requests(count, requests) => count.store(requests, Relaxed),
+                Event::Reply(call) if seen.connected.contains_key(&call.caller) => {
+                    queue.finish(now, call.origin, call.dial, Outcome::Spare);
+                }
+                Event::Reply(call) => {
+                    let count = FirstRequests::default();
+                    seen.connected.insert(call.caller, at);
+                    for sent in 1..=call.program.requests {
+                        after(1 + sent / 4, Event::Requests(count.clone(), sent));
+                    }
+                    queue.finish(now, call.origin, call.dial, Outcome::Kept(count));
+                }
+            }
+        }
+        if at % 10 == 0 {
+            queue.tick(now);
+        }
+        for (call, fate) in queue.fates.drain(..) {
+            if fate == Fate::Closed {
+                seen.closed += 1;
+                seen.failed += usize::from(!seen.connected.contains_key(&call.caller));
+                continue;
+            }
+            seen.handshakes += 1;
+            after(1, Event::EndTurn);
+            if !call.program.stalls {
+                after(3, Event::Reply(call));
+            }
+        }
+        if events.is_empty() && !queue.has_parked() {
+            break;
+        }
+    }
+    assert_eq!(seen.handshakes + seen.closed, calls.len());
+    seen
+}
+
+#[test]
+fn a_node_takes_about_three_handshakes_in_whichever_order_its_dials_come() {
+    let mut calls = calls_of([[go(18), go(4)], [go(4), go(18)]].repeat(250));
+    for _ in 0..2 {
+        let seen = play(&calls);
+        assert_eq!((seen.failed, seen.connected.len()), (0, 1000));
+        assert!(seen.handshakes <= 500 * 7 / 2, "{}", seen.handshakes);
+        calls.shuffle(&mut SmallRng::seed_from_u64(1));
+    }
+}
+
+#[test]
+fn no_mix_of_programs_loses_a_dial_that_it_waits_for() {
+    for seed in 0..20 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut address = |_| {
+            let programs = 0..random.random_range(1..12);
+            Vec::from_iter(programs.map(|_| go([1, 1, 2, 4, 30][random.random_range(0..5)])))
+        };
+        let mut calls = calls_of(Vec::from_iter((0..100).map(&mut address)));
+        if seed % 2 == 0 {
+            calls.shuffle(random);
+        }
+        let seen = play(&calls);
+        assert!(seen.failed == 0 && seen.closed > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_client_that_dials_once_for_many_requests_explains_no_other_dial() {
+    let frugal = Program { dials: 1, ..go(3) };
+    assert_eq!(play(&calls_of([[frugal; 3]; 500])).closed, 0);
+}
+
+#[test]
+fn a_request_that_made_no_dial_does_not_stand_for_a_client_of_another_library() {
+    let late_request = Program { dials: 9, ..go(10) };
+    let python = Program {
+        hello_bytes: 512,
+        ..go(1)
+    };
+    assert_eq!(
+        play(&calls_of([[late_request, python, go(9)]; 200])).failed,
+        0
+    );
+}
+
+#[test]
+fn nothing_is_closed_unless_the_balancer_numbers_the_dials_and_this_cache_can_explain_them_all() {
+    let changes: [fn(&mut Call); 2] = [
+        |call| call.dial.numbering = None,
+        |call| (call.dial.numbering, call.origin.client) = (None, None),
+    ];
+    for (change, share) in changes.into_iter().flat_map(|it| [(it, 1.0), (it, 0.3)]) {
+        let (mut calls, mut random) = (calls_of([NODE; 300]), SmallRng::seed_from_u64(2));
+        calls.retain(|_| random.random_bool(share));
+        assert_eq!(play(&calls).failed, 0);
+        calls.iter_mut().for_each(change);
+        assert_eq!(play(&calls).closed, 0);
+    }
+}
+
+#[test]
+fn with_no_balancer_spare_handshakes_come_last() {
+    let mut calls = calls_of([NODE; 500]);
+    calls.iter_mut().for_each(|it| it.dial.numbering = None);
+    let seen = play(&calls);
+    let (last_connected, last_handshake) = (seen.connected.values().max(), calls.len() as u32 / 4);
+    assert!(
+        *last_connected.unwrap() < last_handshake / 3,
+        "{last_connected:?}"
+    );
+}
+
+#[test]
+fn a_false_header_neither_closes_nor_delays_the_dials_of_the_address_that_it_names() {
+    let honest = calls_of([NODE; 50]);
+    // Its requests would explain the node's dials and its own, and its stalled dials would hold them up.
+    let stalling = Program {
+        stalls: true,
+        ..go(2)
+    };
+    for liar in [Program { dials: 2, ..go(24) }, stalling] {
+        let mut calls = calls_of([[liar]; 50]);
+        for call in &mut calls {
+            (call.caller, call.origin.peer) = (call.caller + 1000, [10, 6, 6, 6].into());
+        }
+        let seen = play(&[&calls[..], &honest].concat());
+        let times = Vec::from_iter(seen.connected.range(..1000).map(|it| *it.1));
+        assert!(seen.failed == 0 && times.len() == 100 && times.iter().all(|&it| it < 200));
+    }
+}
+
+#[test]
+fn a_program_that_stalls_its_handshakes_holds_up_its_neighbour_for_two_seconds_at_most() {
+    let stalling = Program {
+        stalls: true,
+        ..go(150)
+    };
+    let seen = play(&calls_of([[stalling, go(1), stalling, stalling]; 2]));
+    assert_eq!((seen.closed, seen.connected.len()), (0, 2));
+    assert!(seen.connected.values().all(|&it| it < 2500), "{seen:?}");
+}
+
+#[test]
+fn outside_a_storm_every_dial_is_answered_at_once() {
+    let seen = play(&calls_of([NODE; 5]));
+    assert!(
+        seen.closed == 0 && seen.connected.values().all(|&it| it < 30),
+        "{seen:?}"
+    );
+}
+
+#[test]
+fn a_client_whose_dial_was_wrongly_closed_gets_through_on_its_next_try() {
+    let unlucky = [[Program { dials: 5, ..go(6) }, go(1), go(30)]; 100];
+    let first = calls_of(unlucky);
+    let failed = play(&first).failed;
+    assert!(failed > 0);
+    // Others dial for a second, and then the same happens again.
+    let mut others = calls_of([[go(1)]; 2000]).repeat(10);
+    others
+        .iter_mut()
+        .for_each(|it| it.origin.peer = [10, 0, 0, 11].into());
+    others
+        .iter_mut()
+        .for_each(|it| (it.dial.numbering, it.caller) = (None, 5000));
+    let mut second = first.clone();
+    for call in &mut second {
+        let numbering = call.dial.numbering.as_mut().unwrap();
+        (numbering.number, numbering.latest) = (numbering.number + 36, numbering.latest + 36);
+        call.caller += 1000;
+    }
+    let seen = play(&[first, others, second].concat());
+    let is_connected = |caller| seen.connected.contains_key(&caller);
+    assert!((0..300).all(|caller| is_connected(caller) || is_connected(caller + 1000)));
+}
+
+#[tokio::test]
+async fn no_turn_is_lost_to_those_who_leave() {
+    let (dials, Call { origin, dial, .. }) = (Dials::new(1), calls_of([[go(1)]])[0]);
+    let [mut first, parked, unaware, mut last] = [(); 4].map(|()| dials.arrive(origin, dial));
+    assert!(first.turn().await && last.turn().now_or_never().is_none());
+    drop((parked, first, unaware));
+    assert_eq!(last.turn().now_or_never(), Some(true));
+    drop(last);
+    assert!(!dials.is_busy() && !dials.has_parked());
+}

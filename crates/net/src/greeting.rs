@@ -1,0 +1,134 @@
+//! Takes a new connection as far as its first request: the balancer's header, the wait for a turn, the
+//! TLS handshake, and the choice of protocol.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::Network;
+use crate::capacity::CAPACITY;
+use crate::dials::{Dials, FirstRequests, Outcome, Ticket};
+use crate::handshake::{self, Client};
+use crate::monitoring::COUNTERS;
+use crate::opening::Opening;
+use crate::preface::Sniffed;
+use crate::socket::{Io, Socket};
+use crate::threads::run_handshake;
+use crate::tls::Tls;
+
+/// What one port needs for that.
+pub(crate) struct Greeter {
+    pub tls: Option<Arc<Tls>>,
+    /// See [`Listener::open_to_all`](crate::Listener::open_to_all).
+    pub is_open: bool,
+    pub balancers: Vec<Network>,
+    pub dials: Arc<Dials>,
+}
+
+/// A connection whose client has begun to speak HTTP.
+pub(crate) struct Speaking {
+    pub io: Sniffed,
+    pub is_http2: bool,
+    /// For HTTP/2 to count in.
+    pub first_requests: FirstRequests,
+}
+
+impl Speaking {
+    pub async fn wait(io: Box<dyn Io>) -> anyhow::Result<Self> {
+        let mut io = Sniffed::new(io);
+        let (is_http2, first_requests) = (io.is_http2().await?, FirstRequests::default());
+        first_requests.store((!is_http2).into(), Relaxed);
+        Ok(Self {
+            io,
+            is_http2,
+            first_requests,
+        })
+    }
+}
+
+impl Greeter {
+    pub async fn greet(
+        self: &Arc<Self>,
+        mut socket: Socket,
+        address: SocketAddr,
+        is_over_limit: bool,
+    ) -> anyhow::Result<(Speaking, Client)> {
+        let opening = Opening::read(&mut socket, address.ip(), &self.balancers);
+        if self.tls.is_none() {
+            opening.await?;
+            let speaking = Speaking::wait(Box::new(socket)).await?;
+            return Ok((speaking, Client::on_plain_port()));
+        }
+        let Opening { origin, dial } = self.unless_in_the_way(is_over_limit, opening).await??;
+        // A health check in plain text waits for no turn.
+        let Some(dial) = dial else {
+            let speaking = Speaking::wait(Box::new(socket));
+            let speaking = self.unless_in_the_way(is_over_limit, speaking).await??;
+            return Ok((speaking, Client::without_tls()));
+        };
+        let port = self.clone();
+        run_handshake(async move {
+            // A connection over the limit has no time to wait, and may be another member's.
+            let mut ticket = (!is_over_limit).then(|| port.dials.arrive(origin, dial));
+            if let Some(ticket) = &mut ticket {
+                wait_for_turn(ticket, &socket).await?;
+            }
+            // Boxed, because most dials of a storm never get here.
+            let shaking = Box::pin(port.shake_hands(socket, address, ticket));
+            port.unless_in_the_way(is_over_limit, shaking).await?
+        })
+        .await
+    }
+
+    async fn shake_hands(
+        &self,
+        socket: Socket,
+        address: SocketAddr,
+        mut ticket: Option<Ticket>,
+    ) -> anyhow::Result<(Speaking, Client)> {
+        let tls = self.tls.as_ref().expect("only a TLS port gets here");
+        let answered = || ticket.iter_mut().for_each(Ticket::end_turn);
+        let (io, client) = handshake::accept(tls, self.is_open, socket, address, answered).await?;
+        let speaking = Speaking::wait(io).await;
+        if let Some(ticket) = ticket {
+            ticket.finish(match &speaking {
+                Ok(speaking) => Outcome::Kept(speaking.first_requests.clone()),
+                Err(_) => Outcome::Spare,
+            });
+        }
+        let speaking = speaking?;
+        anyhow::ensure!(
+            speaking.is_http2 || !client.chose_http2,
+            "a wrong HTTP/2 preface"
+        );
+        Ok((speaking, client))
+    }
+
+    /// Waits for a client that has yet to show a certificate, unless such clients crowd out the others.
+    async fn unless_in_the_way<T>(
+        &self,
+        is_over_limit: bool,
+        step: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            biased;
+            done = step => Ok(done),
+            () = CAPACITY.crowds_out_others(|| self.dials.is_busy()), if !is_over_limit => {
+                anyhow::bail!("no request in time")
+            }
+        }
+    }
+}
+
+async fn wait_for_turn(ticket: &mut Ticket, socket: &Socket) -> anyhow::Result<()> {
+    let is_answered = tokio::select! {
+        biased;
+        () = socket.peer_closes() => anyhow::bail!("the client gave up"),
+        is_answered = ticket.turn() => is_answered,
+    };
+    if !is_answered {
+        COUNTERS.spare_dials.inc();
+        anyhow::bail!("a spare dial");
+    }
+    Ok(())
+}
