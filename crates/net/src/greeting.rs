@@ -53,7 +53,7 @@ impl Greeter {
         address: SocketAddr,
         is_over_limit: bool,
     ) -> anyhow::Result<(Speaking, Client)> {
-        let opening = Opening::read(&mut socket, address.ip(), &self.balancers);
+        let opening = Opening::read(&mut socket, address, &self.balancers);
         if self.tls.is_none() {
             opening.await?;
             let speaking = Speaking::wait(Box::new(socket)).await?;

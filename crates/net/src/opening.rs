@@ -1,7 +1,7 @@
 //! What a server learns from a connection's first packet, before it spends anything on it.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::SocketAddr;
 
 use tokio::io::AsyncReadExt;
 
@@ -25,10 +25,10 @@ impl Opening {
     /// in the kernel, so a dial that has to wait takes no buffer.
     pub async fn read(
         socket: &mut Socket,
-        peer: IpAddr,
+        address: SocketAddr,
         balancers: &[Network],
     ) -> io::Result<Self> {
-        let peer = peer.to_canonical();
+        let peer = address.ip().to_canonical();
         let is_balancer = balancers.iter().any(|network| network.contains(peer));
         // The protocol has the sender write the whole header at once.
         let look = |first: &[u8]| {
@@ -47,9 +47,13 @@ impl Opening {
             client, numbering, ..
         } = header;
         Ok(Self {
-            origin: Origin { peer, client },
+            origin: Origin {
+                peer,
+                client: client.map(|it| it.ip().to_canonical()),
+            },
             dial: hello.map(|hello_bytes| Dial {
                 hello_bytes,
+                port: client.unwrap_or(address).port(),
                 numbering,
             }),
         })
@@ -67,6 +71,8 @@ fn hello_bytes(first: &[u8]) -> Option<u16> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
     use tokio::io::AsyncWriteExt;
     use tokio::net::{TcpListener, TcpStream};
 
@@ -86,7 +92,7 @@ mod tests {
         let (stream, peer) = listener.accept().await.unwrap();
         let (mut socket, mut rest) = (Socket::new(stream, 0, &Limits::OWN).unwrap(), Vec::new());
         let balancers = [balancer.parse().unwrap()];
-        let opening = Opening::read(&mut socket, peer.ip(), &balancers).await;
+        let opening = Opening::read(&mut socket, peer, &balancers).await;
         let Opening { origin, dial } = opening.unwrap();
         socket.read_to_end(&mut rest).await.unwrap();
         assert_eq!(origin.peer, peer.ip());

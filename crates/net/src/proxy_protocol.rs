@@ -3,7 +3,7 @@
 //! The name only groups [dials](crate::dials), and only among those of one sender. It never reaches a
 //! service, so no right can rest on it.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use ipnet::IpNet;
@@ -38,7 +38,7 @@ impl Network {
 pub(crate) struct Header {
     pub length: usize,
     /// A health check has none.
-    pub client: Option<IpAddr>,
+    pub client: Option<SocketAddr>,
     pub numbering: Option<Numbering>,
 }
 
@@ -51,8 +51,8 @@ impl Header {
                 Self {
                     length: header.header.len(),
                     client: match header.addresses {
-                        v1::Addresses::Tcp4(it) => Some(it.source_address.into()),
-                        v1::Addresses::Tcp6(it) => Some(it.source_address.to_canonical()),
+                        v1::Addresses::Tcp4(it) => Some((it.source_address, it.source_port).into()),
+                        v1::Addresses::Tcp6(it) => Some((it.source_address, it.source_port).into()),
                         v1::Addresses::Unknown => None,
                     },
                     numbering: None,
@@ -65,8 +65,8 @@ impl Header {
                 Self {
                     length: header.len(),
                     client: match header.addresses {
-                        v2::Addresses::IPv4(it) => Some(it.source_address.into()),
-                        v2::Addresses::IPv6(it) => Some(it.source_address.to_canonical()),
+                        v2::Addresses::IPv4(it) => Some((it.source_address, it.source_port).into()),
+                        v2::Addresses::IPv6(it) => Some((it.source_address, it.source_port).into()),
                         _ => None,
                     }
                     .filter(|_| header.command == v2::Command::Proxy),

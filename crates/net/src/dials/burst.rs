@@ -32,6 +32,8 @@ const LONGEST_WAIT_FOR_MORE: Duration = Duration::from_secs(5);
 /// An address with more dials or programs than these stands for many clients. The balancer's file has the first too.
 const MOST_DIALS: u32 = 512;
 const MOST_PROGRAMS: usize = 8;
+/// One for each of a node's two programs, and one that shows a dial to be spare.
+const USUAL_HANDSHAKES: usize = 3;
 
 /// What a balancer says of a dial as it passes it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub(crate) struct Numbering {
 pub(crate) struct Dial {
     /// It is the same for all dials of a program, and seldom for two TLS libraries.
     pub hello_bytes: u16,
+    /// The client's. Linux gives out rising ones, so they show the order of its dials better than their arrival does.
+    pub port: u16,
     pub numbering: Option<Numbering>,
 }
 
@@ -86,8 +90,8 @@ pub(super) struct Burst<W> {
     abandoned: u32,
     /// `None` unless a balancer has numbered every dial. Without that, some may have gone elsewhere.
     numbers: Option<Numbers>,
-    /// The places of the dials that were answered.
-    answered: Vec<u32>,
+    /// The ports of the dials that were answered.
+    answered: Vec<u16>,
     first_answer: Instant,
     last_answer: Instant,
     /// How long the client took to go on after that. One that is slow at it is slow with its requests too.
@@ -108,8 +112,7 @@ pub(super) struct Burst<W> {
 }
 
 struct Parked<W> {
-    /// Its number, or else its rank in the order of arrival.
-    place: u32,
+    port: u16,
     hello_bytes: u16,
     waiter: W,
 }
@@ -182,7 +185,7 @@ impl<W> Burst<W> {
         }
         (self.arrived, self.last_arrival) = (self.arrived.saturating_add(1), now);
         let parked = Parked {
-            place: dial.numbering.map_or(self.arrived, |it| it.number),
+            port: dial.port,
             hello_bytes: dial.hello_bytes,
             waiter,
         };
@@ -236,14 +239,24 @@ impl<W> Burst<W> {
                 false => Step::Answer,
             };
         }
+        // An answer finds another program only if one of its dials has come. A few tries are worth the risk.
+        let may_lack_program = match self.answered.len() < USUAL_HANDSHAKES {
+            true => self.arrived < open / 3,
+            false => self.arrived <= explained,
+        };
         if explained > open {
-            Step::AnswerIfIdle
+            // Some dials may still lie in the balancer's kernel, where it cannot count them.
+            if more_may_come {
+                wait
+            } else {
+                Step::AnswerIfIdle
+            }
         } else if awaits_news {
             wait
-        } else if !has_all
+        } else if may_lack_program
+            && !has_all
             && more_may_come
             && now - self.first_answer < LONGEST_WAIT_FOR_MORE
-            && !self.has_good_dial(numbers, open - explained)
         {
             Step::Wait
         } else if is_unknown {
@@ -272,17 +285,9 @@ impl<W> Burst<W> {
     }
 
     /// A program's dials come in a run, so one far from those answered is likeliest to be another's.
-    fn distance(&self, place: u32) -> u32 {
-        let distances = self.answered.iter().map(|it| it.abs_diff(place));
+    fn distance(&self, port: u16) -> u16 {
+        let distances = self.answered.iter().map(|it| it.abs_diff(port));
         distances.min().unwrap_or(0)
-    }
-
-    /// Whether a parked dial is as likely to lie in a run of `unexplained` as those yet to come.
-    fn has_good_dial(&self, numbers: Numbers, unexplained: u32) -> bool {
-        let best = self
-            .distance(numbers.first)
-            .max(self.distance(numbers.latest));
-        (self.parked.values()).any(|it| self.distance(it.place).saturating_add(unexplained) > best)
     }
 
     /// Takes the dial to answer. One must be parked.
@@ -291,7 +296,7 @@ impl<W> Burst<W> {
         if self.is_crowd() {
             return self.parked.pop_first().expect("one is parked").1.waiter;
         }
-        let promise = |it: &Parked<W>| (!self.looks_spare(it), self.distance(it.place));
+        let promise = |it: &Parked<W>| (!self.looks_spare(it), self.distance(it.port));
         let best = self.parked.iter().rev().max_by_key(|(_, it)| promise(it));
         let id = *best.expect("one is parked").0;
         let dial = self.parked.remove(&id).expect("it was just found");
@@ -299,7 +304,7 @@ impl<W> Burst<W> {
             self.first_answer = now;
         }
         self.last_answer = now;
-        self.answered.push(dial.place);
+        self.answered.push(dial.port);
         dial.waiter
     }
 

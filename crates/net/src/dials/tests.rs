@@ -60,6 +60,7 @@ fn calls_of<P: AsRef<[Program]>>(addresses: impl IntoIterator<Item = P>) -> Vec<
                 },
                 dial: Dial {
                     hello_bytes: program.hello_bytes,
+                    port: 40_000 + 6 * number as u16,
                     numbering: Some(Numbering {
                         number,
                         latest,

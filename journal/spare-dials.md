@@ -1,0 +1,63 @@
+# No handshake for a dial that nobody waits for
+
+**Result.** A cache closes most spare dials with no handshake, and 8,000 real nodes come back behind the shipped file.
+
+It supersedes the order of [handshakes](handshakes.md), and the two backends of [the balancer's file](balancer.md).
+
+## The problem
+
+When its connection breaks, every watch of a Go program dials, and all go over the first connection that is ready. A node made 14 to 16 handshakes and needed two.
+[The first profile](yardstick.md#the-first-profiles) showed a second cost, which was larger: HAProxy's search for local ports.
+
+## The rule
+
+A connection's first requests say how many of its address's dials were that program's. So a cache answers an address's dials one at a time, until requests equal dials. The rest are then spare.
+Go ignores a failed dial that nobody waits for, but fails a request that does wait. Each guard below stops one way to close the wrong dial.
+
+| Case | Guard |
+| --- | --- |
+| A balancer hides the source or hashes by flow, so the cache has only some of the dials | Only the balancer knows them all. Its header says `dial NUMBER LATEST OPEN`, and without that nothing is closed |
+| A client dials once for several requests, as gRPC does | The address must first have thrown away a finished handshake. That makes three the floor for two programs |
+| A client of another language shares the address | The same evidence is needed for each length of hello |
+| A false header | An address is the pair of the sender and the name |
+| A request that made no dial, or dials that HAProxy has yet to accept, make the count match | None, so this remains. It needs a storm, and the address's next dials are all answered |
+
+A prototype knew Go by its hello. We go by behaviour, which stays right if client-go learns to dial once.
+
+Without numbers the count still orders the handshakes, and a free thread always takes a dial. No deadline adds work any more: the old queue let a dial go out of turn after a second, which [fed the storm](bugs/handshakes_delay_watches.md).
+
+## The balancer's file
+
+| Need | Before | Now |
+| --- | --- | --- |
+| A node's dials stay together, and a shed node lands elsewhere | `leastconn` with a stick table and a delay; a consistent hash in an outage | Each burst of an address draws one random number, which is hashed by the caches' weights |
+| Starting caches serve, and dials wait in an outage | Two backends and three helper sections | One section whose backups are the caches that listen, and one helper |
+| Local ports do not run out | Nothing | `maxconn` for each cache. Its queue is ordered by address |
+
+HAProxy waits a second before it retries under a hash, where `leastconn` retried at once. One refusal now marks a cache down, so few clients pay that.
+The benchmarks run several HAProxies on one address, for their open files. They stand for one, so `scripts/haproxy-config` divides `maxconn` among them.
+
+## Measurements
+
+`BALANCERS=19 scripts/profile scripts/compare balanced real-nodes`, unpinned, on 32 cores (AMD EPYC, virtual, where RSA costs 0.8 ms) that ran nothing else. Each row is one run of a build that was not kept.
+
+| Resume | Scale | Threads of each HAProxy | p99, s | Handshakes a node | Core-seconds: caches; balancers |
+| --- | --- | --- | --- | --- | --- |
+| Counting alone | 0.5 | 32 | 15.8 | 6.9 | 97; 265 |
+| | 0.5 | 2 | 9.7 | 13.1 | 102; 90 |
+| | 1 | 2 | The whole run had not ended after 170 s | | |
+| With `maxconn`, queued by the random number | 0.5 | 32 | 12.8 | 6.2 | 107; 110 |
+| | 0.5 | 2 | 7.7 | 11.1 | 86; 46 |
+| | 1 | 2 | 9.8 | 4.3 | 105; 53 |
+
+## Wrong guesses
+
+- **That closing spare dials would free ports soon enough.** HAProxy passes dials on faster than a cache settles them, and 69% of its time went to the search. Counting alone was slower than doing nothing.
+- **That a limit on waiting is harmless.** Two seconds after an address's first handshake, all its dials were answered. In a storm of more than two seconds that was most addresses.
+- **That the random number could order the queue.** A node's second program often draws another, and its dials then came seconds after the first's.
+- **That HAProxy's numbers show the order of dialling.** Its threads shuffle them, so 40% of the nodes needed more than four handshakes on a starved machine. The client's source ports keep the order.
+
+## Not built
+
+- Holding spare dials in HAProxy until the cache says that they are spare. It would save their way to the cache, but takes Lua or an SPOE agent.
+- A range of source ports that HAProxy manages itself. It needs no search, but takes those ports from every other program on the machine.
