@@ -57,5 +57,5 @@ The few hundred reviews that remain come before the flags have been read.
   gets 429 if no kube-apiserver was ready when it came, or is when its review fails. Three ways to a 410 remain: a review that is late just after a server got ready,
   a kind that the cache cannot locate in time, and a past that kube-apiserver fails to show for 10 s.
 
-**What is left.** A node may watch a secret only if one of its pods uses it, so a resume waits for the cache's whole copy of etcd: 1.7 s of the 3.4 s with seed 72.
+**What is left.** A node may watch a secret only if one of its pods uses it, so a resume waits for the cache's whole copy of etcd: 1.7 s of the 3.4 s with seed 72. Other resumes [no longer wait](serving-before-the-copy.md).
 The caches' profile is flat, with packing at 5% and nothing else above that.
