@@ -24,13 +24,15 @@ A quarter of the values in a sample of blocks were not packed yet, a few seconds
 
 ## The changes
 
+The first four ran in one build. Each has the figure that the others should hardly affect.
+
 | Change | What it gains by itself |
 | --- | --- |
-| **One copy for all.** All caches ask one member for their cuts, and it remembers them. A copy pins no revision, so a scan is sent any block that was made since its cache began, and reads no record. Before, a write between two caches' reads spoiled the block | Twelve caches with no controllers, at a scale of 0.25: the members' core-seconds from 3.2 to 2.7, and the agents' p99 from 1.26 to 0.97 s |
-| **Plans.** Equal reads of the same records share a list of blocks, and their preparation | `nodes`: at the peak, 6,600 copies a second were finished, against 3,900. The p99 hardly moved, because the nodes' own objects were slower in that run |
-| **A convoy.** The first reader of a large plain answer pauses for those who are about to fall out of the kept blocks | Unpacking from 15% of the caches' time to 8%. We could show no gain in seconds: see below |
-| **Passing twins.** A converted object stays unpacked among the latest 128 MiB, and is packed and kept only for its third answer. A reader by pages has its next page converted ahead | The last reader by pages from 5.8 to 4.7 s, and the converting threads from 17.2 to 10.8 core-seconds |
-| Conversion to JSON visits only the fields that are present, and tests strings a word at a time | From 10.8 to 7.9 core-seconds, in a run that was quicker all round |
+| **One copy for all** (1f323e18). All caches ask one member for their cuts, and it remembers them. A copy pins no revision, so a scan is sent any block that was made since its cache began, and reads no record. Before, a write between two caches' reads spoiled the block | Twelve caches with no controllers, at a scale of 0.25: the members' core-seconds from 3.2 to 2.7, and the agents' p99 from 1.26 to 0.97 s |
+| **Plans** (be31e7a7). Equal reads of the same records share a list of blocks, and their preparation | `nodes`: at the peak, 6,600 copies a second were finished, against 3,900. The p99 hardly moved, because the nodes' own objects were slower in that run |
+| **A convoy** (be31e7a7). The first reader of a large plain answer pauses for those who are about to fall out of the kept blocks | Unpacking from 15% of the caches' time to 8%. We could show no gain in seconds: see below |
+| **Passing twins** (6914f4ff). A converted object stays unpacked among the latest 128 MiB, and is packed and kept only for its third answer. A reader by pages has its next page converted ahead | The last reader by pages from 5.8 to 4.7 s, and the converting threads from 17.2 to 10.8 core-seconds |
+| Conversion to JSON visits only the fields that are present, and tests strings a word at a time (ceda2b57) | From 10.8 to 7.9 core-seconds, in a run that was quicker all round |
 
 | | f05b326f | The first four changes | All, on fe94f653, which packs each value once |
 | --- | --- | --- | --- |
