@@ -1,12 +1,24 @@
 # One past for a storm of resumes
 
-**Result.** A restarted full cache serves a storm of resumes from one past of all keys, and keeps slices for small storms and long pasts. In the runs below that took a cache from 5.6 core-seconds to 3.5,
-and whole nodes from 1.5 s to 0.9. It narrows the choice of own pasts in [starting-without-state](starting-without-state.md). The cost with no fault, and that of opening a watch, did not fall.
+**Result.** A restarted full cache serves a storm of resumes from one past of all keys, and keeps slices for small storms and long pasts. One cache on four cores went from 5.6 core-seconds to 3.5.
+**At full size the gain was only 8%,** far short of the goal. It narrows the choice of own pasts in [starting-without-state](starting-without-state.md). The cost with no fault, and that of opening a watch, did not fall.
 
 ## The problem
 
 A node has 18 watches, and 15 of them have a slice of their own. Each cost the cache a join, an entry under one lock and a small history, mostly to learn that nothing had changed.
 The past of all keys for an outage of 2 s is about 20,000 events, however many read it.
+
+## At full size
+
+`nodes` with TLS and gzip, on 32 cores that ran nothing else: 12 for the three caches, 4 for the stores and 16 for the clients. Three alternating runs, all valid. The newer build also has every other change since the older one.
+
+| Median (range) | 3f3ded34 | ca00145b | Goal |
+| --- | --- | --- | --- |
+| The caches' core-seconds until fresh | 21.5 (19.8 to 23.3) | 19.7 (19.6 to 20.1) | about 11 |
+| Whole nodes, p99, s | 1.78 (1.67 to 2.05) | 1.63 (1.62 to 1.69) | |
+| The stores' core-seconds until fresh | 6.3 (5.9 to 7.1) | 5.3 (5.0 to 5.5) | |
+| No fault: the caches' cores | 6.3 (6.2 to 6.6) | 6.2 (6.0 to 6.6) | 3.8 |
+| No fault: write to event for pods; for endpoint slices, p99, ms | 16; 71 | 14; 70 | no later |
 
 ## What each change gains
 
@@ -37,7 +49,7 @@ In the last row the past was larger than its resumes had paid for, so all three 
 
 Neither design wins everywhere, and a cache cannot know how many will resume. So it rents before it buys: resumes take slices until they have paid for the whole past.
 Our first price guessed that a storm would bring four times as many as had come. The eight caches showed what that costs when it does not, and Tidewater's agents are such a case. **The price is now 8 KiB,**
-which by calculation leaves about a sixth of these nodes' watches on slices. The tables do not include that.
+which by calculation leaves about a sixth of these nodes' watches on slices. Only the table of the full size includes that.
 
 ## What is left
 
