@@ -1,4 +1,4 @@
-//! Sends bases over a stream whose values come in their [portable](tidemark_history::portable) form.
+//! Sends bases over a stream whose values come in their [portable] form.
 //!
 //! A base is the start of an earlier value, which may have been deleted since, or lie outside what the
 //! stream may read. So the stream gets only those bytes of a base that its own values contain, with

@@ -66,7 +66,7 @@ pub use inherited::inherit_sockets;
 pub use limits::Limits;
 pub use not_serving::{HOPS, NOT_SERVING, not_serving, not_taken, was_not_taken};
 pub use pem_file::PemFile;
-pub use proxy_protocol::Network;
+pub use proxy_protocol::{Network, proxy_header_length};
 pub use scheduler::{Class, Scheduler, Urgent};
 pub use security::{Security, SecurityArgs};
 pub use server::{Responding, Service, serve, serve_stream};

@@ -77,6 +77,11 @@ impl Header {
     }
 }
 
+/// The length of the header that `bytes` start with. It is public for the fuzz target.
+pub fn proxy_header_length(bytes: &[u8]) -> Option<usize> {
+    Header::parse(bytes).map(|header| header.length)
+}
+
 /// Reads the ID that deploy/haproxy.cfg gives a connection: `dial NUMBER LATEST OPEN`.
 fn numbering(id: &[u8]) -> Option<Numbering> {
     let mut words = str::from_utf8(id).ok()?.strip_prefix("dial ")?.split(' ');

@@ -7,6 +7,7 @@
 mod burst;
 mod first_requests;
 mod queue;
+mod rotation;
 #[cfg(test)]
 mod tests;
 

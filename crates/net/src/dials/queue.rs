@@ -1,12 +1,13 @@
 //! Decides which address gets the next handshake. It touches no socket and no clock.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::burst::{Burst, Dial, Outcome, Step};
+use super::rotation::Rotation;
 
 /// This many dials within the period are a storm, which then lasts for as long again.
 const STORM_DIALS: u32 = 256;
@@ -42,7 +43,7 @@ pub(super) struct Queue<W> {
     parked: usize,
     addresses: HashMap<Origin, Address<W>>,
     /// Each holds an address at most once, so the addresses take turns. It may have moved on since it joined.
-    lines: [VecDeque<Origin>; 3],
+    lines: [Rotation; 3],
     next_id: u64,
     /// The present period's start, and its dials so far.
     period: (Instant, u32),
@@ -143,7 +144,8 @@ impl<W> Queue<W> {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        for origin in std::mem::take(&mut self.lines[Line::Watched as usize]) {
+        let mut watched = std::mem::take(&mut self.lines[Line::Watched as usize]);
+        while let Some(origin) = watched.pop_front() {
             self.review(now, origin, Some(Line::Watched));
         }
         self.give_turns(now);

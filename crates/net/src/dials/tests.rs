@@ -238,6 +238,20 @@ fn a_false_header_neither_closes_nor_delays_the_dials_of_the_address_that_it_nam
 }
 
 #[test]
+fn a_peer_gets_no_more_turns_by_naming_many_clients() {
+    let (mut flood, mut fleet) = (calls_of([[go(1)]; 4000]), calls_of([[go(1); 600]]));
+    for call in &mut flood {
+        (call.caller, call.origin.peer) = (call.caller + 1000, [10, 6, 6, 6].into());
+    }
+    for call in &mut fleet {
+        (call.dial.numbering, call.origin.client) = (None, None);
+    }
+    let seen = play(&[flood, fleet].concat());
+    // They come after 200 ms, and half of the turns serve them in 300 more.
+    assert!(seen.connected.range(..1000).all(|it| *it.1 < 600));
+}
+
+#[test]
 fn a_program_that_stalls_its_handshakes_holds_up_its_neighbour_for_two_seconds_at_most() {
     let stalling = Program {
         stalls: true,
