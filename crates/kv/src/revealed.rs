@@ -11,7 +11,8 @@ use tidemark_history::{Base, BaseId, Value, portable};
 use tidemark_proto::etcdserverpb::{RevealedBase, RevealedBases};
 
 /// A stream that knows more bases than this starts afresh. Each costs the sender up to 2 KiB.
-const MAX_KNOWN_BASES: usize = 256;
+/// All the bases in use must fit, or each value would bring a copy of its own for the receiver to keep.
+const MAX_KNOWN_BASES: usize = 2 * crate::MAX_DIRECTORIES;
 
 /// One bit for each byte of a base.
 type Bits = Vec<u64>;

@@ -70,11 +70,11 @@ fn bases_sent_by_a_feed<'a>(values: impl Iterator<Item = &'a Value>) -> Vec<Vec<
 
 #[test]
 fn a_feed_sends_a_base_again_only_after_it_has_had_too_many() {
-    let values = Vec::from_iter((0..300).map(|number| {
+    let values = Vec::from_iter((0..2100).map(|number| {
         let value = Value::from(format!("{number:>8}").repeat(200).as_bytes());
         value.pack(Base::new);
         value
     }));
     let twice = |count| bases_sent_by_a_feed(values[..count].iter().chain(&values[..count])).len();
-    assert_eq!((twice(200), twice(300)), (200, 600));
+    assert_eq!((twice(2000), twice(2100)), (2000, 4200));
 }
