@@ -241,6 +241,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache with a thin link to etcd changed member again and again](lag_on_etcd_feeds_itself.md)
 - [A cache that was short of processor time blamed the store](starved_cache_blames_store.md)
 - [A leader with a thin link went on leading](thin_leader_keeps_leading.md)
+- [A call that was cancelled at a sick member left its key in line](sick_member_leaves_lock_key.md)
 - [A distant edge could not serve a controller](remote_edge_starves_controller.md)
 - [A Python watcher that worked steadily was dropped as stalled](steady_python_watcher_is_dropped.md)
 - [Behind a balancer over etcd, a chained cache served no resume](balanced_etcd_strands_chained_cache.md)
@@ -326,6 +327,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a thin link, catching up with etcd in segments took twice as long](segments_crowd_thin_link.md)
 - [A starved cache kept its watchers without any proof](starved_cache_keeps_watchers.md)
 - [A sick cache kept its clients](sick_cache_keeps_clients.md)
+- [A caller with no certificate counted as a cache's client](health_checks_steer_the_shedder.md)
 - [A pause of the store sent watchers from cache to cache](store_pause_scatters_watchers.md)
 - [An edge held all damaged values once for each node](damaged_values_multiply_on_edge.md)
 - [One client's stalled lists froze an edge's passed-on reads](stalled_lists_freeze_edge.md)

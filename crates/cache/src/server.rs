@@ -215,7 +215,7 @@ impl Service for HttpRoutes {
             return Box::pin(std::future::ready(Ok(weight(&self.cache))));
         }
         let is_client = !OWN_PATHS.contains(&path);
-        if is_client {
+        if is_client && !monitoring::HEALTH_PATHS.contains(&path) {
             let peer: &Peer = request.extensions().get().expect("the server adds it");
             self.steering.count_as_client(&peer.connection);
         }

@@ -64,7 +64,9 @@ pub use fair::{
 pub use held_open::held_open;
 pub use inherited::inherit_sockets;
 pub use limits::Limits;
-pub use not_serving::{HOPS, NOT_SERVING, not_serving, not_taken, was_not_taken};
+pub use not_serving::{
+    HOPS, NOT_SERVING, is_referral, not_serving, not_taken, referral, was_not_taken,
+};
 pub use pem_file::PemFile;
 pub use proxy_protocol::{Network, proxy_header_length};
 pub use scheduler::{Class, Scheduler, Urgent};

@@ -22,7 +22,7 @@ use crate::capacity::CAPACITY;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What a client without a certificate may ask. `/health` is etcd's name for readiness.
-pub(crate) const HEALTH_PATHS: [&str; 5] = ["/livez", "/readyz", "/healthz", "/health", "/weight"];
+pub const HEALTH_PATHS: [&str; 5] = ["/livez", "/readyz", "/healthz", "/health", "/weight"];
 
 static STARTED: LazyLock<(SystemTime, Instant)> =
     LazyLock::new(|| (SystemTime::now(), Instant::now()));

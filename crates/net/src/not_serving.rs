@@ -12,6 +12,8 @@ pub const HOPS: &str = "tidemark-hops";
 const NOT_TAKEN: &str = "tidemark-not-taken";
 /// 0.5.0 neither sets nor reads that mark, and goes by these words.
 pub const NOT_SERVING: &str = "tidemark: this member is not serving yet";
+/// etcd's Go client repeats a write after exactly this message, which says that nothing was sent.
+const TRY_NEXT_ENDPOINT: &str = "there is no connection available";
 
 /// A server's refusal of a call that it has not acted on, because of its `condition`.
 pub fn not_serving(condition: impl std::fmt::Display) -> Status {
@@ -28,4 +30,14 @@ pub fn not_taken(refusal: impl Into<Status>) -> Status {
 /// Whether the server has said that the call had no effect.
 pub fn was_not_taken(refusal: &Status) -> bool {
     refusal.metadata().contains_key(NOT_TAKEN)
+}
+
+/// A sick member's refusal of a write, which it takes if the write comes back.
+pub fn referral() -> Status {
+    not_taken(Status::unavailable(TRY_NEXT_ENDPOINT))
+}
+
+/// Whether `refusal` is a [`referral`].
+pub fn is_referral(refusal: &Status) -> bool {
+    was_not_taken(refusal) && refusal.message() == TRY_NEXT_ENDPOINT
 }

@@ -9,11 +9,9 @@ use std::hash::{DefaultHasher, Hasher};
 
 use parking_lot::Mutex;
 use prost::Message;
-use tidemark_net::not_taken;
+use tidemark_net::referral;
 use tonic::Status;
 
-/// etcd's Go client repeats a write after exactly this message, which says that nothing was sent.
-const TRY_NEXT_ENDPOINT: &str = "there is no connection available";
 /// Half a second of a member's share of 25,000 writes a second. Clients come back sooner.
 const REMEMBERED_WRITES: usize = 4096;
 
@@ -32,7 +30,7 @@ impl Referrals {
         }
         refused.truncate(REMEMBERED_WRITES - 1);
         refused.push_front(hash);
-        Err(not_taken(Status::unavailable(TRY_NEXT_ENDPOINT)))
+        Err(referral())
     }
 }
 

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
-use tidemark_net::Permit;
+use tidemark_net::{Permit, is_referral};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest, TxnRequest};
@@ -240,6 +240,7 @@ impl<S: LineStore> Waiter<S> {
             match self.store.txn(request.clone()).await {
                 Err(status)
                     if may_have_been_committed(&status)
+                        || is_referral(&status)
                         || Error::NoLeader.is(&status)
                         || Error::TooManyRequests.is(&status) =>
                 {
@@ -308,5 +309,85 @@ impl<S: LineStore> Waiter<S> {
             deletion = Request::RequestTxn(branch([is_first], [], [deletion]));
         }
         [deletion].into_iter().chain(self.unmarking())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::sync::Arc;
+
+    use parking_lot::Mutex;
+    use tidemark_net::{FlowId, referral};
+
+    use super::super::line_store::Committed;
+    use super::*;
+
+    /// Refuses each write once, and never gets to say where a call stands.
+    #[derive(Default)]
+    struct SickMember {
+        refused: Mutex<Vec<TxnRequest>>,
+        committed: Mutex<Vec<TxnRequest>>,
+    }
+
+    #[async_trait::async_trait]
+    impl LineStore for Arc<SickMember> {
+        const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+        const SEES_EVERY_TAKEOVER: bool = true;
+
+        async fn grant(&self, _: LeaseGrantRequest) -> Result<i64, Status> {
+            unreachable!("the caller has a lease")
+        }
+
+        async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+            if !self.refused.lock().contains(&request) {
+                self.refused.lock().push(request);
+                return Err(referral());
+            }
+            self.committed.lock().push(request);
+            Ok(Committed {
+                succeeded: true,
+                revision: Revision(2),
+            })
+        }
+
+        async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+            self.txn(request).await
+        }
+
+        async fn position(&self, _: &Keys, _: Revision, _: bool) -> Result<Position, Status> {
+            pending().await
+        }
+
+        async fn changed(&self, _: &Keys, _: &Position) {}
+
+        async fn interruption(&self) -> Status {
+            pending().await
+        }
+
+        async fn stopped(&self) {
+            pending().await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_is_cancelled_at_a_sick_member_deletes_its_key() {
+        let (member, second) = (Arc::<SickMember>::default(), Duration::from_secs(1));
+        let lock = || {
+            let candidate = Candidate {
+                line: KeyRange::prefix(b"lock/"),
+                lease: 7,
+                value: Bytes::new(),
+                memory: crate::front::budget(8)
+                    .try_admit(FlowId::SERVER, 1)
+                    .unwrap(),
+            };
+            timeout(second, acquire(member.clone(), candidate))
+        };
+        assert!(matches!(lock().await, Ok(Err(_))), "it is referred");
+        assert!(lock().await.is_err(), "its caller gives up");
+        sleep(second).await;
+        let last = member.committed.lock().pop().unwrap();
+        assert_eq!(last.success[0].request, Some(delete("lock/7".into())));
     }
 }

@@ -109,7 +109,8 @@ const READS: [&str; 12] = [
     "/tidemark.v1.Refill/MeasurePast",
     "/tidemark.v1.Refill/Scan",
 ];
-const WRITES: [&str; 9] = [
+const WRITES: [&str; 10] = [
+    "/tidemark.v1.Peers/Exchange",
     "/v3lockpb.Lock/Lock",
     "/v3lockpb.Lock/Unlock",
     "/v3electionpb.Election/Campaign",
