@@ -77,6 +77,8 @@ pub(crate) struct Shared {
     pub is_uncounted: AtomicBool,
     /// See [`Connection::is_moved`].
     pub is_moved: AtomicBool,
+    /// It is leaving a bad link, which could take a minute for what the kernel holds when it closes.
+    pub drops_backlog: AtomicBool,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
     /// Whose authorities the client's certificate must go on satisfying, if the port demands one.
@@ -120,6 +122,7 @@ impl Connection {
             is_awaited: AtomicBool::new(false),
             is_uncounted: AtomicBool::new(false),
             is_moved: AtomicBool::new(false),
+            drops_backlog: AtomicBool::new(false),
             destination: OnceLock::new(),
             judge: OnceLock::new(),
         });
@@ -172,7 +175,7 @@ impl Connection {
         self.shared.wire.lock().is_some_and(wire::is_delivering)
     }
 
-    /// Whether the kernel holds bytes that it has not been able to send yet.
+    /// Whether the kernel holds bytes that it has not been able to send yet, or more than a few packets.
     pub fn has_backlog(&self) -> bool {
         self.shared.wire.lock().is_some_and(wire::has_backlog)
     }

@@ -6,6 +6,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -172,8 +173,13 @@ impl Drop for Socket {
         let Some(connection) = &self.connection else {
             return;
         };
+        let drops_backlog = connection.shared.drops_backlog.load(Relaxed);
+        let is_stuck = drops_backlog && connection.has_backlog();
+        if drops_backlog {
+            kernel::give_up_soon(&SockRef::from(&self.stream));
+        }
         *connection.shared.wire.lock() = None;
-        if connection.state() == State::Aborted {
+        if is_stuck || connection.state() == State::Aborted {
             // Fails only if the connection is already gone.
             let _ = self.stream.set_zero_linger();
         }
@@ -259,6 +265,11 @@ pub(crate) mod kernel {
         _ = stream.ready(tokio::io::Interest::PRIORITY).await;
     }
 
+    /// Bounds how long a closed socket repeats its last packets. The peer's next probe then gets a reset.
+    pub fn give_up_soon(socket: &SockRef<'_>) {
+        _ = socket.set_tcp_user_timeout(Some(Duration::from_secs(2)));
+    }
+
     /// Goes by the option that is set last.
     pub fn has_options(socket: &SockRef<'_>) -> bool {
         (socket.tcp_notsent_lowat()).is_ok_and(|bytes| bytes == UNSENT_BYTES)
@@ -320,6 +331,8 @@ pub(crate) mod kernel {
     pub async fn peer_closes(_: &TcpStream) {
         std::future::pending().await
     }
+
+    pub fn give_up_soon(_: &SockRef<'_>) {}
 
     pub fn has_options(_: &SockRef<'_>) -> bool {
         false

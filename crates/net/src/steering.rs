@@ -84,8 +84,13 @@ impl Steering {
     }
 
     /// Ends all streams of the client that came last, which is the likeliest to be waiting still.
-    pub fn dismiss_newest_client(&self) -> Option<Connection> {
+    /// With `drops_backlog` it is reset if it [has one](Connection::has_backlog) when it closes.
+    pub fn dismiss_newest_client(&self, drops_backlog: bool) -> Option<Connection> {
         let (_, connection) = self.open.lock().clients.pop_last()?;
+        connection
+            .shared
+            .drops_backlog
+            .store(drops_backlog, Relaxed);
         connection.shared.is_moved.store(true, Relaxed);
         connection.dismiss();
         Some(connection)

@@ -26,7 +26,9 @@ pub(crate) fn is_delivering(_: RawFd) -> bool {
 
 #[cfg(target_os = "linux")]
 pub(crate) fn has_backlog(socket: RawFd) -> bool {
-    crate::socket::kernel::info(socket).is_ok_and(|info| info.tcpi_notsent_bytes > 0)
+    const FEW_BYTES: u64 = 4 << 10;
+    info_and_queued_bytes(socket)
+        .is_some_and(|(info, queued)| info.tcpi_notsent_bytes > 0 || queued > FEW_BYTES)
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -163,16 +163,21 @@ impl Cache {
             shedding.record(Step { advice, peers });
 
             shedding.moved.inc_by(advice.connections_to_move as u64);
+            let has_bad_link = advice.sickness == Some(Cause::Link);
             for _ in 0..advice.connections_to_move {
                 match advice.is_urgent {
-                    true => leaving.extend(steering.dismiss_newest_client().map(|it| (now, it))),
+                    true => leaving.extend(
+                        steering
+                            .dismiss_newest_client(has_bad_link)
+                            .map(|it| (now, it)),
+                    ),
                     false => _ = steering.move_oldest_client(),
                 }
             }
             steering.refuse_crowd(advice.is_outpaced);
             // A clean end would wait behind bytes that this link may need a minute for.
             leaving.retain(|(since, connection)| {
-                let is_stuck = advice.sickness == Some(Cause::Link) && connection.has_backlog();
+                let is_stuck = has_bad_link && connection.has_backlog();
                 if is_stuck {
                     connection.abort();
                 }
