@@ -82,6 +82,15 @@ pub fn is_streamed_list(request: &Parts, verb: Verb) -> bool {
     verb == Verb::Watch && option(request, "sendInitialEvents").is_some_and(|it| is_true(&it))
 }
 
+/// Whether it is a get or a first page that does not ask for the latest state.
+pub fn takes_cached_state(request: &Parts, verb: Verb) -> bool {
+    let given = |name| option(request, name).filter(|value| !value.is_empty());
+    verb != Verb::Watch
+        && given("resourceVersion").is_some()
+        && given("continue").is_none()
+        && given("resourceVersionMatch").is_none_or(|it| it != "Exact")
+}
+
 /// Whether the store has come as far as `revision`.
 async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Refusal> {
     if revision <= memory.state().map_or(0, |state| state.position().revision) {

@@ -123,6 +123,9 @@ pub trait Memory: Send + Sync + 'static {
     /// The same, however long ago the cache lost touch.
     fn last_state(&self) -> Option<Box<dyn State>>;
 
+    /// Whether the cache has had a state, and has gone without proof for longer than is usual.
+    fn has_lost_touch(&self) -> bool;
+
     /// Waits until the state holds every write that was acknowledged before this call.
     async fn prove_fresh(&self) -> anyhow::Result<()>;
 

@@ -221,6 +221,14 @@ impl Memory for GatewayMemory {
         self.last_state().filter(|_| is_current)
     }
 
+    fn has_lost_touch(&self) -> bool {
+        !self
+            .cache
+            .mirror
+            .is_current_within(super::outages::USUAL_STALENESS)
+            && self.excerpt.latest().is_some()
+    }
+
     fn last_state(&self) -> Option<Box<dyn State>> {
         let mirror = &self.cache.mirror;
         let Excerpted { view, state } = self.excerpt.latest()?;

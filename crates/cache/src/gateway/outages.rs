@@ -11,7 +11,7 @@ use crate::Cache;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Several of the mirror's heartbeats.
-const USUAL_STALENESS: Duration = Duration::from_secs(1);
+pub(super) const USUAL_STALENESS: Duration = Duration::from_secs(1);
 /// A little longer than kube-apiserver keeps its own watches once etcd has lost its quorum.
 const WATCHES_OUTLAST_STORE: Duration = Duration::from_secs(35);
 

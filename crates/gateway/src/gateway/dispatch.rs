@@ -17,7 +17,8 @@ use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::observed;
 use crate::caller::Credential;
 use crate::fallback::{
-    URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, wait_for_return,
+    URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, takes_cached_state,
+    wait_for_return,
 };
 use crate::form;
 use crate::forward::Errand;
@@ -101,6 +102,14 @@ impl Gateway {
                 Outcome::Answered(refusal)
                     if refusal.status() == StatusCode::TOO_MANY_REQUESTS
                         && self.is_store_down.load(Relaxed) =>
+                {
+                    self.without_store(visit, &caller, read).await?
+                }
+                // It takes kube-apiserver longer to report that, and it can answer this without etcd.
+                Outcome::Answered(refusal)
+                    if refusal.status() == StatusCode::TOO_MANY_REQUESTS
+                        && takes_cached_state(request, read.verb)
+                        && self.memory.has_lost_touch() =>
                 {
                     self.without_store(visit, &caller, read).await?
                 }

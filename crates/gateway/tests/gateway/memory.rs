@@ -89,6 +89,10 @@ pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
 
 #[async_trait::async_trait]
 impl Memory for FakeMemory {
+    fn has_lost_touch(&self) -> bool {
+        false
+    }
+
     async fn read(
         &self,
         _: &Peer,
