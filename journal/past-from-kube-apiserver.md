@@ -1,6 +1,7 @@
 # The past from kube-apiserver
 
 **Result.** In front of kube-apiserver, a past of over 20,000 revisions is replayed from its watch cache, and holds up no write in etcd. etcd names only what kube-apiserver has forgotten. The decision stands.
+**It missed its goal:** under 3,000 writes of pods a second, no fleet [got fresh](#under-load) after an outage of 30 or 60 s.
 
 ## The problem
 
@@ -42,3 +43,20 @@ kube-apiserver is not asked after the cache has seen a restore, nor about revisi
 
 `past::tests` replays from a model that breaks watches off and forgets single changes. `TestGatewayResumesAfterALongOutage` compares six selectors' events with a real kube-apiserver's, by type, revision and checksum,
 over 44,000 revisions with changes of labels and fields, and checks every write at 30 stock informers. In one case kube-apiserver restarts halfway, so that the pieces are joined.
+
+## Under load
+
+`compat/bench nodes -routes tidemark -scenarios resume-prompt -writes 3000`, with three each of etcd, kube-apiserver 1.37 and caches, and the clients, on one machine. One run each, stopped at a time limit, so no informer was checked.
+
+| Machine and build | Nodes, pods, outage | The pods' replay | What followed |
+| --- | --- | --- | --- |
+| 16 cores of a machine at a load of over 150 | 300, 10,000, 60 s | 99,000 events in 11 to 16 s | etcd took 46 to 50 s over the rest, and did not give all of it. Two caches fell behind the live writes and listed the pods again. Not fresh after 150 s |
+| 32 quiet cores, bef98b74 | 1,000, 40,000, 60 s | 78,000 in 17 s | Not fresh after 86 s |
+| The same | 2,000, 400,000, 30 s | 86,000 in 8 s, begun 12 s after the start. 23,000 older revisions were left | Not ready after 31 s. The kube-apiservers took 11 cores and 69 GB before the restart |
+
+In all three, the caches' checks of kube-apiserver timed out during the recovery. In the third that began before any past was read. In the first, each quiet kind was proven in 1 to 3 s.
+None was profiled or compared with the old limit, so **it may be that a quick 410 serves such a fleet better.** These are the likely causes, and what to try:
+
+- 30 s, the 4 s between bookmarks and the cache's start are already more than kube-apiserver's 34 s. The mirror then reads all keys over the whole distance, since its window can have no hole. It should read only the kind's missing revisions.
+- Each forgotten version costs each cache a fetch: about 100,000 after 60 s. A `--request-timeout` of over 60 s makes kube-apiserver keep events for longer.
+- Nothing makes the past give way to live changes. And when a kind's watch moves to another process, the gap is fetched version by version, where a replay would do.

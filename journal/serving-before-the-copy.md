@@ -32,4 +32,9 @@ The run above, before this change and before spare dials were cut: `scripts/prof
 | kube-apiservers | 9.4 | Less than their steady load |
 
 So what a node costs here beyond our own store seems to be the copy, which etcd sends plain and each cache has to check and pack, and not the gateway's rules. The write p99 was 408 ms, with no idle core for etcd.
-Whether it is the copy or the crowded machine needs a run with `-pin`.
+
+## What it gained
+
+**No gain has been shown.** There is no pair of runs with and without it. One run of bef98b74 on 32 quiet cores, with every sort of process pinned apart, had 2,000 nodes, 40,000 pods and 300 writes a second.
+The copy took 1.1 s, and the pods' past was there after 1.9 s. Yet the p99 was 3.94 s for the nodes' pods and 3.97 s for whole nodes, so something else set it. The write p99 was 228 ms, and 0.9% of the informers listed again.
+With 400,000 pods, the replay ended while the copy was still running.
