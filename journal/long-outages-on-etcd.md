@@ -1,6 +1,6 @@
 # Long outages on etcd
 
-**Result.** A restarted cache goes back 20,000 of etcd's revisions for each reader that waits, up to 300,000. It reads them in rounds, and cancels each watch after one of etcd's passes,
+**Result.** A restarted cache goes back 20,000 of etcd's revisions for each reader that waits, up to 130,000. It reads them in rounds, and cancels each watch after one of etcd's passes,
 which halves the time and etcd's work. etcd's writes still wait for about half a second in each round. Only 100,000 were measured here, and 190,000 [failed on a crowded machine](past-from-kube-apiserver.md#under-load). The decision stands, and supersedes the fixed limit of [sparing etcd](sparing-etcd.md).
 
 ## The problem

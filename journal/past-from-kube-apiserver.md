@@ -55,7 +55,8 @@ over 44,000 revisions with changes of labels and fields, and checks every write 
 | The same | 2,000, 400,000, 30 s | 86,000 in 8 s, begun 12 s after the start. 23,000 older revisions were left | Not ready after 31 s. The kube-apiservers took 11 cores and 69 GB before the restart |
 
 In all three, the caches' checks of kube-apiserver timed out during the recovery. In the third that began before any past was read. In the first, each quiet kind was proven in 1 to 3 s.
-None was profiled or compared with the old limit, so **it may be that a quick 410 serves such a fleet better.** These are the likely causes, and what to try:
+None was profiled or compared with the old limit, so **it may be that a quick 410 serves such a fleet better.** These runs could go back 300,000 revisions. We then lowered that to 130,000, so that an outage of 60 s ends in a relist, and have not repeated them.
+These are the likely causes, and what to try:
 
 - 30 s, the 4 s between bookmarks and the cache's start are already more than kube-apiserver's 34 s. The mirror then reads all keys over the whole distance, since its window can have no hole. It should read only the kind's missing revisions.
 - Each forgotten version costs each cache a fetch: about 100,000 after 60 s. A `--request-timeout` of over 60 s makes kube-apiserver keep events for longer.

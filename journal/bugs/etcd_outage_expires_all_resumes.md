@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A cache fetched at most 20,000 older revisions from etcd, because a watch from further back holds up etcd's writes.
 
-**Fix.** The depth grows with the clients that wait, up to 300,000 revisions, and is read [in rounds of one pass each](../long-outages-on-etcd.md).
+**Fix.** The depth grows with the clients that wait, up to 130,000 revisions, and is read [in rounds of one pass each](../long-outages-on-etcd.md).
 In front of kube-apiserver, a long past [comes from there](../past-from-kube-apiserver.md) as far as it remembers.
 
 **Test.** `TestAFleetResumesFromFarBackOnEtcdAndSoDoesItsLastClient`, `TestGatewayResumesAfterALongOutage`, and the scripts

@@ -13,8 +13,9 @@ use tokio::time::timeout;
 
 /// How far back each waiting reader lets the mirror go. One reader's list costs less than a long pass.
 pub const REVISIONS_PER_READER: i64 = 20_000;
-/// A minute's outage at 3,000 writes a second, with time for the clients' backoff.
-pub const MAX_REVISIONS: i64 = 300_000;
+/// An outage of 30 s at 3,000 writes a second, with time for the clients' backoff. Going back a
+/// minute overloaded kube-apiserver and etcd (journal/past-from-kube-apiserver.md).
+pub const MAX_REVISIONS: i64 = 130_000;
 /// etcd holds a copy of all the values of a pass.
 pub const MAX_PASS_BYTES: usize = 1 << 30;
 /// A pass also costs etcd a step for each event and each watch, of all caches together. A member
