@@ -1,6 +1,7 @@
 # No handshake for a dial that nobody waits for
 
-**Result.** A cache closes most spare dials with no handshake, and 8,000 real nodes come back behind the shipped file.
+**Result.** A cache closes most spare dials with no handshake. That halves a node's handshakes, but **4,000 real nodes resume only a sixth sooner, where the goal was four times,** and relist no sooner.
+The spare dials still pass through HAProxy, whose threads cost as much as the caches and scatter each node's dials.
 
 It supersedes the order of [handshakes](handshakes.md), and the two backends of [the balancer's file](balancer.md).
 
@@ -39,7 +40,21 @@ The benchmarks run several HAProxies on one address, for their open files. They 
 
 ## Measurements
 
-`BALANCERS=19 scripts/profile scripts/compare balanced real-nodes`, unpinned, on 32 cores (AMD EPYC, virtual, where RSA costs 0.8 ms) that ran nothing else. Each row is one run of a build that was not kept.
+`BALANCERS=19 scripts/profile scripts/compare balanced real-nodes`, unpinned, on 32 cores (AMD EPYC, virtual, where RSA costs 0.8 ms) that ran nothing else.
+The first table has three alternating runs at `--scale 0.5`, without `perf`, and each build with its own file. All were valid, and lost no watch.
+
+| Median (range) | 3f3ded34 | b1c402bb | Ratio | Goal |
+| --- | --- | --- | --- | --- |
+| Resume: whole nodes' p99, s | 11.2 (10.9 to 11.5) | 9.5 (9.3 to 9.5) | 0.85 | 0.25 |
+| The caches' core-seconds | 119 (114 to 123) | 90 (86 to 90) | 0.75 | 0.25 |
+| Handshakes a node | 14.7 (13.6 to 14.8) | 7.8 (7.1 to 9.1) | | 3.5 |
+| Relist: whole nodes' p99, s | 13.9 (13.8 to 15.2) | 14.3 (14.2 to 14.4) | 1.03 | 0.5 |
+| Relist: a node's pods, s | 10.7 (10.6 to 11.2) | 13.3 (13.1 to 14.1) | **1.24** | |
+| No fault: the caches' cores; events' p99, ms | 4.9 (4.8 to 4.9); 12 (12 to 16) | 6.0 (4.9 to 6.9); 18 (17 to 24) | **1.23; 1.4** | |
+
+b1c402bb also has the fair queue, the shedder and packed records. The last row was not profiled. Spare dials that are still being answered after the first sync, or the unpacking of new values, may cause it.
+
+Each row of the second table is one run of an earlier build that was not kept.
 
 | Resume | Scale | Threads of each HAProxy | p99, s | Handshakes a node | Core-seconds: caches; balancers |
 | --- | --- | --- | --- | --- | --- |
@@ -56,6 +71,12 @@ The benchmarks run several HAProxies on one address, for their open files. They 
 - **That a limit on waiting is harmless.** Two seconds after an address's first handshake, all its dials were answered. In a storm of more than two seconds that was most addresses.
 - **That the random number could order the queue.** A node's second program often draws another, and its dials then came seconds after the first's.
 - **That HAProxy's numbers show the order of dialling.** Its threads shuffle them, so 40% of the nodes needed more than four handshakes on a starved machine. The client's source ports keep the order.
+
+## What is left
+
+A node's dials come in no order and seconds apart when 19 HAProxies run 32 threads each, and a cache cannot settle them until most have come. With two threads each, twice the fleet needed only 4.3 handshakes a node.
+The source ports and the longer wait for slow clients were not timed by themselves. 1,600 nodes on three cores have not run, nor has the final build at full size.
+With stock client-go, 60 nodes lost no request, and 824 of their 1,200 spare dials were closed. A storm is noticed only after 256.
 
 ## Not built
 

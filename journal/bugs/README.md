@@ -253,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The controller manager and the scheduler died in an outage of the caches](outage_of_caches_ends_scheduler.md)
 - [A closed socket held a moved client on a lossy link](closed_socket_holds_moved_client.md)
 - [In the first seconds without etcd, lists at `resourceVersion=0` were refused](first_seconds_without_etcd_refuse_stale_lists.md)
+- [A harmless crowd excused a later sickness](harmless_crowd_excuses_sickness.md)
 - [A flood of TLS handshakes delayed open watches by seconds](handshakes_delay_watches.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
 - [In front of etcd, a cancelled Lock call left its key](cancelled_lock_leaves_key.md)
