@@ -10,6 +10,8 @@ import resource
 from etcdrig import STORE, Kv, main, metric, need, until
 
 CONTROL = os.environ.get("CONTROL") == "1"
+# A value of up to 256 KiB is packed before the log, and zeros would then cost next to nothing to replay.
+UNPACKED_BYTES = 257 << 10
 
 
 def check(rig):
@@ -22,7 +24,7 @@ def check(rig):
     resource.prlimit(store.pid, resource.RLIMIT_FSIZE, (4 << 20, resource.RLIM_INFINITY))
     failures = lambda: metric(STORE, "tidemark_raft_snapshot_failures_total")
     for number in range(2000):
-        kv.put("/value", os.urandom(128 << 10) if CONTROL else bytes(128 << 10))
+        kv.put("/value", os.urandom(128 << 10) if CONTROL else bytes(UNPACKED_BYTES))
         if until(failures, 0.005, 0.005):
             break
     need(failures(), "no snapshot failed")

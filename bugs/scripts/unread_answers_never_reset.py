@@ -1,13 +1,15 @@
 """A response that is left unread for 45 s has its stream reset, and its memory is free again.
 
-Four connections to a member each ask 63 times for a value of 1 MiB, and leave the answers unread. They answer pings. Within
+256 connections to a member each ask for a value of 1 MiB, and leave the answers unread. They answer pings. Within
 65 s those streams must be reset, and another client's Txn that puts a key and reads that value, must have its answer.
 CONTROL=1 uses a value of 2.5 MiB and asks 8 times on each connection, so that the answers are those of large reads.
 """
 
 from bulk import *
 
-SIZE, EACH = (5 << 19, 8) if os.environ.get("CONTROL") else (1 << 20, 63)
+# The last of the memory for responses goes only to clients that hold none of it, and each connection is a client.
+CONTROL = os.environ.get("CONTROL")
+SIZE, CONNECTIONS, EACH = (5 << 19, 4, 8) if CONTROL else (1 << 20, 256, 1)
 
 
 def check(rig):
@@ -16,14 +18,14 @@ def check(rig):
     other = h2lite.Client(STORE)
     h2lite.STREAM_WINDOW = 65535
     unread = []
-    for client in [h2lite.Client(STORE) for _ in range(4)]:
+    for client in [h2lite.Client(STORE) for _ in range(CONNECTIONS)]:
         for _ in range(EACH):
             unread.append(client.open("/etcdserverpb.KV/Range", "POST", framed(field(1, "big")), GRPC, is_read=False))
-        need(until(lambda: all(it.body for it in unread), 10), "the answers did not begin")
-    # What is left of the memory for responses is under 4 MiB.
+    need(until(lambda: all(it.body for it in unread), 10), "the answers did not begin")
     get_big = field(2, field(1, field(1, "big")))
     began, write = time.monotonic(), call(other, "KV/Txn", field(2, field(2, field(1, "small") + field(2, "v"))) + get_big * 4)
-    until(lambda: write.ending and all(it.ending for it in unread), 65)
+    need(not until(lambda: write.ending, 2) or CONTROL, "the unread answers left memory for the write's answer")
+    until(lambda: write.ending and all(it.ending for it in unread), began + 65 - time.monotonic())
     left = sum(not it.ending for it in unread)
     applied = "v" in rig.client("get", "small")
     print(
