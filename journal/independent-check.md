@@ -573,3 +573,13 @@ No run lost a confirmed write. It found [one bug](bugs/proxy_refusal_repeats_wri
 
 It did not check scale, rights, limits, the quota, import and export, faulty clocks, a given-up overrule, or a restore of etcd without the manual's flags.
 Another tester saw up to five reads through a cache fail in each rolling restart of the members, with 0.4.0 too, and did not look into them.
+
+## The same check after packed records, fair shares and shedding
+
+Its twelve loads ran once on `fc924a3b`, beside a full test run. **None lost a confirmed write or judged a state wrong. Three were flagged, and none of those has been traced or repeated.**
+
+| Load | What was flagged | What the logs show |
+| --- | --- | --- |
+| Restores of etcd, in front of kube-apiserver | One node's informer lacked the store's state 60 s after a restore with a bump, which followed one without | One cache was paused during the restore, and afterwards logged no 410 for a resume. The other still refused revisions from before it after 70 s. So such a resume may have got neither events nor "too old" |
+| Overrules | Two etcd watches were cancelled, and one continue token expired, with no need | Not read |
+| Changes of collections | A chained cache was unready 40 s after the faults | Its feed lagged while it filled. The shedder took that for sickness, and gave back its full weight after 51 s |

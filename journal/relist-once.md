@@ -80,3 +80,16 @@ We had expected less memory too, but a cache peaked at 1.1 to 1.2 GB against 1.1
 - Controllers wait for the agents (0.8 s), then for the copy (0.9 s), and then for their bytes (1 s). The members or the caches are out of cores in each.
 - zstd is half of what the members' threads for slices and the copy do. Only sending more bytes avoids it.
 - A converted object is scanned once more to find its layout, which we estimate at a fifth of a conversion.
+
+## At full size
+
+`restarts` in protobuf, three alternating runs on 32 quiet cores, with the caches on 12, the stores on 8 and the clients on 12. d6d0e77c also has packed records and the fair queue.
+
+| Median (range) | 3f3ded34 | d6d0e77c | Ratio |
+| --- | --- | --- | --- |
+| Relist: the last controller, s | 4.18 (3.81 to 4.55) | 3.29 (3.26 to 3.78) | 0.79 |
+| Agents' p99, s | 0.89 (0.83 to 0.99) | 0.80 (0.73 to 0.88) | 0.90 |
+| Core-seconds: caches | 38.8 (35.2 to 39.5) | 32.0 (31.5 to 34.6) | 0.82 |
+| Core-seconds: members | 20.2 (18.9 to 20.6) | 18.0 (18.0 to 20.5) | 0.89 |
+| No fault: the members' cores | 3.40 (3.12 to 3.98) | 2.89 (2.84 to 2.99) | 0.85 |
+| No fault: the caches' cores | 2.30 (2.15 to 2.40) | 2.61 (2.51 to 2.64) | **1.13** |
