@@ -23,7 +23,8 @@ const KEY: Bytes = tidemark_kv::ADVANCE_KEY;
 
 /// Gathers all the readers' wishes for such a revision, so that one write serves them all.
 pub struct Advancer {
-    mirror: Arc<Mirror>,
+    /// A cache with only the Kubernetes API has none, and writes nothing.
+    mirror: Option<Arc<Mirror>>,
     /// The highest revision that a reader has asked to get past since the last write began.
     wanted: Mutex<Option<Revision>>,
     asked: Notify,
@@ -31,12 +32,12 @@ pub struct Advancer {
 }
 
 impl Advancer {
-    pub fn new(mirror: Arc<Mirror>) -> Self {
+    pub fn new(mirror: Option<Arc<Mirror>>) -> Self {
         Self {
+            is_failing: mirror.is_none().into(),
             mirror,
             wanted: Mutex::default(),
             asked: Notify::new(),
-            is_failing: false.into(),
         }
     }
 
@@ -57,12 +58,13 @@ impl Advancer {
     /// than it was. It gives up after [`ADVANCE_TIMEOUT`].
     pub async fn leave_split_revision(&self) {
         let leaving = async {
-            let head = self.mirror.fresh_view(Need::Changes).await.ok()?.revision();
+            let mirror = self.mirror.as_ref()?;
+            let head = mirror.fresh_view(Need::Changes).await.ok()?.revision();
             // A mirror that has just started does not know the events of its first revision yet.
-            if !is_single_change(&*self.mirror.reach_back(head - 1).await, head) {
+            if !is_single_change(&*mirror.reach_back(head - 1).await, head) {
                 self.request_past(head);
                 (!self.is_failing()).then_some(())?;
-                let history = self.mirror.history();
+                let history = mirror.history();
                 history.wait_until(|view| view.revision() > head).await;
             }
             Some(())
@@ -75,10 +77,11 @@ impl Advancer {
         let mut failures = 0_u64;
         loop {
             self.asked.notified().await;
-            let Some(revision) = self.wanted.lock().take() else {
+            let Some((revision, mirror)) = self.wanted.lock().take().zip(self.mirror.as_ref())
+            else {
                 continue;
             };
-            let attempt = timeout(ADVANCE_TIMEOUT, get_past(&self.mirror, revision)).await;
+            let attempt = timeout(ADVANCE_TIMEOUT, get_past(mirror, revision)).await;
             let outcome = attempt.unwrap_or_else(|elapsed| Err(elapsed.into()));
             self.is_failing.store(outcome.is_err(), Relaxed);
             if let Err(error) = outcome {

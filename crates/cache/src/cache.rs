@@ -11,19 +11,22 @@ use tidemark_net::Dialer;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
+use crate::advance::Advancer;
 use crate::gateway::ShownKinds;
 use crate::handoff::{HandOff, Shedding};
-use crate::http::FullCaches;
+use crate::http::{FullCaches, Store};
 use crate::{HttpApi, Report, Settings};
 
 /// One cache, without its sockets.
 pub struct Cache {
-    pub(crate) mirror: Arc<Mirror>,
+    /// The same as `store`, if the cache reads the store itself.
+    pub(crate) mirror: Option<Arc<Mirror>>,
+    pub(crate) store: Arc<dyn Store>,
     pub(crate) hand_off: Arc<HandOff>,
     /// What it tells a balancer.
     pub shedding: Shedding,
     /// Empty unless the cache stands in front of kube-apiserver.
-    pub(crate) shown_kinds: Arc<ShownKinds>,
+    pub(crate) shown_kinds: ShownKinds,
     http: Arc<HttpApi>,
 }
 
@@ -62,37 +65,51 @@ impl Cache {
             dialers.upstream,
             random.random(),
         )?;
-        let shown_kinds = Arc::<ShownKinds>::default();
-        let hand_off = Arc::new(HandOff::new(mirror.clone(), shown_kinds.clone()));
-        let shedding = Shedding::new(&settings, mirror.run_id());
-        let http = HttpApi::new(
+        let cache = Self::around(
             settings,
             mirror.clone(),
-            hand_off.clone(),
+            Some(mirror),
             full_caches,
             random.random(),
         );
-        let cache = Arc::new(Self {
+        Ok((cache.clone(), cache.keep_up(following)))
+    }
+
+    fn around(
+        settings: Settings,
+        store: Arc<dyn Store>,
+        mirror: Option<Arc<Mirror>>,
+        full_caches: FullCaches,
+        seed: u64,
+    ) -> Arc<Self> {
+        let hand_off = Arc::new(HandOff::new(mirror.clone()));
+        let shedding = Shedding::new(&settings, mirror.as_ref().map_or(seed, |it| it.run_id()));
+        let http = HttpApi::new(
+            settings,
+            store.clone(),
+            Advancer::new(mirror.clone()),
+            hand_off.clone(),
+            full_caches,
+            seed,
+        );
+        Arc::new(Self {
             mirror,
+            store,
             hand_off,
             shedding,
-            shown_kinds,
+            shown_kinds: ShownKinds::default(),
             http: Arc::new(http),
-        });
-        let (housekeeping, advancing) = (
-            cache.clone().keep_house(),
-            cache.http.advancer.clone().run(),
-        );
-        let scheduling = cache.http.scheduler.clone().run();
-        let upkeep = async {
-            // Dropping the set stops them.
-            let mut tasks = JoinSet::new();
-            tasks.spawn(housekeeping);
-            tasks.spawn(advancing);
-            tasks.spawn(scheduling);
-            following.await
-        };
-        Ok((cache, upkeep))
+        })
+    }
+
+    /// Runs the cache's own tasks for as long as `following` lasts.
+    async fn keep_up<T>(self: Arc<Self>, following: impl Future<Output = T>) -> T {
+        // Dropping the set stops them.
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().keep_house());
+        tasks.spawn(self.http.advancer.clone().run());
+        tasks.spawn(self.http.scheduler.clone().run());
+        following.await
     }
 
     /// The Kubernetes read API.
@@ -102,7 +119,7 @@ impl Cache {
 
     /// The cache's present condition.
     pub(crate) fn report(&self) -> Report {
-        let mut report = self.mirror.report();
+        let mut report = self.store.report();
         self.shown_kinds.amend(&mut report);
         report.sickness = self.shedding.sickness();
         report
@@ -111,17 +128,17 @@ impl Cache {
     async fn keep_house(self: Arc<Self>) {
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut window_lost = self.mirror.window_lost();
+        let mut window_lost = self.hand_off.window_lost();
         let mut now: Ticks = 0;
         loop {
             tokio::select! {
                 biased;
-                _ = window_lost.changed() => if window_lost.borrow().is_some() {
+                Ok(()) = window_lost.changed() => if window_lost.borrow().is_some() {
                     self.http.close_connections();
                 },
                 _ = ticker.tick() => {
                     now += 1;
-                    self.hand_off.tick();
+                    self.hand_off.tick(self.shown_kinds.watchers(self.store.watchers()));
                     self.http.tick(now);
                 }
             }

@@ -34,9 +34,13 @@ impl Cache {
         registry: &mut Registry,
         shutdown: CancellationToken,
     ) -> Router {
+        let Some(mirror) = self.mirror.clone() else {
+            return Router::new();
+        };
         tidemark_etcd::routes(
             Arc::new(EtcdSide {
                 cache: self.clone(),
+                mirror,
                 advertised_urls,
                 shortcuts: Arc::new(Semaphore::new(MAX_SHORTCUTS)),
             }),
@@ -48,6 +52,7 @@ impl Cache {
 
 struct EtcdSide {
     cache: Arc<Cache>,
+    mirror: Arc<tidemark_mirror::Mirror>,
     advertised_urls: Vec<String>,
     shortcuts: Arc<Semaphore>,
 }
@@ -59,7 +64,7 @@ impl EtcdSide {
         if !is_met && self.sends_elsewhere(Revision(0)).await {
             return Err(Error::Unhealthy.into());
         }
-        proven(self.cache.mirror.any_view(need).await)
+        proven(self.mirror.any_view(need).await)
     }
 }
 
@@ -68,7 +73,7 @@ impl Backend for EtcdSide {
     type Indexes = Index;
 
     fn history(&self) -> &Reader<Index> {
-        self.cache.mirror.history()
+        self.mirror.history()
     }
 
     /// A cache is no member, and has no term.
@@ -77,49 +82,47 @@ impl Backend for EtcdSide {
     }
 
     fn is_serving(&self) -> bool {
-        self.cache.mirror.is_filled()
+        self.mirror.is_filled()
     }
 
     async fn ready(&self) -> Result<(), Status> {
-        self.holds(Need::Everything, self.cache.mirror.is_filled())
-            .await
+        self.holds(Need::Everything, self.mirror.is_filled()).await
     }
 
     async fn barrier(&self) -> Result<(), Status> {
-        proven(self.cache.mirror.fresh_view(Need::Everything).await)
+        proven(self.mirror.fresh_view(Need::Everything).await)
     }
 
     async fn ready_to_watch(&self) -> Result<(), Status> {
-        self.holds(Need::Changes, self.cache.mirror.has_window())
-            .await
+        self.holds(Need::Changes, self.mirror.has_window()).await
     }
 
     async fn barrier_for_watches(&self) -> Result<(), Status> {
-        proven(self.cache.mirror.fresh_view(Need::Changes).await)
+        proven(self.mirror.fresh_view(Need::Changes).await)
     }
 
     fn has_leader(&self) -> watch::Receiver<bool> {
-        self.cache.mirror.in_touch()
+        self.mirror.in_touch()
     }
 
     async fn reach_back(&self, revision: Revision) {
-        self.cache.mirror.reach_back(revision).await;
+        self.mirror.reach_back(revision).await;
     }
 
     fn reach(&self) -> Revision {
-        self.cache.mirror.oldest()
+        self.mirror.oldest()
     }
 
     fn skipped_revision(&self, view: &tidemark_mirror::View) -> Option<Revision> {
-        self.cache.mirror.skipped_revision(view)
+        self.mirror.skipped_revision(view)
     }
 
     fn first_revision(&self) -> Revision {
-        self.cache.mirror.first_revision()
+        self.mirror.first_revision()
     }
 
     fn check_restores(&self) -> Result<(), Error> {
-        match self.cache.mirror.restore_verdict() {
+        match self.mirror.restore_verdict() {
             Verdict::Trusted => Ok(()),
             Verdict::Reused => Err(Error::Compacted),
             Verdict::Unexplained | Verdict::Unchecked => Err(Error::Unhealthy),
@@ -127,13 +130,13 @@ impl Backend for EtcdSide {
     }
 
     async fn wait_for_restore_check(&self) {
-        self.cache.mirror.checked_restore_verdict().await;
+        self.mirror.checked_restore_verdict().await;
     }
 
     /// Calls reach a restored etcd as soon as the cache has noticed. The verdict comes a moment later,
     /// and the new era only with the cache's new window.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
-        match &self.cache.mirror {
+        match &self.mirror {
             mirror if !mirror.store_kind().is_etcd() => Ok(()),
             mirror if mirror.has_checked_upstream() => self.ready_to_watch().await,
             _ => self.barrier_for_watches().await,
@@ -153,11 +156,11 @@ impl Backend for EtcdSide {
     }
 
     fn store_kind(&self) -> StoreKind {
-        self.cache.mirror.store_kind()
+        self.mirror.store_kind()
     }
 
     fn predecessors(&self) -> BTreeMap<u64, u64> {
-        let predecessors = self.cache.mirror.predecessors();
+        let predecessors = self.mirror.predecessors();
         predecessors
             .into_iter()
             .map(|(id, round)| (id.0, round))
@@ -165,19 +168,19 @@ impl Backend for EtcdSide {
     }
 
     fn era(&self) -> u64 {
-        self.cache.mirror.era().0
+        self.mirror.era().0
     }
 
     fn run_id(&self) -> u64 {
-        self.cache.mirror.run_id()
+        self.mirror.run_id()
     }
 
     fn has_right_prefix(&self) -> bool {
-        self.cache.mirror.has_right_prefix()
+        self.mirror.has_right_prefix()
     }
 
     fn keys(&self) -> KeyRange {
-        self.cache.mirror.keys().clone()
+        self.mirror.keys().clone()
     }
 
     fn advertised_urls(&self) -> Vec<String> {
@@ -185,7 +188,7 @@ impl Backend for EtcdSide {
     }
 
     fn timelines(&self, identity: HistoryId) -> Option<Timelines> {
-        self.cache.mirror.timelines(identity)
+        self.mirror.timelines(identity)
     }
 
     fn shortcut(&self) -> Option<OwnedSemaphorePermit> {
@@ -198,7 +201,7 @@ impl Backend for EtcdSide {
     }
 
     fn board(&self) -> Arc<Mutex<Board>> {
-        self.cache.mirror.exchange.board.clone()
+        self.mirror.exchange.board.clone()
     }
 
     fn policy(&self) -> Option<&dyn Policy> {
@@ -206,7 +209,7 @@ impl Backend for EtcdSide {
     }
 
     fn authority(&self) -> Authority {
-        Authority::Upstream(self.cache.mirror.clone())
+        Authority::Upstream(self.mirror.clone())
     }
 }
 

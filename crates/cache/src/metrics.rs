@@ -71,7 +71,7 @@ impl std::fmt::Debug for Exporter {
 impl Collector for Exporter {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let (now, total) = (self.0.report(), &self.0.http().metrics);
-        let (mirror, sums) = (self.0.mirror.metrics(), total.tallies.sums());
+        let (mirror, sums) = (self.0.store.metrics(), total.tallies.sums());
         let gauge = |value: usize| ConstGauge::new(value as u64);
         let step = self.0.shedding.latest();
         let (delays, sick) = by_cause(step.map(|it| it.advice));

@@ -15,8 +15,8 @@ use serde_json::json;
 use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_gateway::Gateway;
 use tidemark_kube::Catalog;
-use tidemark_mirror::Need;
 use tidemark_mirror::restores::Verdict;
+use tidemark_mirror::{Mirror, Need};
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -117,7 +117,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         let (gateway, told_to_stop) = (gateway.clone(), told_to_stop.clone());
         let can_serve = move || {
             !told_to_stop.is_cancelled()
-                && mirror.definitions().check_ready().is_ok()
+                && (mirror.as_ref()).is_none_or(|it| it.definitions().check_ready().is_ok())
                 && gateway.as_ref().is_none_or(|it| it.check_ready().is_ok())
         };
         let link_delay = move || scheduler.link_delay();
@@ -264,26 +264,33 @@ async fn check_ready(
         return Err("the cache is sending its watchers to others".to_owned());
     }
     cache.shedding.check_ready()?;
+    if let Some(mirror) = &cache.mirror {
+        check_mirror(mirror, cache.http().serves_etcd()).await?;
+    }
+    gateway.map_or(Ok(()), |gateway| gateway.check_ready())
+}
+
+async fn check_mirror(mirror: &Mirror, serves_etcd: bool) -> Result<(), String> {
     // etcd's clients need no definitions.
-    let definitions = cache.mirror.definitions();
-    if !cache.http().serves_etcd() || !cache.mirror.has_window() {
+    let definitions = mirror.definitions();
+    if !serves_etcd || !mirror.has_window() {
         definitions.check_ready()?;
     }
-    let proof = match cache.mirror.is_filled() {
-        true => tokio::time::timeout(READINESS_TIMEOUT, cache.mirror.fresh_view(Need::Changes))
+    let proof = match mirror.is_filled() {
+        true => tokio::time::timeout(READINESS_TIMEOUT, mirror.fresh_view(Need::Changes))
             .await
             .unwrap_or(Err(Unproven::Stale)),
-        false if cache.mirror.has_wrong_prefix() => Err(Unproven::WrongPrefix),
+        false if mirror.has_wrong_prefix() => Err(Unproven::WrongPrefix),
         false => Err(Unproven::Filling),
     };
     proof.map_err(|why| why.to_string())?;
     // Its watchers would get nothing. This also halts a rolling upgrade at its first cache.
-    let verdict = cache.mirror.restore_verdict();
+    let verdict = mirror.restore_verdict();
     if let (Verdict::Unexplained, Some(why)) = (verdict, verdict.explanation()) {
         return Err(why.to_owned());
     }
-    if definitions.is_recording() && !cache.mirror.misses_objects() {
+    if definitions.is_recording() && !mirror.misses_objects() {
         return Err("the cache is recording its collections in the store".to_owned());
     }
-    gateway.map_or(Ok(()), |gateway| gateway.check_ready())
+    Ok(())
 }

@@ -19,7 +19,7 @@ use tidemark_kube::{
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
 use tidemark_mirror::source::Age;
-use tidemark_mirror::{Excerpt, Excerpted, Need, Settings, Snapshot, View};
+use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
@@ -96,6 +96,7 @@ fn is_list_of_one_namespace(request: &Parts) -> bool {
 
 pub struct GatewayMemory {
     cache: Arc<Cache>,
+    mirror: Arc<Mirror>,
     /// What all of Kubernetes' keys start with. Ends in `/`.
     root: Arc<str>,
     /// All that rights and resumes need of the store, but for the pods.
@@ -107,9 +108,9 @@ pub struct GatewayMemory {
 
 impl GatewayMemory {
     /// `window` bounds the past that is kept of each kind.
-    pub fn new(cache: Arc<Cache>, root: &str, window: Settings) -> Self {
+    pub fn new(cache: Arc<Cache>, mirror: Arc<Mirror>, root: &str, window: Settings) -> Self {
         let root = format!("{}/", root.trim_end_matches('/'));
-        let catalog = cache.mirror.catalog();
+        let catalog = mirror.catalog();
         let built_in = catalog.collections().iter().map(|collection| Kind {
             group: collection.group.clone(),
             version: collection.version.clone(),
@@ -132,14 +133,15 @@ impl GatewayMemory {
             .map(|it| format!("{root}{it}"))
             .chain([keys.record.clone()]);
         let ranges = prefixes.map(|it| KeyRange::prefix(it.as_bytes()));
-        let excerpt = Excerpt::start(cache.mirror.clone(), ranges.collect());
+        let excerpt = Excerpt::start(mirror.clone(), ranges.collect());
         Self {
             built_in,
-            defaults: HeldDefaults::new(cache.mirror.clone(), excerpt.clone(), keys),
+            defaults: HeldDefaults::new(mirror.clone(), excerpt.clone(), keys),
             excerpt,
             root: root.into(),
             window,
             cache,
+            mirror,
         }
     }
 }
@@ -195,7 +197,7 @@ impl Memory for GatewayMemory {
             Ok(catalog) => catalog,
             Err(why) => return Ending::Unsupported(why.to_string()),
         };
-        let (shown, history) = Shown::new(self.cache.mirror.clone(), catalog);
+        let (shown, history) = Shown::new(self.mirror.clone(), catalog);
         let _entered = self.cache.shown_kinds.enter(kind.name(), shown.clone());
         let is_shown_by_watches = kind.is_shown_by_watches();
         run_apart(follow(
@@ -217,20 +219,19 @@ impl Memory for GatewayMemory {
     }
 
     fn state(&self) -> Option<Box<dyn State>> {
-        let is_current = self.cache.mirror.is_current_within(MAX_STALENESS);
+        let is_current = self.mirror.is_current_within(MAX_STALENESS);
         self.last_state().filter(|_| is_current)
     }
 
     fn has_lost_touch(&self) -> bool {
         !self
-            .cache
             .mirror
             .is_current_within(super::outages::USUAL_STALENESS)
             && self.excerpt.latest().is_some()
     }
 
     fn last_state(&self) -> Option<Box<dyn State>> {
-        let mirror = &self.cache.mirror;
+        let mirror = &self.mirror;
         let Excerpted { view, state } = self.excerpt.latest()?;
         Some(Box::new(Stored {
             view,
@@ -246,29 +247,22 @@ impl Memory for GatewayMemory {
     }
 
     async fn await_whole_state(&self) {
-        _ = self.cache.mirror.any_view(Need::Everything).await;
+        _ = self.mirror.any_view(Need::Everything).await;
     }
 
     async fn store_revision(&self) -> anyhow::Result<i64> {
-        Ok(self
-            .cache
-            .mirror
-            .fresh_view(Need::Changes)
-            .await?
-            .revision()
-            .0)
+        Ok(self.mirror.fresh_view(Need::Changes).await?.revision().0)
     }
 
     fn restores(&self) -> u64 {
-        self.cache
-            .mirror
+        self.mirror
             .era()
             .0
             .saturating_sub(tidemark_mirror::Era::FIRST.0)
     }
 
     async fn doubt_about_revisions(&self) -> Option<Doubt> {
-        let verdict = self.cache.mirror.checked_restore_verdict().await;
+        let verdict = self.mirror.checked_restore_verdict().await;
         verdict.explanation().map(|why| Doubt {
             why,
             are_reused: verdict == Verdict::Reused,
@@ -276,7 +270,7 @@ impl Memory for GatewayMemory {
     }
 
     fn prefix_since(&self) -> Result<i64, String> {
-        let definitions = self.cache.mirror.definitions();
+        let definitions = self.mirror.definitions();
         definitions.check_ready()?;
         Ok(definitions.current().since().0)
     }
@@ -298,11 +292,11 @@ impl Memory for GatewayMemory {
     }
 
     fn is_single_change(&self, revision: i64) -> bool {
-        is_single_change(&self.cache.mirror.history().view(), Revision(revision))
+        is_single_change(&self.mirror.history().view(), Revision(revision))
     }
 
     async fn leave_split_revision(&self) {
-        if self.cache.mirror.is_current_within(MAX_STALENESS) {
+        if self.mirror.is_current_within(MAX_STALENESS) {
             self.cache.http().advancer.leave_split_revision().await;
         }
     }
@@ -314,7 +308,7 @@ impl Memory for GatewayMemory {
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {
-        let (token, mirror) = (Continue::decode(token).ok()?, &self.cache.mirror);
+        let (token, mirror) = (Continue::decode(token).ok()?, &self.mirror);
         let is_current = token.identity == mirror.history().view().identity;
         let key = token
             .next_key

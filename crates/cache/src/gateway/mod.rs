@@ -40,6 +40,10 @@ pub fn start(
         .context("--kubeconfig needs --ca, --cert and --key")?;
     let memory = Arc::new(GatewayMemory::new(
         cache.clone(),
+        cache
+            .mirror
+            .clone()
+            .context("--kubeconfig needs --upstream")?,
         options.root(),
         options.settings.mirror.clone(),
     ));

@@ -27,8 +27,8 @@ pub async fn follow_outages(cache: &Cache, gateway: &Gateway, steering: &Steerin
         }
         earlier_reach = reach;
         // If only the cache had lost etcd, its clients would be better off at another.
-        let is_store_down =
-            reach == Reach::WithoutStore && !cache.mirror.is_current_within(USUAL_STALENESS);
+        let is_store_down = reach == Reach::WithoutStore
+            && (cache.mirror.as_ref()).is_some_and(|it| !it.is_current_within(USUAL_STALENESS));
         if !is_store_down {
             store_last_up = Instant::now();
         }

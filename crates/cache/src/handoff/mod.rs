@@ -22,13 +22,12 @@ use tokio::time::Instant;
 use self::policy::Condition;
 pub use self::policy::{Reason, Resume};
 pub use self::shedding::Shedding;
-use crate::gateway::ShownKinds;
 use crate::timing::{BALANCER_SILENCE, DEPARTURE_GAP, LONGEST_DRAIN};
 
 /// What both front ends ask before they serve a resume, and while they serve a watch.
 pub struct HandOff {
-    mirror: Arc<Mirror>,
-    shown_kinds: Arc<ShownKinds>,
+    /// A cache without one has no reason to think that others are better off.
+    mirror: Option<Arc<Mirror>>,
     window_lost: watch::Receiver<Option<Instant>>,
     keeps_watchers: AtomicBool,
     /// As of the last tick.
@@ -38,11 +37,11 @@ pub struct HandOff {
 }
 
 impl HandOff {
-    pub fn new(mirror: Arc<Mirror>, shown_kinds: Arc<ShownKinds>) -> Self {
+    pub fn new(mirror: Option<Arc<Mirror>>) -> Self {
         Self {
-            window_lost: mirror.window_lost(),
+            window_lost: (mirror.as_ref())
+                .map_or_else(|| watch::channel(None).1, |it| it.window_lost()),
             mirror,
-            shown_kinds,
             keeps_watchers: AtomicBool::new(false),
             watchers: AtomicUsize::new(0),
             checked: Mutex::default(),
@@ -51,18 +50,12 @@ impl HandOff {
 
     /// Whether to serve a watch that resumes from `revision`, or to send it on.
     pub fn resume(&self, revision: Revision) -> Resume {
-        match self.is_untroubled() {
-            true => Resume::Serve,
-            false => self.condition().resume(revision),
-        }
+        (self.condition_if_troubled()).map_or(Resume::Serve, |it| it.resume(revision))
     }
 
     /// Why a watch that got its first view at `began` should leave now, if it should.
     pub fn reason_to_leave(&self, began: Instant) -> Option<Reason> {
-        match self.is_untroubled() {
-            true => None,
-            false => self.condition().reason_to_leave(began),
-        }
+        self.condition_if_troubled()?.reason_to_leave(began)
     }
 
     /// The time over which the watchers leave when all their connections are told to close.
@@ -72,7 +65,12 @@ impl HandOff {
 
     /// Whether the cache has just lost its window, and is sending its watchers to others.
     pub fn is_evacuating(&self) -> bool {
-        self.condition().evacuation_pause().is_some()
+        (self.condition_if_troubled()).is_some_and(|it| it.evacuation_pause().is_some())
+    }
+
+    /// See [`Mirror::window_lost`]. It is closed if there is no mirror.
+    pub fn window_lost(&self) -> watch::Receiver<Option<Instant>> {
+        self.window_lost.clone()
     }
 
     /// Completes once an evacuation concerns a watch that was asked for at `arrived`.
@@ -83,7 +81,9 @@ impl HandOff {
 
     /// Completes once the cache has a proof of freshness again.
     pub async fn back_in_touch(&self) {
-        _ = self.mirror.in_touch().wait_for(|it| *it).await;
+        if let Some(mirror) = &self.mirror {
+            _ = mirror.in_touch().wait_for(|it| *it).await;
+        }
     }
 
     /// Call for each health check.
@@ -96,20 +96,22 @@ impl HandOff {
         self.keeps_watchers.store(keeps, Relaxed);
     }
 
-    /// Call once in each tick.
-    pub fn tick(&self) {
-        let watchers = self.shown_kinds.watchers(self.mirror.history().cursors());
+    /// Call once in each tick, with the number of open watches.
+    pub fn tick(&self, watchers: usize) {
         self.watchers.store(watchers, Relaxed);
     }
 
-    /// Whether it has never lost its window and is not cut off. Every resume and bookmark asks, so
-    /// unlike the whole [`Condition`] this takes no lock.
-    fn is_untroubled(&self) -> bool {
-        self.window_lost.has_changed().is_ok_and(|it| !it) && !self.mirror.is_cut_off()
+    /// `None` if it has never lost its window and is not cut off. Every resume and bookmark asks, so
+    /// that takes no lock.
+    fn condition_if_troubled(&self) -> Option<Condition> {
+        let mirror = self.mirror.as_ref()?;
+        let is_untroubled =
+            self.window_lost.has_changed().is_ok_and(|it| !it) && !mirror.is_cut_off();
+        (!is_untroubled).then(|| self.condition(mirror))
     }
 
-    fn condition(&self) -> Condition {
-        let (mirror, window_lost) = (&self.mirror, *self.window_lost.borrow());
+    fn condition(&self, mirror: &Mirror) -> Condition {
+        let window_lost = *self.window_lost.borrow();
         Condition {
             now: Instant::now(),
             window_lost,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_load::{Advice, Cause, Load, Pressure, Shedder};
+use tidemark_mirror::Exchange;
 use tidemark_net::{Connection, Steering, threads};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
@@ -127,14 +128,15 @@ impl Cache {
         let (cache, measured, speed) = (self.clone(), run_queue.clone(), Speed::measure());
         let load = move |connections| Load {
             pressure: Pressure {
-                feed_lag: cache.mirror.feed_lag(),
+                feed_lag: (cache.mirror.as_ref()).map_or(Duration::ZERO, |it| it.feed_lag()),
                 queue_delay: measured.delay() + cache.http().scheduler.core_delay(),
                 link_delay: link_delay(),
             },
             utilization: utilization.since_last_call(),
             speed: speed.get(),
             connections,
-            is_ready: cache.mirror.is_current_within(UNREADY_STALENESS)
+            is_ready: (cache.mirror.as_ref())
+                .is_none_or(|it| it.is_current_within(UNREADY_STALENESS))
                 && !cache.hand_off.is_evacuating()
                 && can_serve(),
         };
@@ -148,17 +150,19 @@ impl Cache {
         steering: &Steering,
         mut load: impl FnMut(usize) -> Load,
     ) -> Infallible {
-        let (shedding, mirror) = (&self.shedding, &self.mirror);
+        // Peers learn of each other through the store.
+        let (shedding, alone) = (&self.shedding, Exchange::default());
+        let exchange = self.mirror.as_ref().map_or(&alone, |it| &it.exchange);
         let pool = xxh3_64(shedding.pool.as_bytes());
         let mut shedder = Shedder::new(Instant::now().into_std(), shedding.id);
         let mut leaving: Vec<(Instant, Connection)> = Vec::new();
         loop {
             sleep(SHEDDER_STEP).await;
-            let (peers, now) = (mirror.exchange.peers(), Instant::now());
+            let (peers, now) = (exchange.peers(), Instant::now());
             let load = load(steering.clients());
             let advice = shedder.step(now.into_std(), &load, &peers);
             tracing::trace!(utilization = load.utilization, ?advice);
-            mirror.exchange.post(pool, advice.report);
+            exchange.post(pool, advice.report);
             let peers = peers.reports.len();
             shedding.record(Step { advice, peers });
 

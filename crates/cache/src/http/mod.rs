@@ -31,10 +31,10 @@ use axum::body::Body;
 use http::header::{CONTENT_TYPE, WARNING};
 use http::{HeaderName, HeaderValue, Response};
 use tidemark_history::Revision;
+use tidemark_mirror::Record;
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::source::Source;
 use tidemark_mirror::ticks::Ticks;
-use tidemark_mirror::{Mirror, Record};
 use tidemark_net::{CoarseClock, Policy, Queue, QueueLimits, Scheduler, threads};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -44,7 +44,7 @@ use self::blocks::SharedBlocks;
 use self::call::Call;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
-use self::store::Store;
+pub use self::store::Store;
 use self::transfers::{Transfer, Transfers};
 use crate::Settings;
 use crate::advance::Advancer;
@@ -60,7 +60,7 @@ const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 pub struct HttpApi {
     settings: Settings,
     store: Arc<dyn Store>,
-    /// That of every call, except in front of kube-apiserver, where each kind has its own.
+    /// See [`Store::source`].
     source: Arc<dyn Source>,
     hand_off: Arc<HandOff>,
     transfers: Transfers,
@@ -83,7 +83,8 @@ pub struct HttpApi {
 impl HttpApi {
     pub(crate) fn new(
         settings: Settings,
-        mirror: Arc<Mirror>,
+        store: Arc<dyn Store>,
+        advancer: Advancer,
         hand_off: Arc<HandOff>,
         full_caches: FullCaches,
         seed: u64,
@@ -94,11 +95,11 @@ impl HttpApi {
             ..QueueLimits::NONE
         };
         Self {
-            transfers: Transfers::new(&settings, mirror.metrics().replaced_bytes.clone()),
+            transfers: Transfers::new(&settings, store.metrics().replaced_bytes.clone()),
             settings,
-            source: mirror.source(),
-            advancer: Arc::new(Advancer::new(mirror.clone())),
-            store: mirror,
+            source: store.clone().source(),
+            advancer: Arc::new(advancer),
+            store,
             hand_off,
             scheduler: Scheduler::new(Handle::current().metrics().num_workers()),
             policy: OnceLock::new(),
@@ -134,7 +135,7 @@ impl HttpApi {
     /// A snapshot keeps alive whatever writes have replaced since it was taken. This is the most
     /// memory that all old snapshots may hold between them.
     fn snapshot_allowance(&self) -> usize {
-        let live = self.source.history().view().head.bytes();
+        let live = self.store.live_bytes();
         self.settings.mirror.window_limit(live) + (live / 2).max(MIN_SNAPSHOT_ALLOWANCE)
     }
 

@@ -1,10 +1,28 @@
 //! All that the HTTP side asks about the store as a whole. Objects and changes come from a call's source.
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
 use tidemark_mirror::restores::Verdict;
-use tidemark_mirror::{Keeper, Mirror};
+use tidemark_mirror::source::Source;
+use tidemark_mirror::{Keeper, Metrics, Mirror, Report};
 
 pub trait Store: Send + Sync {
+    /// That of every call, except in front of kube-apiserver, where each kind has its own.
+    fn source(self: Arc<Self>) -> Arc<dyn Source>;
+
+    /// The memory of the current objects that the cache holds.
+    fn live_bytes(&self) -> usize;
+
+    /// How many watches follow its changes.
+    fn watchers(&self) -> usize;
+
+    /// What the cache has counted while following it.
+    fn metrics(&self) -> &Metrics;
+
+    /// How well the cache is following it.
+    fn report(&self) -> Report;
+
     /// Which collections it has, and since when.
     fn definitions(&self) -> &Keeper;
 
@@ -25,6 +43,26 @@ pub trait Store: Send + Sync {
 }
 
 impl Store for Mirror {
+    fn source(self: Arc<Self>) -> Arc<dyn Source> {
+        Mirror::source(&self)
+    }
+
+    fn live_bytes(&self) -> usize {
+        self.history().view().head.bytes()
+    }
+
+    fn watchers(&self) -> usize {
+        self.history().cursors()
+    }
+
+    fn metrics(&self) -> &Metrics {
+        Mirror::metrics(self)
+    }
+
+    fn report(&self) -> Report {
+        Mirror::report(self)
+    }
+
     fn definitions(&self) -> &Keeper {
         Mirror::definitions(self)
     }

@@ -29,7 +29,7 @@ async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_
         let pods = || Catalog::of("/registry", Definition::built_in("", "pods").cloned()).unwrap();
         let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
         let (cache, _) = Cache::new(settings, pods(), Security::default().dialer(), 0).unwrap();
-        let (shown, history) = Shown::new(cache.mirror.clone(), pods());
+        let (shown, history) = Shown::new(cache.mirror.clone().unwrap(), pods());
         let catalog = shown.catalog.clone();
         let mut index = Index::assemble(catalog.clone(), Vec::new());
         index.era = Era::FIRST;

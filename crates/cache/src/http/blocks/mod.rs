@@ -244,7 +244,7 @@ fn room(api: &HttpApi, is_deflated: bool) -> usize {
         true => DEFLATED_PER_LIVE_BYTE,
         false => PLAIN_PER_LIVE_BYTE,
     };
-    let live = api.source.history().view().head.bytes();
+    let live = api.store.live_bytes();
     MIN_KEPT_BYTES.max((live as f64 * share_of_live) as usize)
 }
 
