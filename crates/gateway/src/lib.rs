@@ -47,6 +47,6 @@ pub use options::{Authorizer, Options};
 pub use past::{Replay, replay};
 pub use showing::{
     Archive, Change, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition,
-    Supply, Unfetched, Version,
+    Supply, Unfetched, Version, WatchCache,
 };
 pub use watch_timeout::ServerTimeout;

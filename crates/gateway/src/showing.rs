@@ -90,9 +90,16 @@ pub enum Replayed {
     TooOld,
 }
 
+/// kube-apiserver's recent changes of one kind.
+pub trait WatchCache: Send + Sync {
+    /// What changed after `after`, asked for once the watch cache has `reached` a revision, if one is
+    /// given. It ends after a few seconds, or at any failure.
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed>;
+}
+
 /// kube-apiserver's answers about the past of one kind.
 #[async_trait::async_trait]
-pub trait Archive: Send + Sync {
+pub trait Archive: WatchCache {
     /// The version that an object had at `revision`.
     async fn fetch(
         &self,
@@ -100,10 +107,6 @@ pub trait Archive: Send + Sync {
         name: &[u8],
         revision: i64,
     ) -> Result<Version, Unfetched>;
-
-    /// What changed after `after`, asked for once the watch cache has `reached` a revision, if one is
-    /// given. It ends after a few seconds, or at any failure.
-    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed>;
 
     /// Whether the process that shows the kind refuses to resume at `revision`, as it does from
     /// before its start. `None` if it does not say at present.

@@ -1,5 +1,6 @@
 //! Puts a cache behind a gateway, in front of kube-apiserver.
 
+mod ages;
 mod defaults;
 mod memory;
 mod outages;

@@ -3,6 +3,7 @@
 mod as_caller;
 mod client_authorities;
 mod credentials;
+mod dedicated;
 mod failure;
 mod front_proxy;
 mod health;
@@ -34,6 +35,7 @@ pub use self::as_caller::AsCaller;
 pub use self::client_authorities::ClientAuthorities;
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
+pub use self::dedicated::Dedicated;
 pub use self::front_proxy::{FORBIDDEN_PATH, USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
 pub use self::named_authorities::{NamedAuthorities, Subjects};

@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use axum::body::Body;
-use http::header::HOST;
-use http::{Request, Response};
+use anyhow::bail;
+use http::Response;
 use hyper::body::Incoming;
 use tokio::time::sleep;
 
 use super::process::Process;
 use super::server::read_whole;
-use super::{Answer, ApiServers, Connection, Lane, Query, Server};
+use super::{Answer, ApiServers, Connection, Dedicated, Lane, Query, Server};
 
 /// A balancer that takes its servers in turn comes round within this many connections.
 const MAX_DIALS: usize = 6;
@@ -97,25 +95,17 @@ impl Pinned {
         server.open_stream_on(query, || self.connection()).await
     }
 
-    /// The same for a long answer. On an HTTP/1.1 connection of its own it costs kube-apiserver
-    /// half as much, and shares no core with another.
+    /// The same for a long answer, on a [`Dedicated`] connection if that leads to the same process.
     pub async fn open_long_stream(&self, query: Query<'_>) -> anyhow::Result<Opened> {
-        let (server, shared) = (self.server(), self.connection().await?);
-        let mut sender = server.unshared_connection(Some(&shared)).await?;
-        let mut send = async |query: &Query<'_>| {
-            let mut request: Request<Body> = server.own_request(query, &shared.credentials)?;
-            *request.uri_mut() = query.path.parse()?;
-            (request.headers_mut()).insert(HOST, server.authority.as_str().try_into()?);
-            sender.ready().await?;
-            sender
-                .send_request(request)
-                .await
-                .context("the connection broke")
-        };
-        let named = read_whole(async { Ok((send(&Process::QUERY).await?, None)) }).await?;
-        match Process::of(&named)? == self.process {
-            true => Ok((send(&query).await?, shared)),
+        let shared = self.connection().await?;
+        let mut dedicated = Dedicated::to(self.server()).await?;
+        match self.is_reached_by(&dedicated) {
+            true => Ok((dedicated.open(query).await?, shared)),
             false => self.open_stream(query).await,
         }
+    }
+
+    pub fn is_reached_by(&self, connection: &Dedicated) -> bool {
+        connection.process == self.process
     }
 }

@@ -5,7 +5,7 @@ use anyhow::{Context, ensure};
 use super::server::{Answer, Query};
 
 /// One run of one kube-apiserver, named by the time of its start. Its flags and defaults are fixed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Process(String);
 
 impl Process {

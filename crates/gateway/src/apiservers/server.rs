@@ -68,7 +68,7 @@ pub struct Server {
     /// The `Strict-Transport-Security` header that its flags give every answer, if any.
     pub(super) transport_security: ArcSwapOption<HeaderValue>,
     security: Security,
-    credentials: Arc<ArcSwap<Credentials>>,
+    pub(super) credentials: Arc<ArcSwap<Credentials>>,
     named_authorities: Arc<NamedAuthorities>,
     /// Where our own latest dials have led, newest first.
     reached: Mutex<VecDeque<Process>>,
@@ -471,9 +471,17 @@ impl Server {
             Some(like) => (like.lane, like.credentials.clone()),
             None => (Lane::Bare, self.credentials.load_full()),
         };
+        self.dial_unshared(lane, &credentials).await
+    }
+
+    pub(super) async fn dial_unshared(
+        &self,
+        lane: Lane,
+        credentials: &Credentials,
+    ) -> anyhow::Result<http1::SendRequest<Body>> {
         let opening = timeout(
             CONNECT_TIMEOUT,
-            Box::pin(self.open(&credentials, lane, b"http/1.1")),
+            Box::pin(self.open(credentials, lane, b"http/1.1")),
         );
         let stream = opening
             .await

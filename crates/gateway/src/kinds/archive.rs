@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::wire::{Event, Page, Wire};
 use crate::Kind;
 use crate::apiservers::{ApiServers, Connection, JSON, Pinned, Query};
-use crate::showing::{Archive, Change, Replayed, Unfetched, Version};
+use crate::showing::{Archive, Replayed, Unfetched, Version, WatchCache};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
@@ -129,33 +129,6 @@ impl Archive for KindArchive {
         fetched.unwrap_or(Err(Unfetched::Failed))
     }
 
-    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
-        let archive = self.clone();
-        let path = self.kind.watch_path(after, REPLAY_SECONDS) + "&allowWatchBookmarks=true";
-        let replay = async_stream::stream! {
-            let opened = match reached {
-                Some(revision) => archive.open_once_at(revision, &path).await,
-                None => archive.open(&path).await,
-            };
-            let Some((response, _connection)) = opened.ok().filter(|(it, _)| it.status().is_success())
-            else {
-                return;
-            };
-            let mut wire = Wire::new(response);
-            while let Ok(Some(event)) = wire.event().await {
-                yield match event {
-                    Event::Written(version) => Replayed::Change(Change { version, is_deletion: false }),
-                    Event::Deleted(version) => Replayed::Change(Change { version, is_deletion: true }),
-                    Event::Bookmark(revision) => Replayed::Through(revision),
-                    Event::Failure(410) => Replayed::TooOld,
-                    Event::Failure(_) => return,
-                };
-            }
-        };
-        let limit = tokio::time::sleep(Duration::from_secs(REPLAY_SECONDS + 1));
-        replay.take_until(limit).boxed()
-    }
-
     async fn refuses_resume_at(&self, revision: i64) -> Option<bool> {
         let asking = async {
             let (source, path) = (self.source.load_full()?, self.kind.watch_path(revision, 1));
@@ -181,5 +154,28 @@ impl Archive for KindArchive {
             .nth(1)?
             .parse()
             .ok()
+    }
+}
+
+impl WatchCache for KindArchive {
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
+        let archive = self.clone();
+        let path = self.kind.watch_path(after, REPLAY_SECONDS) + "&allowWatchBookmarks=true";
+        let replay = async_stream::stream! {
+            let opened = match reached {
+                Some(revision) => archive.open_once_at(revision, &path).await,
+                None => archive.open(&path).await,
+            };
+            let Some((response, _connection)) = opened.ok().filter(|(it, _)| it.status().is_success())
+            else {
+                return;
+            };
+            let mut wire = Wire::new(response);
+            while let Some(replayed) = wire.replayed().await {
+                yield replayed;
+            }
+        };
+        let limit = tokio::time::sleep(Duration::from_secs(REPLAY_SECONDS + 1));
+        replay.take_until(limit).boxed()
     }
 }

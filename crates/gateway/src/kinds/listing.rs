@@ -18,12 +18,18 @@ use crate::showing::List;
 const PAGE_OBJECTS: usize = 10_000;
 const PAGES_AT_ONCE: usize = 8;
 
-pub async fn list(kind: &Kind, source: &Pinned) -> Result<List, Failure> {
+/// The objects exactly `at` a revision, or else the latest.
+pub async fn list(kind: &Kind, source: &Pinned, at: Option<i64>) -> Result<List, Failure> {
     // In JSON a custom kind's token comes last, so pages would gain nothing.
-    let first = match kind.has_protobuf {
-        true => format!("{}?limit={PAGE_OBJECTS}", kind.list_path(None)),
-        false => kind.list_path(None),
-    };
+    let limit = kind.has_protobuf.then(|| format!("limit={PAGE_OBJECTS}"));
+    let path_with =
+        |option: Option<String>| match Vec::from_iter(limit.clone().into_iter().chain(option))
+            .join("&")
+        {
+            query if query.is_empty() => kind.list_path(None),
+            query => format!("{}?{query}", kind.list_path(None)),
+        };
+    let first = path_with(at.map(|it| format!("resourceVersionMatch=Exact&resourceVersion={it}")));
     let (mut path, mut pages) = (Some(first.clone()), FuturesOrdered::new());
     let mut list = List {
         revision: 0,
@@ -39,7 +45,7 @@ pub async fn list(kind: &Kind, source: &Pinned) -> Result<List, Failure> {
             Failure::unless_ok(response.status(), "list", source.server())?;
             let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
             let token: String = form_urlencoded::byte_serialize(page.token.as_bytes()).collect();
-            path = (!token.is_empty()).then(|| format!("{first}&continue={token}"));
+            path = (!token.is_empty()).then(|| path_with(Some(format!("continue={token}"))));
             list.revision = page.revision;
             pages.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let _stream = connection;

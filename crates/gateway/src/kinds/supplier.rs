@@ -395,7 +395,7 @@ impl Run<'_> {
     async fn list(&self, source: &Pinned) -> Result<(), Failure> {
         let (kind, began) = (&self.supplier.kind, Instant::now());
         let too_slow = |_| Failure::Refused(anyhow!("its list takes too long"));
-        let list = timeout(LIST_TIMEOUT, list(kind, source))
+        let list = timeout(LIST_TIMEOUT, list(kind, source, None))
             .await
             .map_err(too_slow)??;
         let (resource, objects, took) = (kind.resource(), list.items.len(), began.elapsed());

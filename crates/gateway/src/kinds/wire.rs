@@ -13,7 +13,7 @@ use serde::de::IgnoredAny;
 
 use super::json::Json;
 use crate::protobuf::{bytes, fields, text, unwrap_envelope};
-use crate::showing::Version;
+use crate::showing::{Change, Replayed, Version};
 
 pub const PROTOBUF: &str = "application/vnd.kubernetes.protobuf";
 /// The tags of fields 1 and 2, when they hold messages.
@@ -151,6 +151,22 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
             if !self.read_more().await? {
                 return Ok(None);
             }
+        }
+    }
+
+    /// The same for a reader to whom all failures but "too old" are just the end.
+    pub async fn replayed(&mut self) -> Option<Replayed> {
+        let change = |version, is_deletion| {
+            Replayed::Change(Change {
+                version,
+                is_deletion,
+            })
+        };
+        match self.event().await.ok()?? {
+            Event::Written(version) => Some(change(version, false)),
+            Event::Deleted(version) => Some(change(version, true)),
+            Event::Bookmark(revision) => Some(Replayed::Through(revision)),
+            Event::Failure(code) => (code == 410).then_some(Replayed::TooOld),
         }
     }
 

@@ -24,7 +24,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::showing::{Archive, Change, Replayed};
+use crate::showing::{Change, Replayed, WatchCache};
 
 /// One core of kube-apiserver writes each watch, which it ends once 1,000 live events queue behind it.
 const MAX_SEGMENTS: i64 = 8;
@@ -64,7 +64,7 @@ impl Replay {
 /// The changes after `after` and up to `through`, or as many of the newest as can be had. The store
 /// must have passed `through`. Reading stops once the objects take more than `max_bytes`.
 pub async fn replay(
-    archive: Arc<dyn Archive>,
+    archive: Arc<dyn WatchCache>,
     after: i64,
     through: i64,
     max_bytes: usize,
@@ -94,7 +94,7 @@ pub async fn replay(
 }
 
 struct Reader {
-    archive: Arc<dyn Archive>,
+    archive: Arc<dyn WatchCache>,
     /// The bytes that all segments together may still take.
     room: AtomicIsize,
 }

@@ -6,11 +6,11 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::showing::{Unfetched, Version};
+use crate::showing::Version;
 
 const HEAD: i64 = 100_000;
 
-struct WatchCache {
+struct Model {
     changes: Vec<Change>,
     /// How many of those it has forgotten, and how many more it forgets with each watch.
     forgotten: Mutex<usize>,
@@ -18,7 +18,7 @@ struct WatchCache {
     random: Mutex<SmallRng>,
 }
 
-impl WatchCache {
+impl Model {
     /// Up to three changes of 10 bytes in each 250th revision, so that segments end at such revisions.
     fn new(seed: u64, forgotten: usize, forgets: usize) -> Arc<Self> {
         let mut random = SmallRng::seed_from_u64(seed);
@@ -47,16 +47,7 @@ impl WatchCache {
     }
 }
 
-#[async_trait::async_trait]
-impl Archive for WatchCache {
-    async fn fetch(&self, _: &str, _: &[u8], _: i64) -> Result<Version, Unfetched> {
-        unreachable!("a replay only watches")
-    }
-
-    async fn refuses_resume_at(&self, _: i64) -> Option<bool> {
-        unreachable!("a replay only watches")
-    }
-
+impl WatchCache for Model {
     fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
         let mut forgotten = self.forgotten.lock();
         *forgotten = (*forgotten + self.forgets).min(self.changes.len() - 1);
@@ -81,7 +72,7 @@ async fn whatever_breaks_off_or_is_forgotten_a_replay_has_every_change_after_its
             seed as usize / 3 * (seed as usize % 3),
             seed as usize % 3 / 2,
         );
-        let cache = WatchCache::new(seed, forgotten, forgets);
+        let cache = Model::new(seed, forgotten, forgets);
         // The watch cache accepts this revision even if it has forgotten a part of the next.
         let after = cache.changes[forgotten].version.revision - 1;
         for after in [after, after / 2] {
@@ -103,7 +94,7 @@ async fn whatever_breaks_off_or_is_forgotten_a_replay_has_every_change_after_its
 
 #[tokio::test]
 async fn a_replay_that_does_not_fit_ends_early_and_says_so() {
-    let cache = WatchCache::new(1, 0, 0);
+    let cache = Model::new(1, 0, 0);
     let replayed = replay(cache.clone(), 10, 99_000, 1000).await;
     assert!(replayed.changes.len() <= 100);
     assert_eq!(replayed.changes, cache.between(replayed.floor, 99_000));

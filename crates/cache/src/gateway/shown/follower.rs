@@ -1,6 +1,5 @@
 //! Feeds a kind's [`Matcher`] from the mirror and from kube-apiserver, and fetches what it lacks.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,9 +12,7 @@ use tidemark_gateway::{Ending, List, Loss, Showing, StoredDefinition, Supply, Un
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_kube::Expiry;
 use tidemark_mirror::source::Age;
-use tidemark_mirror::{
-    Era, Event, Excerpt, Excerpted, IDLE_WATCHER_GRACE, Index, Settings, WindowClock,
-};
+use tidemark_mirror::{Era, Event, Excerpt, Excerpted, Index, Settings};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -24,6 +21,7 @@ use super::admit::{Admitter, Listed};
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past, Sources, Witness};
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
+use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Permit};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -68,11 +66,7 @@ struct Follower {
     attempts: u64,
     loss: Option<Loss>,
     refused_since: Option<Instant>,
-    /// When the head stood at which revision, oldest first.
-    ages: VecDeque<(Instant, Revision)>,
-    /// The latest revision that has left `ages`.
-    aged: Revision,
-    clock: WindowClock,
+    ages: Ages,
 }
 
 /// Writes `history` for as long as it can be continued. `settings` bound its window.
@@ -169,9 +163,7 @@ pub async fn follow(
         attempts: 0,
         loss: None,
         refused_since: None,
-        ages: VecDeque::new(),
-        aged: Revision(0),
-        clock: WindowClock::default(),
+        ages: Ages::default(),
     };
     // It may be held there, and must have the store's keys to check a list by.
     if let Err(ending) = follower.name(Vec::new(), Excerpted { view, state }, start) {
@@ -478,21 +470,12 @@ impl Follower {
     }
 
     fn trim(&mut self, limit: usize) {
-        let (now, view) = (self.clock.now(), self.matcher.draft());
-        let is_old = |(at, _): &mut (Instant, Revision)| now - *at >= self.settings.window_age;
-        while let Some((_, aged)) = self.ages.pop_front_if(is_old) {
-            self.aged = aged;
-        }
-        let held = (self.shown.holds).lowest(view.floor, self.settings.window_age);
-        // A watch that resumes at a revision needs that revision's own events too.
-        let aged = held.map_or(self.aged, |held| self.aged.min(held - 1));
-        let old = self
-            .ages
-            .iter()
-            .rfind(|(at, _)| now - *at >= IDLE_WATCHER_GRACE);
-        let old = old.map_or(self.aged, |(_, revision)| *revision);
-        let floor = self.matcher.floor_by_size(limit, old).max(aged);
-        self.ages.push_back((now, view.revision()));
+        let floor = (self.ages).floor(
+            self.matcher.history(),
+            &self.settings,
+            limit,
+            &self.shown.holds,
+        );
         self.matcher.trim(floor, &self.shown.trimmed);
     }
 }

@@ -603,9 +603,8 @@ impl Matcher {
         }
     }
 
-    /// See [`tidemark_mirror::floor_by_size`].
-    pub fn floor_by_size(&self, limit: usize, old: Revision) -> Revision {
-        tidemark_mirror::floor_by_size(&self.history, limit, old)
+    pub fn history(&self) -> &History<Index> {
+        &self.history
     }
 
     /// Drops the window's events up to `floor`, but none that a list will have to be brought past.

@@ -53,6 +53,16 @@ async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_
 /// A kube-apiserver that started at revision 5, and has had no event up to 10.
 struct StartedAtFive;
 
+impl tidemark_gateway::WatchCache for StartedAtFive {
+    fn replay(&self, revision: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        let answer = match revision < 5 {
+            true => Replayed::TooOld,
+            false => Replayed::Through(10),
+        };
+        futures::stream::iter([answer]).boxed()
+    }
+}
+
 #[async_trait::async_trait]
 impl Archive for StartedAtFive {
     async fn refuses_resume_at(&self, _: i64) -> Option<bool> {
@@ -61,14 +71,6 @@ impl Archive for StartedAtFive {
 
     async fn fetch(&self, _: &str, _: &[u8], _: i64) -> Result<Version, Unfetched> {
         unreachable!("a quiet past needs no version")
-    }
-
-    fn replay(&self, revision: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
-        let answer = match revision < 5 {
-            true => Replayed::TooOld,
-            false => Replayed::Through(10),
-        };
-        futures::stream::iter([answer]).boxed()
     }
 }
 
