@@ -39,3 +39,15 @@ So a port reads the hello first, and offers those two only to a client that has 
 | P-384 | 227, 312, 286 |
 
 That adds about 0.3 core-seconds to a storm of 8,000 handshakes. The fleet simulator offers only X25519, so its figures leave this out.
+
+## The rules in 0.6.0
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Connections that a cache opens for a client's passed-on watch stream, Observe or RangeStream | Each counts as one more connection of that client's | `too many watches`, or `too many requests` |
+| Connections beyond those limits that are being heard at once | 144, each with 5 s for its handshake and 5 s for its request | Those times shrink to 250 ms, and later connections wait to be accepted |
+| Connections of other members to a full member | 48 | Refused like a client |
+| Time for the TLS handshake and the first bytes | 10 s; 500 ms while connections that have shown no certificate exceed their three quarters | Closed |
+| A connection without a certificate, on a TLS port | One health check, within 10 s | Closed |
+| Unsent bytes for one connection | 128 KiB in the kernel; 256 KiB in TLS; 512 KiB of frames; the current chunk of each stream | The answer waits for the reader |
+| Unread bytes of requests on an HTTP/2 connection | 256 KiB for a stream that waits to be read, 4 MiB for one that is being read | The client waits |

@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 and 0.6.0 cost
 
-0.5.0 only fixes bugs, and a fix was kept whatever it cost. [The manual](../docs/performance.md) has the two main fleets. These are the other workloads that the fixes were likely to slow.
+0.5.0 only fixes bugs, and a fix was kept whatever it cost. [The manual of 0.5.0](figures-of-0.5.0.md) has the two main fleets. These are the other workloads that the fixes were likely to slow.
 
 The servers of 0.4.0 (`a20595f`) and of `1ac2391` ran in turn under the latter's simulator, three times each with seed 1, on an idle machine with 32 cores. Each figure is the median, with the best and the worst run.
 Every answer was checked, and none was wrong.

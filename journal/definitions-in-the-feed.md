@@ -65,3 +65,12 @@ I worked through two ways to claim only at the first object, and built neither. 
 ## What remains
 
 No server can notice a client that is pointed at another declared tenant: [the two runs are the same](bugs/gateway_resumes_across_new_prefix.md) to it. Caches of 0.5.0 do not follow the record, so a cache refuses to create one that contradicts theirs.
+
+## The rules in 0.6.0
+
+- The default collections under `/registry/` need no record, so a cache with default settings writes none. Any other cache creates it if it is missing: at its start, or
+  at its first read over HTTP if `--prefix` differs from `--tenant`.
+- If it is deleted, running caches put it back, and otherwise the next cache to start writes its own. No watch resumes from before that.
+- A cache answers 429 for a collection that is declared with a key of a later release. It does so for all collections if the record is damaged or has a later format, until `tidemark collections apply FILE` replaces it.
+
+A cache that refuses its prefix is not ready, unless it has an etcd port, which is served under any prefix.

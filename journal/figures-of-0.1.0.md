@@ -3,7 +3,7 @@
 This was the performance page of the first release, so "today" below means that release or a build shortly before it.
 The current figures are in [performance](../docs/performance.md).
 
-[One machine](#one-machine) and [many machines](#many-machines). [The simulator's page](../docs/bench.md) defines
+[One machine](#one-machine) and [many machines](#many-machines). [The simulator's page](../crates/bench/README.md) defines
 the workloads and figures.
 
 ## One machine
@@ -169,7 +169,7 @@ One run of `paths` at peak writes, in group `faults`.
 ## Many machines
 
 Virtual machines, mostly AMD EPYC. Stores, caches and the coordinator have 8 cores and 32 GB. Each
-controller has a one-core machine. Every machine runs one role ([how](../docs/bench.md#many-machines)), clients
+controller has a one-core machine. Every machine runs one role ([how](../crates/bench/README.md#many-machines)), clients
 accept gzip, and faults are made from outside. Every answer was checked, and no promise was broken.
 
 Traffic goes through tunnels that use the machines' own cores. Speeds vary from run to run, and processors by

@@ -17,7 +17,7 @@ runs, each is shown. No check of the clients' answers failed. [Missed goals](mis
 ### Stock clients, against kube-apiserver
 
 `compat/bench informers -kubernetes 1.34` runs unmodified client-go informers: 1,000 agents and 3 controllers on 40,000 pods, with
-protobuf, TLS and HTTP/2. The peer is three tuned kube-apiservers 1.34 on three etcds. [Stock clients](../docs/stock-clients.md) has the method.
+protobuf, TLS and HTTP/2. The peer is three tuned kube-apiservers 1.34 on three etcds. [Stock clients](../compat/README.md) has the method.
 The peer ran twice, before and after Tidemark's third run. Tidemark's other two runs were on another machine of the same kind.
 The host was busier during the peer's runs, which may count against it.
 
@@ -53,7 +53,7 @@ The same fleet without Tidemark was not measured on this machine.
 
 ### Restarts at Tidewater's size
 
-`tidemark bench restarts` runs [the fleet simulator](../docs/bench.md) with 8,000 agents, 20 controllers, 2 GB and 3,000 writes a second, without TLS.
+`tidemark bench restarts` runs [the fleet simulator](../crates/bench/README.md) with 8,000 agents, 20 controllers, 2 GB and 3,000 writes a second, without TLS.
 The JSON runs alternated with those of 0.1.0, under the same simulator. Protobuf ran once.
 
 | | Goal | JSON | Protobuf | 0.1.0 (JSON) |
@@ -115,7 +115,7 @@ The store against etcd, the cost of TLS, other faults and other shapes of data w
 
 Virtual machines, mostly AMD EPYC. Traffic goes through tunnels that use the machines' own cores and drop bursts of more than
 2,000 packets. Speeds vary from run to run, and processors by up to a factor of two. Clients accept gzip, retry promptly and
-resume as stock informers do ([how to run it](../docs/bench.md#many-machines)). Every answer was checked, and no promise was broken.
+resume as stock informers do ([how to run it](../crates/bench/README.md#many-machines)). Every answer was checked, and no promise was broken.
 
 ### Large, on 50 machines
 

@@ -1,10 +1,10 @@
 # Figures of 0.3.0
 
-The two tables of the third release that [0.4.0's](figures-of-0.4.0.md) replaced. [The manual](../docs/performance.md) has the method and the machines.
+The two tables of the third release that [0.4.0's](figures-of-0.4.0.md) replaced. [The manual of 0.5.0](figures-of-0.5.0.md) has the method and the machines.
 
 ## 8,000 simulated nodes
 
-Each node of [the fleet simulator](../docs/bench.md#whole-nodes) holds the 18 watches of a kubelet and a kube-proxy, with protobuf, TLS, HTTP/2 and gzip. Three of them are on *shared collections*, which every
+Each node of [the fleet simulator](../crates/bench/README.md#whole-nodes) holds the 18 watches of a kubelet and a kube-proxy, with protobuf, TLS, HTTP/2 and gzip. Three of them are on *shared collections*, which every
 node copies whole: 2,000 services, twice, and 2,000 endpoint slices. There are 400,000 pods, 3,000 writes of pods a second, and 4 controllers. kube-apiserver was not run at this size.
 
 ```sh

@@ -1,6 +1,6 @@
 # Figures of 0.4.0
 
-The two tables of the fourth release that 0.5.0's replace in [the manual](../docs/performance.md), which has the fleets, the method and the machines. Both are from `a313cb3`, with a new seed for each run.
+The two tables of the fourth release that 0.5.0's replace in [its manual](figures-of-0.5.0.md), which has the fleets, the method and the machines. Both are from `a313cb3`, with a new seed for each run.
 
 ## 8,000 simulated nodes
 

@@ -64,3 +64,11 @@ Each record keeps the hash of its uid, so a shard's scan reads neither values no
 0.04 s, of which 7 ms is the scan that adds up its length, and a second scan finds the objects again. That is about half as much
 again as its share. An index by hash would cost a posting for each object and a lookup for each match, which is eight times a scan's
 step, so at twenty shards it would save little. It was not built.
+
+## The rules in 0.6.0
+
+With `Accept-Encoding: gzip`, these answers are sent as one gzip member, which is flushed after every write:
+
+- a list or an initial state whose stored objects come to about 64 KiB or more, or a smaller one of over 32 objects or 32 KiB that many clients read;
+- a watch that is not limited to one name or to one value of an indexed field. Its events are compressed while it has a backlog,
+  carries more than 1 MB a second or is one of a [crowd](../docs/limits.md#overload), and then once for all watchers. At other times they go into the gzip member as they are.

@@ -77,3 +77,33 @@ That capped one client at 128 writes in flight: 26,000 a second from 2,048 write
 when no turn is free and its values are small, and the same load reaches its offered 50,000. We first meant to count only the answers
 that wait, but then a burst of large ones is all applied before the first is counted. A cache keeps the strict rule, as it holds
 copies where a member shares the history's records.
+
+## The rules in 0.6.0
+
+[The manual](../docs/limits.md#the-etcd-api) has the limits that clients meet. This is how they are counted.
+
+| What | Limit | Error beyond it |
+|---|---|---|
+| Keys that a Txn compares or reads, in both branches. A sorted or filtered Range counts its whole range. Each past revision counts up to 15,000, and each further range in the past that overlaps another counts the events since | 2 million, or the whole store once | `request is too large` |
+| Values that a Txn compares or sorts by. A compare of a range's values counts at least 4 MiB | 512 MiB | `request is too large` |
+
+| Resource | Total | Notes |
+|---|---|---|
+| Memory for requests over 64 KiB | 256 MiB | One that is still over 64 KiB when gzipped counts 8 MiB more until it is inflated |
+| Memory for responses over 32 KiB | 256 MiB | Those of over 2 KiB count too, while 64 MiB of them are unread. A read that finds none becomes a large read. Any other answer waits. A member sends a write's answer in pieces, and counts at most 4 MiB for it |
+| Turns for writes that return values (`prev_kv`, or a Range in a Txn) | 512 | Held until the answer has its memory. A write that is refused here is not applied. On a member, a write that returns up to four values of up to 32 KiB does not wait for a turn |
+| Other reads of over 32 keys or 32 KiB, while they are answered | One for each thread, and at least 4 | |
+| Memory for RangeStreams | 2 GiB | Each counts 512 KiB, or 10 MiB if it is passed upstream |
+| Scans by caches that are filling | 512 | |
+| Slice streams | 4,096 | A starting cache has up to 18, and an edge up to 19 |
+| Memory for joined slices | 4 GiB | Each counts 512 bytes and its names. Beyond this a join is refused as `not_yet` |
+| Health watches | 65,536 | |
+| Memory for watches | 1 GiB | Each counts 512 bytes and its keys, or 256 KiB if it is passed upstream. Beyond this a watch is cancelled with `too many watches`. A passed-on watch that upstream does not create in 15 s is cancelled too, as are those that the stream asks to pass on in the next 15 s. A waiting Lock or Campaign, or an Observe, counts 4 KiB on a member and 256 KiB on a cache |
+| Memory for calls that wait for a member to come back | 256 MiB | Beyond this they fail at once |
+
+A large read of keys holds about 2 MiB however much it returns, and runs on threads of its own. A list of leases or of a lease's
+keys is held whole. A RangeStream counts as a large read only while its keys are being chosen, unless it sorts or filters them.
+
+A watch stream that is not being read holds about 300 KiB, because it shares large values with the history. It can hold more for
+what it cannot share: up to 1 MiB of a compressed response, one value of up to 256 KiB, one response and 192 KiB from upstream, and 16 bytes
+for each event of the revision that it is sending.

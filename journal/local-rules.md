@@ -21,3 +21,13 @@ webhook denied could read secrets at the cache. Without the flag each read costs
 - **Behind a balancer** the cache sees the flags of the process that its connection leads to. A review would be decided by one process too.
 - **A refused flag does not end the cache.** The webhook arrives with a restart of kube-apiserver, and all caches would then stop together. The cache goes by
   kube-apiserver's flags, logs an error, and `tidemark status` reports a problem.
+
+## The rules in 0.6.0
+
+The cache uses its own copy of the pods, roles and bindings, which it proves fresh for each read. It reviews only what that copy does not allow,
+and whatever it cannot prove within 3 s, as when etcd has no quorum. Which authorizers it applies depends on the `/flagz` page of every running kube-apiserver that it reaches, behind a balancer too.
+While it reaches none, it applies neither.
+
+**The cache verifies a service account's token itself** if the running kube-apiservers show their flags and agree on them. It checks the signature against
+`/openid/v1/jwks`, the issuer, the audience and the time. In the same proof as the rules, it checks that the account, and the pod or node that the token is bound to,
+still exist and are not being deleted. Every other token is reviewed. So are all tokens if kube-apiserver has `--token-auth-file` or an external signer.

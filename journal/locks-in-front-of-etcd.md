@@ -49,3 +49,18 @@ Of 1,601 grants none overlapped, each holder's key was there, and each answer's 
 - The waiters of a cache that crashes keep their places until they call again or their leases end. One that stops in order first gives them up.
 - A call at etcd itself, or through a cache of 0.5.0, still has etcd's faults, and [can harm calls on the same lease](bugs/direct_lock_call_frees_holder.md).
 - If the outcome of the first write stays unknown after three attempts, and the lock was free, its key can stay. That holds at etcd too.
+
+## The rules in 0.6.0
+
+- While a call waits, it has a second key on its lease, whose name starts with `tidemark_waiting_`. Names under `/registry/secrets/` get none.
+  Without that key, a cancelled retry keeps the place that a crashed server's call left on its lease.
+- A cache gives waiting calls connections of their own, 40 on each, so that they hold up no write or renewal. A proxy before the store
+  should allow 80 streams on a connection.
+
+| | On Tidemark's store | In front of etcd |
+|---|---|---|
+| The call is run by | A member | The first cache that gets it |
+| If its turn has come when the server acts on its cancellation | The key is deleted | The key stays, since a call at etcd itself may have been granted on it |
+| If that server crashes | The other members delete both keys 3 to 6 s after the call's turn has come. A call that was only that slow goes to the end of the line | The key stays until the caller calls again or its lease ends |
+| If the member behind a cache stops | The call goes on waiting, but may lose its place. After a crash it fails | The call keeps its place |
+| If that member is cut off while the others go on | The call fails with `Unavailable` | The call keeps its place |

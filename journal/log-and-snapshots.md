@@ -77,3 +77,13 @@ Each fault was planted by itself, and `cargo test -p tidemark-consensus --test c
 | The leader's answer alone confirms a read | 2 |
 | A new leader confirms reads before its first commit | 1 |
 | A proposal is sent again before it is provably dropped | 4 |
+
+## The rules in 0.6.0
+
+Writing a snapshot takes half a core. It takes a whole one if the log has passed 1.5 times the growth that starts a snapshot, or if writes are gaining on the snapshot. If writes still
+get ahead of it by half of `--snapshot-log-bytes` (at least 16 MiB), the member stops taking them until the snapshot has caught
+up. Writers then see higher latency, and in the end "too many requests". The same holds while a member sends its state to another.
+But a receiver that holds writes up, and takes less than 32 MiB a second, loses its transfer and begins again.
+
+The newest 32 MiB of the log stay in memory. A follower that is further behind is served from the leader's disk. One that needs
+entries that the leader no longer has fetches the current state instead.

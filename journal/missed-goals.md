@@ -1,13 +1,13 @@
 # Goals, met and missed
 
-The figures and their method are in [performance](../docs/performance.md). Times are p99 unless they are of controllers, where they are the slowest one's.
+The figures and their method are in [performance](figures-of-0.5.0.md). Times are p99 unless they are of controllers, where they are the slowest one's.
 A goal is met if the median meets it. A cause that says "probably" has no profile behind it.
 
 Figures marked † are from a second and faster machine. Goals between machines have one run each, not the two that were planned, and none of 0.2.0 beside them.
 
 ## 0.4.0
 
-The sections below this one are of 0.3.0 and earlier. [The manual](../docs/performance.md#8000-simulated-nodes) has each run of `a313cb3` against `c3b6403`, and
+The sections below this one are of 0.3.0 and earlier. [The manual of 0.5.0](figures-of-0.5.0.md#8000-simulated-nodes) has each run of `a313cb3` against `c3b6403`, and
 [own-http2](own-http2.md) has the cost of each unit of work beside its floor. All goals for those units were missed.
 
 | Median, as a share of 0.3.0's | Nodes | Agents |

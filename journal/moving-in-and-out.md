@@ -19,3 +19,10 @@ considered as a fence, but it lets deletes through.
 raise the counter but leave the keys with small revisions, which a client's old copy of another version could match. So the order is
 reversed: the empty etcd is raised first, and `export` refuses one that was not. It compacts at the end, so that no watch from before
 the move is shown the copy as changes.
+
+## The rules in 0.6.0
+
+Both commands log their progress, and compare every key of the copy with what the source holds by then. If a key was written meanwhile,
+they fail and name it. So they do if a lease was granted, or if a key's lease was revoked, or
+was renewed at the source and ran out in the copy. A key whose lease expired at the source is no failure, and nor is a revocation that cannot be told
+from that. Such a lease is ended in the copy too. A store that is already read-only renews no lease, so any may run out in its copy. Caches may keep running.

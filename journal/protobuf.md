@@ -75,3 +75,11 @@ Go's codecs are not the whole of kube-apiserver, though. Comparing with real ser
 - List items name no kind, and lists of custom resources always have `continue`.
 
 The `protobuf`, `object` and `request` fuzz targets ran for four minutes each (3.3, 7.2 and 5.0 million inputs) with no fault.
+
+## The rules in 0.6.0
+
+An object is converted when a client needs it. Readers share a collection's latest 128 MiB of results. An object that has
+had to be converted for three answers is kept in both encodings, packed, until it changes. So a cache whose readers keep listing in both
+needs up to twice the memory for values. Tables do not count among the three.
+
+If an object does not convert in a watch that is under way, the watch ends with a 429, and its client resumes. New watches of that collection use the stored encoding until the object has left the cache.

@@ -347,3 +347,30 @@ What is left is a member whose command line is old, and whose disk is old or emp
   one before it, so no process of 0.1.0 answers at a member's URL. One that is left running there all the same is beyond what a sender can mend: the write has arrived before any answer shows whose it is.
 - **A member with TLS dials a plain peer beyond loopback.** By reading, it does not. Each of its connections comes from `Dialer`, whose `Security::target` refuses such a URL before any socket is made, unless
   `--insecure` is given. The member starts, logs that refusal as the reason why it cannot hear the peer, and waits for it. `member add` refuses such a URL in the same way.
+
+## The rules in 0.6.0
+
+| Situation | Whom the member must hear from |
+|---|---|
+| A restart after SIGTERM, with at most three voters | Only one: the member that it notified as it stopped, if that one is still running |
+| It is the only voter, after an overrule or a restore | The other members, and every other name in `--members`. While it waits, `tidemark member remove` at its URL takes out any but the last of them |
+| It is a lone store | Nobody. Only at its first start it waits 2.8 s (0.3 s on loopback), so that a cluster which it has forgotten can dial it. It does not serve if `--members` names others |
+
+- If a member hangs and another process takes over its name, the first no longer counts. Should it wake, it is treated as an old disk.
+
+| Limit | What to do |
+|---|---|
+| "Fewer than half" also applies to the voters that an old disk lists, so old disks of removed members count | Do not start a removed machine from a copy |
+| If all the members that know of a dead member's removal crash within a sync or two of it, they wait for that member | Start it once more, or overrule |
+
+Faulty memory or a bug could give a member a wrong state, from which it would answer until that is noticed. So **members compare their states.** About every 5 seconds, each takes a digest of its state at the same place in the log. A digest
+covers the revision, the numbers of keys and leases, and 8,192 of each in full. The next one covers the next 8,192, so a store of
+400,000 keys is compared completely every four minutes. Beyond 64 MiB in one digest, values count only by their length.
+A member that has refilled from another, or fetched its snapshot, shares whatever was wrong with it. So its digest counts only against that member,
+until every voter has agreed with it on a digest of the whole state. That is taken as soon as all voters serve, and again each minute
+until they agree. It takes each member about a second of one core for every 2 GB.
+
+| Finding | What happens |
+|---|---|
+| A disk from a time as the only voter lacks a later change of members | Its log may have forked, so it is never merged. The member moves it to `aside-*` and refills. If the member has already served from it, it stops first |
+| A member has followed such a fork | The same, once it hears a cluster with more voters that lists it. If that cluster does not list it, it stops serving and keeps its data |

@@ -80,3 +80,12 @@ paid nothing before, and now pays the same. Finding the collection takes about 1
 
 The simulation's writers offer values that must be refused, and write others that must be taken. Of 40 seeds, all catch a store that takes damage, 34 a cache that forgets what a value replaced, and 8 an outline that ignores the version.
 In a seed that compacts, a bad overwrite may now fail any reader of its range, so half of the seeds that used to compact keep their history. kube-apiserver 1.34 and 1.37 write JSON, YAML and protobuf to the store with no refusal.
+
+## The rules in 0.6.0
+
+A *partial object* is JSON, of a kind with an `owner` in its value, that has neither a `spec` nor the owner's field, as when somebody writes a status alone. If the owner lies outside `spec`, any member besides
+`apiVersion`, `kind`, `metadata` and `status` makes it whole. Except in a pod, so do an `apiVersion`, a `kind` and a `uid` together. To take an object from its owner, write it with a `spec`, or with an empty owner.
+
+A transaction is refused if any of its branches has a damaged value. A partial object, or a put with `ignore_value` of a value that is damaged already, counts only in the branch that runs.
+
+A cache looks for the last good version up to 1,000 versions back, and remembers it while it runs.

@@ -40,5 +40,5 @@ We had expected the first round to find nothing. The fourth was narrow, so we do
 | Limit | Why | Stated in |
 | --- | --- | --- |
 | A resume names no history, so one from a history that was replaced by a lower one is not always noticed | Neither protocol carries it | [Guarantees](../docs/guarantees.md) |
-| An old disk of a member that has been the only voter may pass for current | Nobody else need have known better | [Storage](../docs/storage.md#changes-of-members) |
+| An old disk of a member that has been the only voter may pass for current | Nobody else need have known better | [Storage](../docs/operations-store.md#members) |
 | A writer that revokes a lease may delete a secret that was attached to it in that instant | etcd has no conditional revoke for a cache to pass on | [Security](../docs/security.md) |

@@ -53,4 +53,4 @@ which is why its ratios for a connection and a watch are lower. It is not in thi
 io_uring gained nothing (15.1), nor did session tickets, which client-go never uses. A thread for each core gained a tenth. Writing to a crowd every 256 ms in place of
 every 64 took the floor for all of `nodes` from 2.3 cores to 0.8, so below the cost of a write, only fewer writes help.
 
-The command covers connections and watches. It does not measure the store, the copy, or a relist's bytes: `cost` in [the simulator's figures](../docs/bench.md#figures) shows those for a whole restart.
+The command covers connections and watches. It does not measure the store, the copy, or a relist's bytes: `cost` in [the simulator's figures](../crates/bench/README.md#figures) shows those for a whole restart.

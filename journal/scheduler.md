@@ -39,7 +39,27 @@ whose crowds have been quiet for a second writes at once. Nodes' services, at 2.
 It landed in one commit with the watcher as plain data (3c90040), so [own-http2](own-http2.md) has the units of both together. The scheduler's own share of those is unmeasured.
 
 At first, shared and bulk answers kept an eighth of the cores however many small reads waited. On one machine with three caches, a relist of the nodes' own pods then took 2.8 to 3.1 s,
-hardly less than c3b6403's 2.9 to 5.4 (b728b74, three alternating runs). They now keep one core (5eec819). [Performance](../docs/performance.md) has the result.
+hardly less than c3b6403's 2.9 to 5.4 (b728b74, three alternating runs). They now keep one core (5eec819). [Performance](figures-of-0.5.0.md) has the result.
 
 The simulation now has remote crowds that take gzip. Of its 40 seeds, 19 catch a turn that wakes nobody, and 38 an event that is compressed against the wrong bytes.
 Our first planted bug for that was never reached, because within one write a bookmark comes only after the events. The search for the link's speed has only its own model, in `scheduler/tests.rs`.
+
+## The rules in 0.6.0
+
+[The manual](../docs/limits.md#overload) has the limits of the classes Small, Medium, Shared and Bulk. An answer of 256 KiB or more is Shared once eight connections have lately read from the same key. Crowds have the weight 3.
+
+- An object that is tested and does not match counts as 64 bytes, so a scan has a class although it returns nothing.
+- Answers are produced and written in *turns* of about a millisecond. A turn is charged its time and its bytes. Classes and priorities that compete get turns in proportion to the product of their weights.
+- A connection is *busy* if it has asked for over 1 MiB of small answers in 16 s, at 8 KiB or more for each, while the cache's threads are over 10 ms behind. Those answers then take Medium's turns, and while 64 wait for their first, the connection's further requests wait unparsed.
+- Medium answers leave one core free. Shared and Bulk ones leave one for each waiting read of one name or node, but keep at least one.
+- Clients that read the same large answer without gzip share its rendering, so the one in front pauses for those close behind. That costs it at most 100 ms, and 2 s for each GB.
+- An answer whose objects are over 256 KiB counts as several, one for each 256 KiB.
+- One client has at most three quarters of what its kind may have under way. Other kinds and priorities share an eighth more, so they do not wait for the end of slow readers' answers.
+- New requests get 429 at once when their part of the queue is full, or when it has stood for the time above and they would time out. `Retry-After` is spread over the time that the queue would take, from 3 to 30 s.
+
+A cache keeps its link from queueing, so that its own probes and feed stay on time, and so do small answers and small watchers.
+
+- Writes of 8 KiB or more, and all writes of a crowd, wait for their share of the link. A crowd's changes then come later, in larger batches.
+- The cache finds the link's speed from TCP's acknowledgements. It slows down when three quarters of the connections that it samples are 8 ms late, if they are at least four.
+- An address that is on time while the others stay late is not slowed with them, because the congested link is then theirs.
+- These are not paced: clients on loopback, including those behind a proxy on the cache's own machine; the etcd API; and requests that are passed on to kube-apiserver.

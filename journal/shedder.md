@@ -2,7 +2,7 @@
 
 **Result.** Caches tell each other how late they are, and a sick one gives its clients to the others. From 10 s into loss, a thin link or a starved processor, the fleet's p99 is no worse than with
 that cache dead, where it was 6 to 35 s. In a restart storm, a cache at a quarter of its speed costs 1.0 to 1.3 times as much as a dead one, which is not reliably within the 1.15 that we wanted.
-This supersedes the surges of [moving-watchers](moving-watchers.md). The [manual](../docs/deployment.md#sharing-clients) has the rules.
+This supersedes the surges of [moving-watchers](moving-watchers.md). [The rules](#the-rules-in-060) are at the end.
 
 ## The problem
 
@@ -85,3 +85,23 @@ At `b5eb22cd` none of 148 runs of the first row collapsed (`MODEL_SEEDS=37`). If
 
 Evacuation, being cut off, a gateway's loss of kube-apiserver and a shutdown still close connections by their own rules. They mean that the cache has nothing for anybody, and must work when it hears of no peer.
 `--rebalance-period` stays for caches that may not write to etcd. A gateway does not yet count how far its kinds lag behind kube-apiserver.
+
+## The rules in 0.6.0
+
+| When | Then |
+|---|---|
+| For about 2 s, a cache is over 100 ms late and four times later than most others | It is *sick*. It lowers its weight, and within a second moves as many connections as the others have room for. On a bad link it resets those whose bytes are stuck |
+| A crowd of clients has just arrived | Caches finish with it at different times, so that takes 6 s. Nobody is moved to even out the load until 20 s after it has been served |
+| A crowd arrives in a cache's first 30 s, and its process gets under 45% as much of the time as the others' do | It gives all its clients away at once. For 2 s it also resets a crowd of connections that have made no request |
+| All caches are late, or 85% busy | Nobody moves |
+| A sick cache has rested for 30 s | It tries 1/64 of its share, and doubles that every 10 s. Each relapse doubles the rest, up to 320 s. If the others are far later than it is, it rests only 10 s |
+| A cache has under 90% of its share, as after a restart | The others each move 2% of their connections a second. Watches without bookmarks stay. A lack of up to 20 connections is left alone |
+| Moved clients do not arrive at other caches | The cache pauses, for ever longer. If they seem to have nowhere to go, it takes its full weight back |
+| No other cache is ready and has its full weight | It takes its full weight back |
+
+A cache with fewer than 10 connections never counts as sick. Clients of the etcd port are neither counted nor moved.
+
+A cache with no weight at all fails `/readyz`. If nobody asks for `/weight`, so does one that has all the clients that its lowered weight allows.
+
+**The reports** go through the servers in `--upstream`, four times a second, and are kept only in memory. In front of etcd each cache keeps a key `tidemark_load_…` with a lease. It reads
+the keys twice a second, and writes its own only when its load has changed.

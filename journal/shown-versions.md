@@ -62,3 +62,38 @@ was most of the time: a relist took 22 s, against 30 s for stored bytes, and a r
   also translated it for a selector on `metadata.namespace`, and 1.34 then repeated an object: only later releases make tokens relative
   to such a namespace. Those tokens expire instead.
 - The scanner's limit of 1,000 levels was the last way for one object to move a kind. Deeper values are now skipped without recursion.
+
+## What kube-apiserver is asked
+
+| Request | When |
+| --- | --- |
+| One list of the kind | At its first read. Again when its CRD changes, or when the kube-apiserver that showed it stops, restarts, leaves its balancer, or is unready for 3 s while another is ready |
+| `/version` and `/metrics`, for its feature gates | Once for each run of a kube-apiserver, for all kinds together |
+| A new connection | Every 2 s to each address, for all kinds together. It shows which process answers there, and which authorities that trusts |
+| Its settings for certificates and front proxies, and one request that it must refuse | Every 10 s, for all kinds together |
+| The OpenAPI document of its group | Before each list of a custom kind whose CRD has ever changed |
+| One watch of the kind | Always. It stays with the process that gave the list, behind a balancer too |
+| Up to eight short watches from the past, for each kind | When watchers resume from before the cache began to follow it |
+| One silent watch of namespaces | While any watch from memory has no `timeoutSeconds`, for all kinds together. It shows when kube-apiserver would end those |
+| An exact list of one object, about 32 at a time for each kind | For a version that the watch has skipped or has been silent about for a second, or that a resuming watcher needs and no watch shows any more. Also for each write to a service or a claim, which kube-apiserver does not complete in live events |
+
+Two rules spare kube-apiserver when a fleet resumes:
+
+- The first list of a built-in kind of over 10,000 objects is put off for 10 to 30 s, or until a reader needs the whole list. Until then its gets are passed on, and so
+  are the first 100 lists of one name or one node.
+- The version that a write replaced is not fetched if the write kept the labels and selectable fields of a pod, node, lease, config map, secret or endpoint slice.
+
+Watchers of services and claims get each object as a get would give it. While kube-apiservers of different releases or
+feature gates run side by side, a kind looks as it does at one of them.
+
+One value that kube-apiserver cannot decrypt or decode stops its watch cache for that kind, so it can show the cache nothing more of the kind.
+A list of one namespace is then passed on at once, since kube-apiserver can still answer that from etcd.
+
+After a write to its CRD, a custom kind's events and bookmarks wait until the cache has read that CRD from kube-apiserver. The cache then lists the kind only at a kube-apiserver
+whose OpenAPI document shows the new schema. If none does within 3 s, the kind is passed on as `checking`, and its informers list again afterwards.
+
+`elsewhere`, `unlistable` and `unrecorded` are tried again after 1 s, and then ever more rarely up to every 2 min. When a kind changes
+its way, its watches end cleanly and resume the other way.
+A field selector that the kind's kube-apiserver refuses is passed on, and so is a read that the cache cannot convert to
+the format that it asks for. If kube-apiserver warns that a kind is deprecated, as it does for
+Endpoints, answers from memory carry the same `Warning`.

@@ -125,3 +125,50 @@ the writes. The newer build (d22f8e3, and c301415 from seed 8 on) had no link-ti
 The lanes and the larger limit alone changed nothing in the one pair that we ran (8.7 s both times, at a load of 310), so the gain is probably from the halved past. Add-ons that list
 a namespace took 1.2 to 1.8 times as long with only three wide lanes. With nine once no node waits, they still took 1.4 times as long.
 The caches used 24 to 35 core-seconds in those runs, against 18. They used 26 before the lanes were changed, so the cause may be the build or other work. It is not traced.
+
+## The rules in 0.6.0
+
+| | A starting full cache | An edge |
+| --- | --- | --- |
+| Its feed is | One etcd watch on all keys | The slice stream |
+| Slices come over | Slice streams beside the feed, called *lanes*: nine for owners and single keys, and nine for wider slices, which give way to those | The feed. Only the states of owners and shards come over lanes, of which it has fewer on a small machine |
+| When it unsubscribes from a slice | As soon as the slice has arrived, because its feed brings the changes | 20 to 40 s after its last reader |
+| If the source dies | Other lanes take over the unanswered joins | It joins all its slices on another member, from the revision that it has. The watchers of one that is refused there have to resume |
+
+A cache that cannot have a slice may *widen* it to all keys. A list then waits for the refill, and a resume for the backfill.
+
+| The slice | A starting full cache | An edge |
+| --- | --- | --- |
+| Is too large, or upstream serves no slices, as with etcd | Widens it | Passes the read on |
+| Is one that this member cannot serve yet | Asks another member. If none can, a list asks again and a resume is widened | Asks again |
+| Needs events that the source no longer has | Widens it. If the store has compacted them, it answers 410 and fetches nothing | Answers a resume with 410, and passes a read of a past state on |
+| Does not fit, because slices that are being read fill `--slice-bytes` | Widens it | Answers 429 |
+
+Reads on a cache's etcd port are always widened. An edge has no such port.
+
+| A join is refused as | When |
+|---|---|
+| `too_large` | The slice holds more than the cache allows, or the stream has 256 other shards or ranges in that directory, or is still sending about eight million objects of shards |
+| `too_old` | The slice has changed since the revision that was asked for, and those events are compacted |
+| `not_yet` | The index is being built, or the memory for slices is full |
+| `not_here` | The server lacks those keys, or cannot make that index |
+| `forbidden` | The caller may not read those keys |
+
+A member indexes pods by node and uid from its start. Any other collection with an `owner` in its values is indexed at the first
+join that names it, if the caller may write, and so is every collection on a cache. There are at most 16 indexes, and no write
+waits for them.
+A stream ends with `ResourceExhausted` once 32 MiB of its unsent events have left the server's history, and with `Aborted` if a slice's
+pieces take five minutes. The cache joins its slices again from where it was.
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Slices that are still arriving on one stream, counted unpacked | Three times `--slice-bytes` | The largest is given up. A starting cache waits as above, and an edge answers 429 |
+| What one revision may bring an edge, with the versions that it replaced | 64 MiB, or a quarter of `--window-bytes` if that is less | The watches that it concerns end, and their clients resume. All others go on |
+| Values that one revision replaces or deletes, while a cache is starting | 64 MiB, or 4 MiB if they take over 0.75 s to arrive | The cache sends its watchers elsewhere, and starts again after that revision |
+| Fetches from the store for a list's [later pages](../docs/http-api.md#pages), once its revision has left the window | One at a time, each followed by a pause four times as long as it took. A page waits for up to 10 s | 429 |
+| How long a full window keeps events that an idle watcher has not looked at | 5 s, and up to twice `--window-bytes` plus 256 MiB | The same |
+| Wait for a full cache that can be reached | 5 s | 429 |
+| Wait for a full cache that is silent or not ready, while there is another | 1 s | The next one is asked, and that one last for 10 s |
+| Connections to each full cache | 8 for watches, and 8 for lists | Reads share them |
+| Bytes of a passed-on answer that its client has not read | 192 KiB and one chunk. That doubles, up to 16 MiB, while it holds back a quick client, and halves in each second in which it does not | The full cache waits |
+| What all those answers hold beyond their first 192 KiB | 256 MiB | They grow more slowly. One that has grown, and then was not read for 3 s, is ended |

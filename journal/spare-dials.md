@@ -82,3 +82,16 @@ With stock client-go, 60 nodes lost no request, and 824 of their 1,200 spare dia
 
 - Holding spare dials in HAProxy until the cache says that they are spare. It would save their way to the cache, but takes Lua or an SPOE agent.
 - A range of source ports that HAProxy manages itself. It needs no search, but takes those ports from every other program on the machine.
+
+## The rules in 0.6.0
+
+Go sends all its requests over the first connection that is ready, so its other dials are *spare*. A busy cache gives the addresses turns at the TLS handshake, and
+answers dials that are probably spare last. It closes them with no handshake if all of this holds:
+
+- The cache has had 256 dials within a second.
+- The balancer has numbered the address's dials in a header of the proxy protocol, as `haproxy.cfg` does.
+- The address's new connections have brought exactly as many requests as it has dials.
+- A client of that address with a TLS hello of the same length has just thrown a finished connection away.
+
+A client that shares its address can wait about 2 s for that to be settled. The count can match by chance, if a Go program makes a further request just as it gets its connection, or the balancer is late in accepting dials. Another Go program
+at that address then loses a dial: client-go repeats a read after a second, and a write fails unsent. Nothing more is closed for that address for 10 s.

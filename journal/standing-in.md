@@ -55,3 +55,22 @@ Reading kube-apiserver's source added indentation for curl, the body of `/readyz
 
 The test compares JSON as values and by its number of lines. Byte for byte, 153 cases differed, and 135 of those only in the order of members and in escapes.
 The `http` crate refuses URLs over 64 KiB and a few raw characters that Go accepts. Only a fork of it would change that.
+
+## The rules in 0.6.0
+
+| What happens | Inside the initial state | After it |
+| --- | --- | --- |
+| The kind changes its way, memory can serve a watch that it [left to kube-apiserver](../docs/kubernetes-operations.md#when-the-cache-cannot-answer-in-time), or the connection is asked to close | The state is finished first | A clean end |
+| The cache cannot convert an object to JSON, as with a field of a newer release | The watch is passed on from its start | A clean end before that event. The resume is passed on |
+| The kind's CRD is deleted | The state is finished first | A clean end after the last deletion. 410 if kube-apiserver does not show the changes before that within 3 s |
+| kube-apiserver dies | The stream is broken off | A clean end |
+| kube-apiserver ends a passed-on watch | The stream is broken off, unless a list shows that the state was whole | A clean end |
+| The cache stops before the client has read the state | The stream is broken off | |
+
+To see where the state of a passed-on watch ends, the cache asks kube-apiserver for bookmarks, and drops them if the client did not ask.
+A table watch without bookmarks counts as inside its state until an object is modified or deleted. If a watch has to end before either, the cache lists
+the same objects' metadata as the caller, and ends the watch cleanly only if it has sent them all. It does that for up to 10,000 objects, and not with `includeObject=None`. A passed-on watch is never gzipped.
+A lease's expiry deletes many objects in one revision, so after a deletion the cache ends a passed-on watch only at another kind of event, or after a pause of 0.5 s.
+On a WebSocket, a clean end is a closing frame with code 1000.
+
+A request whose connection kube-apiserver sheds, as with `--goaway-chance`, is sent again if its body is at most 4 MiB.

@@ -1,7 +1,7 @@
 # Measuring stock clients, and what tests with real servers found
 
 The simulator's readers decode nothing and retry promptly, so its figures hid that a real Go controller was slower on
-Tidemark than on kube-apiserver. `compat/bench` runs real informers instead. [Its method](../docs/stock-clients.md) is in
+Tidemark than on kube-apiserver. `compat/bench` runs real informers instead. [Its method](../compat/README.md) is in
 the docs; this page has the choices behind it.
 
 **The times here are not results.** They come from 32 cores shared with builds and fault tests, at a load average of 25 to

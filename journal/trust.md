@@ -61,3 +61,14 @@ failed to answer once, so that a slow member is recognised first.
 | A random id for each Raft term, which a probe could ask about | It would be exact, and free. It needs a new format of the log and of snapshots, and does nothing for etcd |
 | Try a member at its listed address whenever its configured one fails | It went round the proxies that some tests put before the store, as it would round an operator's. It is now done only for a member that has moved |
 | An edge starts over whenever it has lost every member | Every restart of a store of one would make all its watchers list again |
+
+## The rules in 0.6.0
+
+| The cache | Takes on a history when |
+| --- | --- |
+| Is starting | More than half of the addresses in `--upstream` serve it. One of one counts, and two addresses of one member count as one. Exactly half are enough if their cluster lists every address as a member, or if they are caches and the others do not answer. If it hears that an overrule or the operator has replaced that history, it takes the other |
+| Is running | An address in `--upstream` serves it, or a member with the cluster id, member id and address that the cache knows. And more than half of the voters that it knows have made way for it: their addresses serve it, or a cluster that lists those addresses does. Addresses whose members have been removed or have moved do not count |
+| Is running, and knows no voters: it follows caches, or etcd hides its members | More than half of the addresses in `--upstream` serve it |
+
+A cache leaves its member if that is dead, 1.5 s behind, or silent for 0.3 s (50 ms if another member answers probes first). An edge allows 5 s behind and 1 s of silence.
+If the next member is slow too, but keeps sending, it gets twenty times as long.

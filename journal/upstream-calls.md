@@ -39,3 +39,11 @@ One use of texts is left. Servers of 0.5.0 set no mark, and a member that is sto
 | Let a cache hold another cache's call for the usual 10 s | Built. A cache that was cut off then used up its caller's time, and `calls_leave_the_other_cache_when_that_is_cut_off` failed. It now gives the call back after 1 s, and the caller dials anew |
 | Work a call's metadata out once | Built. A starting member then kept naming no history, and the others kept refusing its writes. A checked upgrade from 0.5.0 showed it, as 9 of 6,078 writes that timed out |
 | A position on serializable reads too | Built. A member that lags and has no leader could then answer none |
+
+## The rules in 0.6.0
+
+- A member that is starting or stopping passes writes to the other members. Before it stops, it gives the writes that it has
+  already taken up to 1 s to finish. A member refuses a write that is passed on from another history of the store.
+- Only a server with [the cache's history](../docs/guarantees.md#after-losing-touch) takes its calls. Tidemark's servers check that for each call, also behind an HTTP/2 proxy. After a refusal the cache dials anew, so that a balancer can choose another.
+- etcd checks nothing, so a call that it answers after the cache has lost its connection to the trusted process fails with `Unavailable`.
+  If a balancer has led a call to another etcd member, the cache asks that one for its cluster's members before it passes the answer on. A stray's answer becomes `Unavailable`.

@@ -56,3 +56,9 @@ lagging cache does not hand a fleet's retries to kube-apiserver.
 `kubeadm kubeconfig user` makes a certificate that kubeadm never renews, and the manual had it copied to every node. A
 service account's token would need a secret or a renewing agent. The cache already holds a certificate that can be anybody and that kubeadm
 does renew, so a kubeconfig with no user now makes it speak as `tidemark` through that one.
+
+## The rules in 0.6.0
+
+**Identity headers that a client sends are removed.** If a caller with a certificate sends a header that neither HTTP nor Kubernetes uses, the cache first asks the
+kube-apiserver on that connection, with a SelfSubjectReview, whether it reads an identity from it. The header is passed on only after a no. If a review takes over 2 s, the cache
+asks nothing and removes such headers for the next 30 s.

@@ -439,7 +439,7 @@ class Fleet:
         self.results = json.loads(results.read_text())
 
     def figures(self, name: str, group: str) -> dict[str, float]:
-        """A group's figures in that phase. docs/bench.md says what they mean."""
+        """A group's figures in that phase. crates/bench/README.md says what they mean."""
         groups = next(it["groups"] for it in self.results["phases"] if it["name"] == name)
         return {figure: float(value) for figure, value in groups.get(group, {}).items()}
 

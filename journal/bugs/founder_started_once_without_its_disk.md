@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `the_writes_of_a_founder_that_started_once_without_its_disk_can_be_kept` in `crates/consensus/tests/cluster/resolving.rs`, and `bugs/scripts/founder_started_once_without_its_disk.py`. With `CONTROL=1` the founder stays down until it has its volume, and the others join.
 
-**Tried and failed.** No fix was built, since it was found after the release's code was frozen. The tester's idea was to keep the commit, name this cost, and say "stop the others first", as [the manual](../../docs/storage.md#the-overrule) now does. Restarting only member 2 is no way out: it joined, and then nobody served in the 5 s that the tester watched.
+**Tried and failed.** No fix was built, since it was found after the release's code was frozen. The tester's idea was to keep the commit, name this cost, and say "stop the others first", as [the manual](../../docs/operations-store.md#overrule) now does. Restarting only member 2 is no way out: it joined, and then nobody served in the 5 s that the tester watched.

@@ -1,5 +1,5 @@
 // Command bench measures stock Kubernetes clients against Tidemark and against kube-apiserver.
-// Run it through compat/bench. docs/stock-clients.md describes the method.
+// Run it through compat/bench. compat/README.md describes the method.
 package main
 
 import (

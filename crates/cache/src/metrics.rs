@@ -93,22 +93,22 @@ impl Collector for Exporter {
             ),
             (
                 "pace_bytes_per_second",
-                "The most that large answers and crowds' changes may take of the link.",
+                "The current limit on the bandwidth of large responses and of crowds' events.",
                 &ConstGauge::new(self.0.http().scheduler.rate()),
             ),
             (
                 "delay_seconds",
-                "How late the answers are, by cause.",
+                "How late the responses are, by `cause`: feed, processor or link.",
                 &delays,
             ),
             (
                 "sick",
-                "1 for the cause, from when the cache falls far behind its peers until it has its full weight again.",
+                "1 for the `cause`, from when the cache falls far behind its peers until it has its full weight again.",
                 &sick,
             ),
             (
                 "weight",
-                "The part of an equal share of clients that the cache takes.",
+                "Its weight for the balancer, where 1 is a full share of clients.",
                 &ConstGauge::new(step.map_or(1.0, |it| it.advice.report.weight)),
             ),
             (
@@ -121,10 +121,14 @@ impl Collector for Exporter {
                 "Connections closed so that their clients go to other caches.",
                 &self.0.shedding.moved,
             ),
-            ("objects", "Keys held.", &gauge(now.objects)),
+            (
+                "objects",
+                "Keys held. It is 0 on an edge.",
+                &gauge(now.objects),
+            ),
             (
                 "malformed_values",
-                "Values held that are damaged, so that answers which would hold them fail.",
+                "Damaged values, whose readers get errors.",
                 &gauge(now.malformed_values),
             ),
             (
@@ -184,7 +188,7 @@ impl Collector for Exporter {
             ),
             (
                 "passed_on_reads",
-                "Reads that an edge had a full cache answer.",
+                "Reads that an edge forwarded to a full cache.",
                 &total.passed_on,
             ),
             (
@@ -206,21 +210,21 @@ impl Collector for Exporter {
             ("events", "Changes applied.", &mirror.events),
             (
                 "replaced_bytes",
-                "Memory of the versions that they replaced.",
+                "Memory of the versions that changes have replaced.",
                 &mirror.replaced_bytes,
             ),
-            (
-                "refills",
-                "Complete copies taken from upstream.",
-                &mirror.refills,
-            ),
+            ("refills", "Initial syncs.", &mirror.refills),
             (
                 "slice_joins",
                 "Slices fetched for clients.",
                 &mirror.slice_joins,
             ),
             ("slices", "Slices held or asked for.", &gauge(now.slices)),
-            ("slice_bytes", "Memory of those.", &gauge(now.slice_bytes)),
+            (
+                "slice_bytes",
+                "Memory of the slices.",
+                &gauge(now.slice_bytes),
+            ),
             (
                 "backfilled_events",
                 "Older events fetched for resuming clients.",
@@ -243,37 +247,37 @@ impl Collector for Exporter {
             ),
             (
                 "sent_bytes",
-                "Bytes of streamed HTTP answers.",
+                "Bytes of streamed HTTP responses.",
                 &sums.sent_bytes,
             ),
             (
                 "bulk_blocks_made",
-                "Blocks of large answers rendered.",
+                "Blocks of large responses that were rendered.",
                 &total.blocks_made,
             ),
             (
                 "bulk_blocks_shared",
-                "Blocks reused from another answer.",
+                "Blocks reused from another response.",
                 &total.blocks_shared,
             ),
             (
                 "requests",
-                "HTTP reads. A relist is a list or a streamed_list.",
+                "HTTP reads, by `verb`: get, list, streamed_list or watch.",
                 &sums.requests,
             ),
             (
                 "responses",
-                "HTTP answers begun, by verb, resource and status code.",
+                "HTTP responses begun, by `verb`, `resource` and `code`.",
                 &sums.responses,
             ),
             (
                 "refusals",
-                "HTTP errors, by Kubernetes' reason. Expired forces a relist.",
+                "HTTP errors, by Kubernetes' `reason`. Expired forces a relist.",
                 &total.refusals,
             ),
             (
                 "expired",
-                "The 410s among those, by their cause.",
+                "Responses with status 410, by `cause`.",
                 &total.expiries.counts,
             ),
         ];

@@ -47,7 +47,7 @@ pub struct Options {
     /// Its credentials.
     #[command(flatten)]
     pub security: SecurityArgs,
-    /// The authority of --upstream's servers, if that is not --ca
+    /// The CA of --upstream's servers, if that is not --ca
     #[arg(long, value_name = "FILE")]
     pub upstream_ca: Option<PathBuf>,
     /// The certificate to show to --upstream, if that is not --cert
@@ -93,7 +93,7 @@ pub struct Settings {
     /// What it copies, and from where.
     #[command(flatten)]
     pub mirror: tidemark_mirror::Settings,
-    /// The HTTP addresses of the full caches to which an edge passes on the reads that are too wide for it
+    /// The HTTP addresses of the full caches to which an edge forwards the reads that are too wide for it
     // It lets an edge answer a controller without copying the collection: the largest edge took 405 MB,
     // against 2,021 when it held such reads as slices. It is off because only the operator knows these
     // addresses, and a wide read then gets 421. Set it on every edge that a controller may reach. See
@@ -121,7 +121,7 @@ pub struct Settings {
     /// Whether it stands in front of kube-apiserver.
     #[arg(skip)]
     pub is_gateway: bool,
-    /// Which clients that accept gzip get it, on large answers
+    /// Which clients that accept gzip get it, on large responses
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,
 }

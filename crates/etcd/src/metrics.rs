@@ -66,22 +66,22 @@ impl Metrics {
         for (name, help, family) in [
             (
                 "tidemark_etcd_requests",
-                "gRPC calls received",
+                "gRPC calls received, by `method`",
                 &metrics.requests,
             ),
             (
                 "tidemark_etcd_refusals",
-                "gRPC calls answered with an error at once",
+                "gRPC calls that failed before any response, by `method`",
                 &metrics.refusals,
             ),
             (
                 "tidemark_etcd_passed_on",
-                "Requests and watches that a cache passed upstream",
+                "Requests and watches forwarded to another server, by `method`",
                 &metrics.passed_on,
             ),
             (
                 "tidemark_etcd_sent_bytes",
-                "Bytes of gRPC responses, after compression",
+                "Bytes of gRPC responses, after compression, by `method`",
                 &metrics.sent_bytes,
             ),
         ] {
@@ -95,7 +95,7 @@ impl Metrics {
             ),
             (
                 "tidemark_etcd_shared_batches",
-                "Watch responses that were encoded for a group of alike watches",
+                "Watch responses that were encoded once for several watches",
                 &metrics.shared_batches,
             ),
             (
@@ -110,7 +110,7 @@ impl Metrics {
             ),
             (
                 "tidemark_etcd_stalled_readers",
-                "Connections dropped for not reading a gRPC response",
+                "Streams reset for not reading a gRPC response",
                 &metrics.stalled_readers,
             ),
         ] {
@@ -129,7 +129,7 @@ impl Metrics {
             ),
             (
                 "tidemark_etcd_slices",
-                "Slices that are joined on them",
+                "Slices that caches subscribe to",
                 &metrics.slices,
             ),
         ] {
@@ -137,12 +137,12 @@ impl Metrics {
         }
         registry.register(
             "tidemark_etcd_slice_joins",
-            "Joins of slices that were answered",
+            "Requests for slices, by `outcome`",
             metrics.slice_joins.clone(),
         );
         registry.register(
             "tidemark_etcd_responses",
-            "gRPC calls that have ended",
+            "gRPC calls that have ended, by `method`, `code` and the `resource` of their first key",
             metrics.responses.clone(),
         );
         metrics

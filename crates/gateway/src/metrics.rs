@@ -108,32 +108,32 @@ impl Collector for Exporter {
             ),
             (
                 "untried_authority",
-                "Whether an authority's clients are refused, because the cache has not tried it.",
+                "Whether a CA's clients are refused, because it has no probe certificate.",
                 &untried,
             ),
             (
                 "kind",
-                "One for each kind, with the way that its reads go and the reason.",
+                "1 for each `resource` and `version`, with the `way` that its reads go and the `reason`.",
                 &kinds,
             ),
             (
                 "apiserver_up",
-                "Whether a kube-apiserver is ready and takes our credentials.",
+                "Whether the kube-apiserver at `url` is ready and accepts the cache's credentials.",
                 &servers,
             ),
             (
                 "requests",
-                "Requests, by their resource, the way that they went, and why.",
+                "Requests, by `resource`, the `way` that they went, and `why`.",
                 &metrics.requests,
             ),
             (
                 "read_bytes",
-                "Bytes of lists and watches, by the way that they went.",
+                "Bytes of lists and watches, by the `way` that they went.",
                 &metrics.read_bytes,
             ),
             (
                 "reviews",
-                "Reviews sent to kube-apiserver.",
+                "Token and access reviews sent to kube-apiserver, by `review`.",
                 &metrics.reviews,
             ),
             (

@@ -10,13 +10,13 @@ use tidemark_net::parse_endpoint;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "mirror")]
 pub struct Settings {
-    /// The members of the store, or other caches' etcd ports
+    /// The members of the store or of etcd, or other caches' etcd ports
     #[arg(long, value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_endpoint)]
     pub upstream: Vec<String>,
     /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
     #[arg(long, default_value = "/registry/")]
     pub prefix: String,
-    /// The first --prefix of this cache's clients. Give a tenant that shares the store with others its own
+    /// Set it to --prefix if this cache has other clients than the caches of the store's first prefix
     // Nothing else tells a second tenant from a change of --prefix, so without it a second prefix is
     // refused. See journal/definitions-in-the-feed.md.
     #[arg(long, default_value = "/registry/", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
@@ -44,7 +44,7 @@ pub struct Settings {
     // journal/wide-reads.md.
     #[arg(long)]
     pub edge: bool,
-    /// The most memory that slices may take [default: half the live data, at least 1GiB]
+    /// The most memory for what an edge or a starting cache fetches for its clients [default: half the live data, at least 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub slice_bytes: Option<ByteSize>,
     /// The most reads that may wait for proof of freshness at once

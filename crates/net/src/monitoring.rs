@@ -56,7 +56,7 @@ where
 {
     mark_process_start();
     let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
-    registry.register("tidemark_build", "The version of this process", build);
+    registry.register("tidemark_build", "The `version` of this process", build);
     registry.register_collector(Box::new(Process));
     let registry = Arc::new(registry);
     let metrics = move || async move {
@@ -157,7 +157,7 @@ fn encode_expiry(encoder: &mut DescriptorEncoder) -> std::fmt::Result {
     }
     let mut family = encoder.encode_descriptor(
         "tidemark_certificate_expiry_time_seconds",
-        "When each certificate in use expires, in Unix time.",
+        "When each certificate in use expires, in Unix time, by its `file` and its `position` there.",
         None,
         MetricType::Gauge,
     )?;

@@ -60,9 +60,18 @@ pub enum Command {
     )]
     Status(status::Options),
     /// Show who reads and writes what, across all caches
-    #[command(
-        after_help = "Examples:\n  tidemark top\n  tidemark top --by group,resource --last 5m --once --cache-urls http://127.0.0.1:7420"
-    )]
+    #[command(after_help = "\
+Columns:
+  REQ/S, REFUSED/S  Requests, and those that were refused. The reasons follow the table
+  OUT/S, IN/S       Bytes of responses and events after compression, and of requests' bodies
+  CPU               Time spent on responses, where 100% is one core. Live events, TLS and the kernel are left out
+  WATCHES           Open now. On the etcd port, a stream counts as one
+  WAIT              The mean time of a request in queues
+  MOSTLY            The verb and resource that cost most
+
+Examples:
+  tidemark top
+  tidemark top --by group,resource --last 5m --once --cache-urls http://127.0.0.1:7420")]
     Top(top::Options),
     /// Cap a client that `tidemark top` has shown
     #[command(

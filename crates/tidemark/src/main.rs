@@ -6,6 +6,8 @@ mod client;
 mod collections;
 mod config;
 mod endpoints;
+#[cfg(test)]
+mod flags_page;
 mod gateway_status;
 mod limit;
 mod logging;

@@ -1,4 +1,4 @@
-//! What a workload file can say. `docs/bench.md` is the reference for users.
+//! What a workload file can say. `crates/bench/README.md` is the reference for users.
 
 mod file;
 

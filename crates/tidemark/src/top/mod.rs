@@ -22,10 +22,10 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// What each line stands for
+    /// What each line stands for. A user counts in each of its groups
     #[arg(long, value_name = "COLUMN,..", value_delimiter = ',', default_value = "user,user-agent", help_heading = REQUEST)]
     by: Vec<Column>,
-    /// What to order the lines by
+    /// What to order the lines by. The cost is a sum of requests, bytes, CPU and watches
     #[arg(long, default_value = "cost", help_heading = REQUEST)]
     sort: Order,
     /// How far back to look, up to 5m
@@ -34,7 +34,7 @@ pub struct Options {
     /// The most lines to show [default: 20, and all with --json]
     #[arg(long, value_name = "COUNT", help_heading = REQUEST)]
     lines: Option<usize>,
-    /// Print once and end, as when the output is no terminal
+    /// Print once and end, as when the output is no terminal. It fails if a cache did not answer
     #[arg(long, help_heading = REQUEST)]
     once: bool,
     /// Print once, as JSON

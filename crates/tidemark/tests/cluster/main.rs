@@ -22,6 +22,7 @@ mod input;
 mod lagging_upstream;
 mod late_answers;
 mod limits;
+mod manual;
 mod moving_members;
 mod needless_relists;
 mod odd_upstreams;
