@@ -54,7 +54,7 @@ func TestKubectlReadsFromTheCache(t *testing.T) {
 			"get pod missing":                      `Error from server (NotFound): pods "missing" not found`,
 			"get pods --field-selector spec.foo=1": "field label not supported: spec.foo",
 			"get secrets":                          `doesn't have a resource type "secrets"`,
-			"delete pod a":                         "Error from server (MethodNotAllowed)",
+			"delete pod a --cascade=foreground":    "Tidemark has no garbage collector",
 		} {
 			output, err := harness.Run(t, "", kubectl(args)...)
 			assert.Error(t, err, args)

@@ -488,7 +488,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two of Kubernetes' resources could not be declared by group and plural](declared_kind_is_unreadable.md)
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
 - [A failed pod was shown as `Completed`](failed_pod_shown_completed.md)
-- [`kubectl describe configmap` fails on a cache on its own, unless events are declared](describe_configmap_fails.md) (**open**)
+- [`kubectl describe configmap` fails on a cache on its own, unless events are declared](describe_configmap_fails.md)
 - [Four small differences from kube-apiserver's answers](small_differences.md)
 - [A deployment's metadata had an annotation that kube-apiserver leaves out](deployment_metadata_keeps_rollback.md)
 - [After a damaged value was mended, kube-rs stayed stale for minutes](healed_value_holds_kube_rs.md)

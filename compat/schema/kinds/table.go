@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	authenticationv1 "k8s.io/api/authentication/v1"
+	authorizationv1 "k8s.io/api/authorization/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes/scheme"
 )
@@ -53,6 +55,10 @@ func Table() string {
 	roots := []Kind{
 		{metav1.SchemeGroupVersion.WithKind("PartialObjectMetadata"), reflect.TypeFor[metav1.PartialObjectMetadata]()},
 		{metav1.Unversioned.WithKind("Status"), reflect.TypeFor[metav1.Status]()},
+		// These are never stored, but come as the bodies of requests.
+		{metav1.SchemeGroupVersion.WithKind("DeleteOptions"), reflect.TypeFor[metav1.DeleteOptions]()},
+		{authenticationv1.SchemeGroupVersion.WithKind("SelfSubjectReview"), reflect.TypeFor[authenticationv1.SelfSubjectReview]()},
+		{authorizationv1.SchemeGroupVersion.WithKind("SelfSubjectAccessReview"), reflect.TypeFor[authorizationv1.SelfSubjectAccessReview]()},
 	}
 	for _, kind := range All() {
 		list := scheme.Scheme.AllKnownTypes()[kind.GroupVersion().WithKind(kind.Kind+"List")]

@@ -112,7 +112,7 @@ impl Cache {
         following.await
     }
 
-    /// The Kubernetes read API.
+    /// The Kubernetes API.
     pub fn http(&self) -> &Arc<HttpApi> {
         &self.http
     }

@@ -1,7 +1,7 @@
 //! The watch cache: lists and change streams from memory, proven as fresh as the store.
 //!
 //! A [`Cache`] has three parts. Its [`tidemark_mirror::Mirror`] follows the store and proves itself
-//! fresh. Its [`HttpApi`] answers the Kubernetes read API from the mirror. Its hand-off decides when
+//! fresh. Its [`HttpApi`] answers the Kubernetes API from the mirror. Its hand-off decides when
 //! a watcher is better off on another cache. [`run`] puts a cache on sockets; the rest runs as well
 //! on a simulated network and clock.
 
@@ -26,4 +26,4 @@ pub use options::{Gzip, Options, Settings};
 pub use server::run;
 pub use tidemark_mirror::{Report, Unproven};
 
-pub use self::http::HttpApi;
+pub use self::http::{AnonymousWrites, HttpApi};

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use tidemark_net::SecurityArgs;
 
+use crate::http::AnonymousWrites;
+
 /// Runs one cache.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Where to serve the Kubernetes read API
+    /// Where to serve the Kubernetes API
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: String,
     /// Where to serve etcd v3, if anywhere. Not with --kubeconfig, since RBAC does not apply there
@@ -124,6 +126,12 @@ pub struct Settings {
     /// Which clients that accept gzip get it, on large responses
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,
+    /// Who may write over HTTP if --listen has no TLS
+    #[arg(long, default_value = "local")]
+    pub anonymous_writes: AnonymousWrites,
+    /// How long an Event is kept after it was last written over HTTP
+    #[arg(long, default_value = "1h", value_name = "DURATION", value_parser = positive_duration)]
+    pub event_ttl: Duration,
 }
 
 /// To kube-apiserver a zero means "never". Taken at its word here, it would mean "at once".

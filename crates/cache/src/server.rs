@@ -21,6 +21,7 @@ use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serv
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::http::AnonymousWrites;
 use crate::metrics::Exporter;
 use crate::oversight::Oversight;
 use crate::timing::READINESS_TIMEOUT;
@@ -63,7 +64,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         listener = listener.open_to_all();
         listener.limits = &Limits::KUBE_APISERVER;
     }
-    tracing::info!(address = %listener.local_addr(), "serving the Kubernetes read API");
+    tracing::info!(address = %listener.local_addr(), "serving the Kubernetes API");
     let etcd_listener = options
         .etcd_listen
         .as_deref()
@@ -81,6 +82,11 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     // A gateway checks for each kind that kube-apiserver's objects lie under the prefix.
     settings.mirror.allow_empty_prefix |= options.gateway.kubeconfig.is_some();
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
+    // Strangers may reach the port, or the store would not take a local program's own writes.
+    let is_guarded = options.security.insecure || options.upstream_cert.is_some();
+    if is_guarded && settings.anonymous_writes == AnonymousWrites::Local {
+        settings.anonymous_writes = AnonymousWrites::Never;
+    }
     settings.is_gateway = options.gateway.kubeconfig.is_some();
     let (cache, upkeep) = Cache::new(settings, catalog, dialers, rand::random())?;
     let gateway = gateway::start(&options, &security, &cache, clients.clone())?;
@@ -223,6 +229,13 @@ impl Service for HttpRoutes {
             return self.router.respond(request);
         };
         let (mut request, body) = request.into_parts();
+        // A future of its own, so that no read carries the size of a write.
+        if request.method != http::Method::GET {
+            return Box::pin(async move {
+                let peer = request.extensions.get().expect("the server adds it");
+                Ok(api.write(peer, &request, body).await)
+            });
+        }
         Box::pin(async move {
             HttpApi::listen_to_edge(&mut request, body);
             let peer = request.extensions.get().expect("the server adds it");

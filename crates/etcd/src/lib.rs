@@ -36,6 +36,7 @@ mod watch;
 mod write_error;
 
 pub use backend::{Authority, Backend, Responder, StopDelay, Store};
+pub use front::budget;
 pub use routes::routes;
 pub use tidemark_kv::Error;
 pub use upstream::{Expected, Guard, Lane, Target, Upstream};

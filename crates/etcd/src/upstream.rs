@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use prost::Message;
 use tidemark_kv::{Position, StoreKind};
-use tidemark_net::{Caller, WaitingConnection};
+use tidemark_net::{Caller, FlowId, WaitingConnection};
 use tidemark_proto::etcdserverpb::{
     RangeRequest, RangeResponse, ResponseHeader, TxnRequest, TxnResponse,
 };
@@ -16,6 +16,8 @@ use tonic::transport::Channel;
 use crate::WriteError;
 use crate::delivery::{DELIVERY_TIMEOUT, Delivery, decode, only_message};
 use crate::route::Route;
+
+const TXN_PATH: &str = "/etcdserverpb.KV/Txn";
 
 /// The servers that calls are passed on to: a cache's upstream, or a member's peers.
 #[async_trait]
@@ -122,7 +124,21 @@ impl From<Channel> for Target {
 impl dyn Upstream {
     /// Has the store carry out a transaction, at most once.
     pub async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, WriteError> {
-        (self.call(Lane::Shared, "/etcdserverpb.KV/Txn", request)).await
+        self.call(Lane::Shared, TXN_PATH, request).await
+    }
+
+    /// The same for a client of this server, in whose `flow` it waits at the store.
+    pub async fn txn_for(
+        &self,
+        flow: FlowId,
+        request: TxnRequest,
+    ) -> Result<TxnResponse, WriteError> {
+        let route = Route {
+            client: Some(flow.principal),
+            flow: Some(flow),
+            ..Route::default()
+        };
+        self.call_by(route, Lane::Shared, TXN_PATH, request).await
     }
 
     /// Reads a few keys.
@@ -142,7 +158,16 @@ impl dyn Upstream {
         request: impl Message,
     ) -> Result<A, WriteError> {
         // It counts no hop, so that the last cache of the longest chain can still read its records.
-        let route = Route::default();
+        self.call_by(Route::default(), lane, path, request).await
+    }
+
+    async fn call_by<A: Message + Default>(
+        &self,
+        route: Route,
+        lane: Lane<'_>,
+        path: &'static str,
+        request: impl Message,
+    ) -> Result<A, WriteError> {
         let mut delivery = Delivery::new(self, lane, path, &request)?;
         let deadline = Instant::now() + DELIVERY_TIMEOUT;
         loop {

@@ -122,14 +122,20 @@ impl AuditLog {
     /// authorization.
     pub fn account(&self, request: &RequestInfo, is_allowed: bool) -> Box<dyn Account> {
         let (peer, head) = (request.peer, request.head);
-        let read = Attributes::of(head).or_else(|| Attributes::from_path(head.uri.path()));
+        let path = head.uri.path();
+        let read = Attributes::of(head).or_else(|| Attributes::from_path(path));
+        let of_status = (path.strip_suffix("/status").filter(|_| read.is_none()))
+            .and_then(Attributes::from_path);
         let mut event = describe(
             peer,
             head,
             &audit_id(head),
             SystemTime::now(),
-            read.as_ref(),
+            read.as_ref().or(of_status.as_ref()),
         );
+        if of_status.is_some() {
+            event["objectRef"]["subresource"] = "status".into();
+        }
         let (verb, user) = (request.verb.rsplit('/').next(), peer.caller.identity());
         event["verb"] = verb.into();
         event["user"] = json!({"username": user.name, "groups": user.groups});

@@ -11,13 +11,14 @@ use crate::definition::Definition;
 pub const MAX_OWNED_KINDS: usize = 16;
 
 /// The built-in resources that are served with no configuration.
-const DEFAULT_PLURALS: [&str; 6] = [
+const DEFAULT_PLURALS: [&str; 7] = [
     "pods",
     "nodes",
     "services",
     "configmaps",
     "leases",
     "endpointslices",
+    "events",
 ];
 
 /// Why a collections file was refused.
@@ -42,6 +43,7 @@ pub struct Catalog {
     /// Sorted by prefix. No prefix starts with another, so a key has at most one collection.
     collections: Vec<Arc<Collection>>,
     declaration: Option<Declaration>,
+    has_default_events: bool,
 }
 
 impl Catalog {
@@ -54,12 +56,19 @@ impl Catalog {
     /// The same for a declaration that has been read already.
     pub fn declared(root: &str, declaration: Declaration) -> Result<Self, CatalogError> {
         let declared = declaration.definitions();
+        // Events were no default before 0.6.0, so a declaration may have taken their keys.
+        let lacks_room = declared
+            .iter()
+            .any(|it| it.full_prefix().starts_with("events/"));
         let is_kept = |it: &&Definition| {
             DEFAULT_PLURALS.contains(&it.plural.as_str())
+                && !(it.plural == "events" && lacks_room)
                 && declared.iter().all(|own| own.resource() != it.resource())
         };
         let kept = Vec::from_iter(Definition::all_built_in().iter().filter(is_kept).cloned());
+        let has_default_events = kept.iter().any(|it| it.plural == "events");
         let mut catalog = Self::of(root, kept.into_iter().chain(declared))?;
+        catalog.has_default_events = has_default_events;
         let owned = catalog.collections.iter();
         if let Some(extra) = (owned.filter(|it| it.has_owner_in_value())).nth(MAX_OWNED_KINDS) {
             return Err(CatalogError::Invalid {
@@ -114,6 +123,7 @@ impl Catalog {
         Ok(Self {
             collections,
             declaration: None,
+            has_default_events: false,
         })
     }
 
@@ -140,6 +150,11 @@ impl Catalog {
     /// What it has beside the default collections. `None` if it was not made from those.
     pub fn declaration(&self) -> Option<&Declaration> {
         self.declaration.as_ref()
+    }
+
+    /// Whether it has Events although nobody has declared them.
+    pub fn has_default_events(&self) -> bool {
+        self.has_default_events
     }
 
     /// The collection with this id. Another catalog has it too if it decodes values the same way.

@@ -37,6 +37,8 @@ pub struct Collection {
     pub shared: bool,
     /// Whom the cache's own file denies what the store's record grants.
     pub denied: Denied,
+    /// Whether the status is written apart from the rest, at `/status`.
+    pub has_status: bool,
     /// Whether it could hold a key under `/registry/secrets/`, so that reading it takes the grant.
     pub secret: bool,
     /// Whether its kind is none of Kubernetes' own.
@@ -201,6 +203,11 @@ impl Collection {
     /// The field at `position`, its fallback, the fallback of that, and so on, each once.
     pub(crate) fn with_fallbacks(&self, position: usize) -> impl Iterator<Item = usize> {
         std::iter::once(position).chain(self.fields[position].fallbacks.iter().copied())
+    }
+
+    /// Whether it holds Kubernetes' Events, which expire.
+    pub fn holds_events(&self) -> bool {
+        self.kind == "Event" && self.group.is_empty()
     }
 
     /// Whether its objects can be read and written as protobuf.

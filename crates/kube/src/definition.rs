@@ -263,6 +263,7 @@ impl Definition {
             namespaced,
             shared: self.shared,
             denied: Denied::Nobody,
+            has_status: message.is_none_or(|it| it.has_member("status")),
             is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
             is_behind_gateway: self.is_behind_gateway,
             has_null_devices: self.minor_release.is_some_and(|minor| minor < 35),

@@ -1,9 +1,10 @@
-//! The read side of the Kubernetes API as pure functions: no sockets, no clock, no store.
+//! The Kubernetes API as pure functions: no sockets, no clock, no store.
 //!
 //! A [`Catalog`] says which keys form which [`Collection`]. Each stored value passes through
 //! [`decode`] once. [`Request::parse`] turns an HTTP request into a [`Read`], whose [`Selector`]
 //! picks objects and whose [`Renderer`] writes them out as JSON or as Kubernetes' protobuf,
-//! whichever of the two they are stored in. Every failure is a [`Status`].
+//! whichever of the two they are stored in. [`mod@write`] says what a write does to an object. Every
+//! failure is a [`Status`].
 //!
 //! ```
 //! use tidemark_history::{Revision, ValueRef};
@@ -36,6 +37,7 @@ mod decoded;
 mod definition;
 mod discovery;
 mod expiry;
+mod field_error;
 mod format;
 mod json;
 mod meaning;
@@ -50,6 +52,7 @@ mod selector;
 mod status;
 mod table;
 mod token;
+pub mod write;
 
 pub use catalog::{Catalog, CatalogError, MAX_OWNED_KINDS};
 pub use collection::{Collection, CollectionId, Denied, ObjectName};
@@ -61,6 +64,7 @@ pub use decoded::{
 };
 pub use definition::Definition;
 pub use expiry::Expiry;
+pub use field_error::FieldError;
 pub use format::{Encoding, Format, IncludeObject, Shape};
 pub use json::MAX_NESTING;
 pub use meaning::Meaning;

@@ -7,9 +7,13 @@ use tidemark_history::Revision;
 use crate::collection::Collection;
 use crate::decoded::{Decoded, ForeignEncoding};
 use crate::expiry::Expiry;
+use crate::field_error::FieldError;
 use crate::format::Encoding;
 use crate::render;
 use crate::token::Continue;
+
+/// A 422 lists no more fields than this.
+const MAX_CAUSES: usize = 100;
 
 /// A failure, to be sent as an HTTP response or as the last event of a watch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,21 +42,13 @@ struct Details {
     #[serde(skip_serializing_if = "String::is_empty")]
     kind: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    causes: Vec<Cause>,
+    causes: Vec<FieldError>,
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_seconds: Option<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-struct Cause {
-    reason: &'static str,
-    message: String,
-    #[serde(skip_serializing_if = "str::is_empty")]
-    field: &'static str,
-}
-
 impl Status {
-    fn new(code: u16, reason: &'static str, message: impl Into<String>) -> Self {
+    pub(crate) fn new(code: u16, reason: &'static str, message: impl Into<String>) -> Self {
         Self {
             code,
             reason,
@@ -70,7 +66,7 @@ impl Status {
         }
     }
 
-    fn about(self, collection: &Collection, name: &str) -> Self {
+    pub(crate) fn about(self, collection: &Collection, name: &str) -> Self {
         let (group, kind) = (collection.group.clone(), collection.plural.clone());
         self.with(Details {
             name: name.into(),
@@ -85,7 +81,7 @@ impl Status {
         Self::new(400, "BadRequest", message)
     }
 
-    /// 403: the client may not read this, for the reason `why`.
+    /// 403: the client may not do this, for the reason `why`.
     pub fn forbidden(collection: &Collection, why: &str) -> Self {
         let message = format!("{} is forbidden: {why}", collection.resource());
         Self::new(403, "Forbidden", message).about(collection, "")
@@ -106,6 +102,13 @@ impl Status {
             "the server could not find the requested resource",
         )
         .with(Details::default())
+    }
+
+    /// 404: the same, for the reason `why`.
+    pub fn not_served(why: &str) -> Self {
+        let mut status = Self::unknown_path();
+        status.message.extend([": ", why]);
+        status
     }
 
     pub(crate) fn method_not_allowed(message: String) -> Self {
@@ -152,18 +155,71 @@ impl Status {
 
     /// 422: `option` is well formed, but not allowed together with the others.
     pub(crate) fn invalid_option(option: &'static str, problem: &str) -> Self {
-        let cause = format!("Forbidden: {problem}");
-        let message = format!("ListOptions.meta.k8s.io \"\" is invalid: {option}: {cause}");
+        Self::invalid(
+            "meta.k8s.io",
+            "ListOptions",
+            "",
+            vec![FieldError::forbidden(option, problem)],
+        )
+    }
+
+    /// 422: the object `name` cannot be stored, because of `errors`.
+    pub fn invalid_object(collection: &Collection, name: &str, errors: Vec<FieldError>) -> Self {
+        Self::invalid(&collection.group, &collection.kind, name, errors)
+    }
+
+    pub(crate) fn invalid(
+        group: &str,
+        kind: &str,
+        name: &str,
+        mut causes: Vec<FieldError>,
+    ) -> Self {
+        causes.truncate(MAX_CAUSES);
+        let listed = Vec::from_iter(
+            causes
+                .iter()
+                .map(|it| format!("{}: {}", it.field, it.message)),
+        );
+        let listed = match &listed[..] {
+            [only] => only.clone(),
+            several => format!("[{}]", several.join(", ")),
+        };
+        let dot = if group.is_empty() { "" } else { "." };
+        let message = format!("{kind}{dot}{group} {name:?} is invalid: {listed}");
         Self::new(422, "Invalid", message).with(Details {
-            group: "meta.k8s.io".into(),
-            kind: "ListOptions".into(),
-            causes: vec![Cause {
-                reason: "FieldValueForbidden",
-                message: cause,
-                field: option,
-            }],
+            name: name.into(),
+            group: group.into(),
+            kind: kind.into(),
+            causes,
             ..Details::default()
         })
+    }
+
+    /// 409: the stored object is not the one that the write was meant for.
+    pub(crate) fn conflict(collection: &Collection, name: &str, why: &str) -> Self {
+        let resource = collection.resource();
+        let message = format!("Operation cannot be fulfilled on {resource} {name:?}: {why}");
+        Self::new(409, "Conflict", message).about(collection, name)
+    }
+
+    /// 413: a body, or the object that it makes, is beyond a limit.
+    pub fn too_large(message: impl Into<String>) -> Self {
+        Self::new(413, "RequestEntityTooLarge", message)
+    }
+
+    /// 500: the store has refused a write, and asking again is of no use.
+    pub fn refused_by_store(why: &str) -> Self {
+        let message = format!("the store refused the write, and nothing was changed: {why}");
+        Self::new(500, "InternalError", message)
+    }
+
+    /// 504: a write was sent to the store, and no answer came. It names no time to retry after,
+    /// because client-go would then repeat the write by itself.
+    pub fn unknown_outcome(why: &str) -> Self {
+        let message = format!(
+            "the write may or may not take effect, so read the object before you repeat it: {why}"
+        );
+        Self::new(504, "Timeout", message)
     }
 
     /// 503: only kube-apiserver can answer this at present. A gateway passes the request on.
@@ -237,10 +293,10 @@ impl Status {
 
     /// 504: the store has not reached `requested`.
     pub fn too_large_revision(requested: Revision, current: Revision) -> Self {
-        let cause = Cause {
+        let cause = FieldError {
             reason: "ResourceVersionTooLarge",
             message: "Too large resource version".into(),
-            field: "",
+            field: String::new(),
         };
         let message = format!(
             "Timeout: {}: {requested}, current: {current}",
@@ -277,9 +333,11 @@ impl Status {
             "metadata": {},
             "status": "Failure",
             "message": self.message,
-            "reason": self.reason,
             "code": self.code,
         });
+        if !self.reason.is_empty() {
+            status["reason"] = self.reason.into();
+        }
         if let Some(token) = &self.next {
             status["metadata"]["continue"] = json!(token);
         }

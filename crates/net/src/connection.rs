@@ -77,6 +77,8 @@ pub(crate) struct Shared {
     pub is_uncounted: AtomicBool,
     /// See [`Connection::is_moved`].
     pub is_moved: AtomicBool,
+    /// See [`Connection::is_proxied`].
+    pub is_proxied: AtomicBool,
     /// It is leaving a bad link, which could take a minute for what the kernel holds when it closes.
     pub drops_backlog: AtomicBool,
     /// The threads that are to serve it, once that has been decided.
@@ -121,12 +123,18 @@ impl Connection {
             wire: Wire::default(),
             is_awaited: AtomicBool::new(false),
             is_uncounted: AtomicBool::new(false),
+            is_proxied: AtomicBool::new(false),
             is_moved: AtomicBool::new(false),
             drops_backlog: AtomicBool::new(false),
             destination: OnceLock::new(),
             judge: OnceLock::new(),
         });
         Self { shared, stream: 0 }
+    }
+
+    /// Whether it has no TLS, and a balancer has named its client by the proxy protocol.
+    pub fn is_proxied(&self) -> bool {
+        self.shared.is_proxied.load(Ordering::Relaxed)
     }
 
     pub(crate) fn of_stream(&self, stream: u32) -> Self {

@@ -55,7 +55,9 @@ impl Greeter {
     ) -> anyhow::Result<(Speaking, Client)> {
         let opening = Opening::read(&mut socket, address, &self.balancers);
         if self.tls.is_none() {
-            opening.await?;
+            if opening.await?.origin.client.is_some() {
+                socket.note_proxy();
+            }
             let speaking = Speaking::wait(Box::new(socket)).await?;
             return Ok((speaking, Client::on_plain_port()));
         }

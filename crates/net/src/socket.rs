@@ -97,6 +97,13 @@ impl Socket {
         self
     }
 
+    /// See [`Connection::is_proxied`].
+    pub fn note_proxy(&self) {
+        if let Some(connection) = &self.connection {
+            connection.shared.is_proxied.store(true, Relaxed);
+        }
+    }
+
     /// Shows `look` up to `N` of the next bytes, which stay unread. There are none if the peer has closed.
     pub async fn peek<const N: usize, T>(&self, look: impl Fn(&[u8]) -> T) -> io::Result<T> {
         poll_fn(|cx| {

@@ -82,9 +82,14 @@ impl Call {
         }
         let has_reached = || self.source.history().view().revision() >= self.definitions.revision;
         match self.definitions.admit(&self.read) {
-            Admission::Since(_) if has_reached() => Ok(()),
+            Admission::Since(_) if has_reached() => {}
             // Boxed, because few reads get here and all would pay for its size.
-            admission => Box::pin(self.wait_for_admission(admission)).await,
+            admission => Box::pin(self.wait_for_admission(admission)).await?,
+        }
+        match self.read.collection().holds_events() && self.definitions.catalog.has_default_events()
+        {
+            true => Box::pin(self.require_events_in_store()).await,
+            false => Ok(()),
         }
     }
 

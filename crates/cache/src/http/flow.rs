@@ -1,9 +1,9 @@
 //! Gives a read its priority, and shows it to the operator's policy.
 
 use axum::body::{Body, HttpBody};
-use http::Response;
 use http::header::USER_AGENT;
 use http::request::Parts;
+use http::{Method, Response};
 use tidemark_clients::verb_and_resource;
 use tidemark_kube::{Read, Status, Verb};
 use tidemark_net::{FlowId, Identity, Meter, Peer, Priority, RequestInfo, Usage};
@@ -48,7 +48,7 @@ impl<'a> Client<'a> {
 }
 
 impl HttpApi {
-    /// The meter of a read, unless the policy refuses it.
+    /// The meter of a read, or of the write that it stands for, unless the policy refuses it.
     pub(super) fn meter(
         &self,
         peer: &Peer,
@@ -62,6 +62,7 @@ impl HttpApi {
             groups: client.user.groups,
             user_agent: header(head, USER_AGENT),
             verb: match read.verb {
+                _ if head.method != Method::GET => verb_and_resource(head).0,
                 Verb::Get(_) => "get",
                 Verb::List { .. } => "list",
                 Verb::Watch { .. } => "watch",

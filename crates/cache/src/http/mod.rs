@@ -1,7 +1,9 @@
-//! The Kubernetes read API, and what it keeps for its clients. A request starts in [`stages`].
+//! The Kubernetes API, and what it keeps for its clients. A read starts in [`stages`], and any other
+//! request in [`mod@write`].
 
 mod blocks;
 mod call;
+mod default_events;
 mod definitions;
 mod encoding;
 pub(crate) mod error_event;
@@ -21,6 +23,7 @@ mod store;
 mod transfers;
 mod watch;
 mod websocket;
+mod write;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -42,10 +45,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::blocks::SharedBlocks;
 use self::call::Call;
+use self::default_events::KubeApiserverCheck;
 pub use self::full_caches::FullCaches;
 use self::readers::Readers;
 pub use self::store::Store;
 use self::transfers::{Transfer, Transfers};
+pub use self::write::AnonymousWrites;
+use self::write::Writes;
 use crate::Settings;
 use crate::advance::Advancer;
 use crate::handoff::HandOff;
@@ -56,7 +62,7 @@ const REVISION_HEADER: HeaderName = HeaderName::from_static("tidemark-revision")
 /// With little data, slow readers may still keep this much of it alive beyond the window.
 const MIN_SNAPSHOT_ALLOWANCE: usize = 64 << 20;
 
-/// Answers gets, lists and watches.
+/// Answers gets, lists, watches and writes.
 pub struct HttpApi {
     settings: Settings,
     store: Arc<dyn Store>,
@@ -71,6 +77,8 @@ pub struct HttpApi {
     jobs: Queue,
     readers: Readers,
     blocks: SharedBlocks,
+    writes: Writes,
+    kube_apiserver_check: KubeApiserverCheck,
     pub(crate) advancer: Arc<Advancer>,
     full_caches: FullCaches,
     passed_on: full_caches::Load,
@@ -106,6 +114,8 @@ impl HttpApi {
             jobs: Queue::new(jobs, Duration::ZERO..Duration::ZERO),
             readers: Readers::default(),
             blocks: SharedBlocks::default(),
+            writes: Writes::default(),
+            kube_apiserver_check: KubeApiserverCheck::default(),
             clock: CoarseClock::default(),
             full_caches,
             passed_on: full_caches::Load::default(),
@@ -184,13 +194,13 @@ fn describe(response: &mut Response<Body>, revision: Revision, passed_over: Opti
         .headers_mut()
         .insert(REVISION_HEADER, revision.0.into());
     if let Some(record) = passed_over {
-        let text = unreadable(record).message.replace(
-            |c: char| !c.is_ascii() || c.is_control() || "\"\\".contains(c),
-            "'",
-        );
-        let warning = format!("299 - \"{text:.512}\"")
-            .try_into()
-            .expect("it is printable ASCII");
-        response.headers_mut().insert(WARNING, warning);
+        let text = unreadable(record).message.replace(['"', '\\'], "'");
+        response.headers_mut().insert(WARNING, warning(&text));
     }
+}
+
+/// The value of a `Warning` header, whose text kubectl prints and client-go logs.
+fn warning(text: &str) -> HeaderValue {
+    let text = format!("{text:.512}").replace(|c: char| !c.is_ascii() || c.is_control(), "'");
+    (format!("299 - {text:?}").try_into()).expect("it is printable ASCII")
 }

@@ -23,6 +23,11 @@ pub trait Store: Send + Sync {
     /// How well the cache is following it.
     fn report(&self) -> Report;
 
+    /// What writes go through, if the cache takes any.
+    fn mirror(&self) -> Option<&Mirror> {
+        None
+    }
+
     /// Which collections it has, and since when.
     fn definitions(&self) -> &Keeper;
 
@@ -61,6 +66,10 @@ impl Store for Mirror {
 
     fn report(&self) -> Report {
         Mirror::report(self)
+    }
+
+    fn mirror(&self) -> Option<&Mirror> {
+        Some(self)
     }
 
     fn definitions(&self) -> &Keeper {

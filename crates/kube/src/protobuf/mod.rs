@@ -5,6 +5,7 @@
 //! an object's field numbers mean is in [`schema`], a table generated from Kubernetes' Go types.
 
 mod check;
+mod conform;
 pub(crate) mod envelope;
 mod extract;
 mod from_json;
@@ -14,12 +15,13 @@ mod schema;
 mod to_json;
 pub(crate) mod wire;
 
+pub(crate) use conform::{UnknownMember, conform};
 pub(crate) use extract::{decode, decode_layout, identity};
 pub(crate) use from_json::from_json;
 pub(crate) use layout::Layout;
 pub(crate) use routes::Routes;
 pub(crate) use schema::MessageId;
-pub(crate) use to_json::to_json;
+pub(crate) use to_json::{checked_to_json, to_json};
 
 /// Why an object cannot be converted without loss.
 ///
@@ -44,7 +46,7 @@ impl Mismatch {
     }
 
     #[cold]
-    fn within(mut self, member: &'static str) -> Self {
+    pub(crate) fn within(mut self, member: &'static str) -> Self {
         self.0.path.extend(Some(member).filter(|it| !it.is_empty()));
         self
     }

@@ -122,6 +122,11 @@ impl MessageId {
         SCHEMA.by_name[name]
     }
 
+    /// Whether its JSON object has a member of this name.
+    pub(crate) fn has_member(self, name: &str) -> bool {
+        self.get().members.iter().any(|it| it.name == name)
+    }
+
     pub(super) fn get(self) -> &'static Message {
         &SCHEMA.messages[usize::from(self.0)]
     }

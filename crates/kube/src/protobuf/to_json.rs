@@ -22,12 +22,18 @@ pub(crate) fn to_json(
     object: &[u8],
 ) -> Outcome<Vec<u8>> {
     let mut writer = Writer {
-        out: Vec::with_capacity(object.len() * 2 + 64),
-        found: Vec::with_capacity(256),
         drops_retired: !collection.is_behind_gateway,
         has_null_devices: collection.has_null_devices,
-        drops_anything: false,
+        ..Writer::new(object)
     };
+    writer.object(message.get(), object)?;
+    Ok(writer.out)
+}
+
+/// The same for an object that a write has brought, which nobody has checked yet.
+pub(crate) fn checked_to_json(message: MessageId, object: &[u8]) -> Outcome<Vec<u8>> {
+    super::check::check(message, object)?;
+    let mut writer = Writer::new(object);
     writer.object(message.get(), object)?;
     Ok(writer.out)
 }
@@ -35,11 +41,8 @@ pub(crate) fn to_json(
 /// The same without whatever does not convert. It is for finding fields, and is never served.
 pub(super) fn to_json_as_far_as_possible(message: MessageId, object: &[u8]) -> Vec<u8> {
     let mut writer = Writer {
-        out: Vec::with_capacity(object.len() * 2 + 64),
-        found: Vec::with_capacity(256),
-        drops_retired: true,
-        has_null_devices: false,
         drops_anything: true,
+        ..Writer::new(object)
     };
     // The check has been through all that could still fail it.
     _ = writer.object(message.get(), object);
@@ -82,6 +85,16 @@ impl Fields {
 }
 
 impl<'a> Writer<'a> {
+    fn new(object: &[u8]) -> Self {
+        Self {
+            out: Vec::with_capacity(object.len() * 2 + 64),
+            found: Vec::with_capacity(256),
+            drops_retired: true,
+            has_null_devices: false,
+            drops_anything: false,
+        }
+    }
+
     fn object(&mut self, message: &'static Message, bytes: &'a [u8]) -> Outcome {
         self.out.push(b'{');
         // kube-apiserver gives a stateful set's claim templates their type when it writes JSON.

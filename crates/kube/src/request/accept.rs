@@ -45,6 +45,19 @@ pub(super) fn negotiate(
     Ok((format, best(accept, is_other).is_some()))
 }
 
+/// The format of the answer to a write, which is never a table.
+pub(super) fn negotiate_for_write(collection: &Collection, accept: &str) -> Result<Format, Status> {
+    let offer = |encoding, kind: &str| {
+        let shape = match kind {
+            "" if encoding == Encoding::Json || collection.message.is_some() => Shape::Object,
+            "PartialObjectMetadata" => Shape::Metadata,
+            _ => return None,
+        };
+        Some(Format { shape, encoding })
+    };
+    best(accept, offer).ok_or_else(|| refusal(accept, "an object or its metadata is"))
+}
+
 pub(super) fn require_json(accept: &str) -> Result<(), Status> {
     let is_plain_json = |encoding, kind: &str| encoding == Encoding::Json && kind.is_empty();
     best(accept, |encoding, kind| {

@@ -2,7 +2,9 @@
 
 mod accept;
 mod options;
+mod write;
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -127,26 +129,11 @@ impl Request {
     ) -> Result<Self, Status> {
         if method != "GET" {
             return Err(Status::method_not_allowed(format!(
-                "{method} is not supported: this API only reads, and writes go to the store over etcd v3"
+                "{method} is not supported"
             )));
         }
-        let (mut segments, decoded) = (Vec::with_capacity(USUAL_SEGMENTS), OnceCell::new());
-        segments.extend(path.split_terminator('/').skip(1));
-        if path.contains('%') {
-            let all = segments
-                .iter()
-                .map(|it| percent_decode_str(it).decode_utf8());
-            let all: Vec<_> = (all.collect::<Result<_, _>>())
-                .map_err(|_| Status::bad_request("the path is not valid UTF-8"))?;
-            segments = decoded
-                .get_or_init(|| all)
-                .iter()
-                .map(AsRef::as_ref)
-                .collect();
-        }
-        if segments.contains(&"") {
-            return Err(Status::unknown_path());
-        }
+        let decoded = OnceCell::new();
+        let segments = segments_of(path, &decoded)?;
         if let Some(document) = discovery::document(catalog, &segments) {
             Options::parse(query)?;
             accept::require_json(accept)?;
@@ -180,11 +167,34 @@ impl Read {
     }
 }
 
+/// The segments of `path`. Those that had escapes are kept in `decoded`.
+fn segments_of<'a, 'p>(
+    path: &'p str,
+    decoded: &'a OnceCell<Vec<Cow<'p, str>>>,
+) -> Result<Vec<&'a str>, Status> {
+    let mut segments = Vec::with_capacity(USUAL_SEGMENTS);
+    if path.contains('%') {
+        let all = path.split_terminator('/').skip(1);
+        let all = all.map(|it| percent_decode_str(it).decode_utf8());
+        let all: Vec<_> = (all.collect::<Result<_, _>>())
+            .map_err(|_| Status::bad_request("the path is not valid UTF-8"))?;
+        segments.extend(decoded.get_or_init(|| all).iter().map(|it| &**it));
+    } else {
+        segments.extend(path.split_terminator('/').skip(1));
+    }
+    match segments.contains(&"") {
+        true => Err(Status::unknown_path()),
+        false => Ok(segments),
+    }
+}
+
 /// What a path names.
 struct Target<'a> {
     collection: &'a Arc<Collection>,
     namespace: Option<&'a str>,
     name: Option<&'a str>,
+    /// Such as `status`.
+    subresource: Option<&'a str>,
     /// Whether it is one of the older `/watch/` paths.
     watch: bool,
 }
@@ -197,11 +207,15 @@ impl<'a> Target<'a> {
             _ => return Err(Status::unknown_path()),
         };
         let watch = rest.first() == Some(&"watch");
-        let (namespace, plural, name) = match rest[usize::from(watch)..] {
-            [plural] => (None, plural, None),
-            [plural, name] => (None, plural, Some(name)),
-            ["namespaces", namespace, plural] => (Some(namespace), plural, None),
-            ["namespaces", namespace, plural, name] => (Some(namespace), plural, Some(name)),
+        let (namespace, rest) = match &rest[usize::from(watch)..] {
+            rest @ (["namespaces", _] | ["namespaces", _, "status"]) => (None, rest),
+            ["namespaces", namespace, rest @ ..] => (Some(*namespace), rest),
+            rest => (None, rest),
+        };
+        let (plural, name, subresource) = match *rest {
+            [plural] => (plural, None, None),
+            [plural, name] => (plural, Some(name), None),
+            [plural, name, subresource] if !watch => (plural, Some(name), Some(subresource)),
             _ => return Err(Status::unknown_path()),
         };
         let Some(collection) = catalog.find(group, version, plural) else {
@@ -216,6 +230,12 @@ impl<'a> Target<'a> {
         if (namespace.is_some() || name.is_some()) && namespace.is_some() != collection.namespaced {
             return Err(Status::unknown_path());
         }
+        if let Some(other) = subresource.filter(|it| *it != "status" || !collection.has_status) {
+            return Err(Status::not_served(&format!(
+                "{} have no /{other} here",
+                collection.resource()
+            )));
+        }
         let unusable = |part: &&str| matches!(*part, "." | "..") || part.contains(['/', '%']);
         if let Some(part) = namespace.into_iter().chain(name).find(unusable) {
             return Err(Status::bad_request(format!(
@@ -226,6 +246,7 @@ impl<'a> Target<'a> {
             collection,
             namespace,
             name,
+            subresource,
             watch,
         })
     }
@@ -247,7 +268,8 @@ impl<'a> Target<'a> {
         }
         selector.require_short_names()?;
         let mut keys = selector.keys();
-        let verb = if self.watch || options.flag("watch") == Some(true) {
+        let is_watch = self.watch || options.flag("watch") == Some(true);
+        let verb = if is_watch && self.subresource.is_none() {
             options.watch()?
         } else if self.name.is_some() {
             options.get_one()?

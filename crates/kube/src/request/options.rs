@@ -45,7 +45,7 @@ fn place_of(name: &str) -> Option<usize> {
 }
 
 /// A name or a value of a query. Most need no decoding, which is quick to see.
-fn unescaped(text: &str) -> Cow<'_, str> {
+pub(super) fn unescaped(text: &str) -> Cow<'_, str> {
     if memchr::memchr2(b'%', b'+', text.as_bytes()).is_none() {
         return text.into();
     }
@@ -57,6 +57,13 @@ fn unescaped(text: &str) -> Cow<'_, str> {
     String::from_utf8(bytes)
         .unwrap_or_else(|bad| String::from_utf8_lossy(bad.as_bytes()).into())
         .into()
+}
+
+/// The value of the option `timeout`.
+pub(super) fn parse_timeout(text: &str) -> Result<Option<Duration>, Status> {
+    let invalid = || format!("invalid timeout {text:?}: it must be a duration such as 5m30s");
+    let parse = || go_duration(text).ok_or_else(|| Status::bad_request(invalid()));
+    (!text.is_empty()).then(parse).transpose()
 }
 
 impl<'a> Options<'a> {
@@ -123,14 +130,7 @@ impl<'a> Options<'a> {
         let seconds = self
             .number("timeoutSeconds")?
             .map(|seconds| Duration::from_secs(seconds.unsigned_abs()));
-        let duration = match self.get("timeout") {
-            "" => None,
-            text => Some(go_duration(text).ok_or_else(|| {
-                Status::bad_request(format!(
-                    "invalid timeout {text:?}: it must be a duration such as 5m30s"
-                ))
-            })?),
-        };
+        let duration = parse_timeout(self.get("timeout"))?;
         let timeout = seconds
             .into_iter()
             .chain(duration)

@@ -204,14 +204,14 @@ impl<'a, I: Iterator<Item = &'a str>> Parser<I> {
     }
 }
 
-const SEGMENT_RULE: &str =
+pub(crate) const SEGMENT_RULE: &str =
     "must be at most 63 letters, digits, '-', '_' or '.', and start and end with a letter or digit";
 
-fn is_segment(text: &str) -> bool {
+pub(crate) fn is_segment(text: &str) -> bool {
     text.len() <= 63 && is_word(text, u8::is_ascii_alphanumeric, b"-_.")
 }
 
-fn is_subdomain(text: &str) -> bool {
+pub(crate) fn is_subdomain(text: &str) -> bool {
     let edge = |byte: &u8| byte.is_ascii_lowercase() || byte.is_ascii_digit();
     text.len() <= 253 && text.split('.').all(|part| is_word(part, edge, b"-"))
 }
@@ -224,7 +224,7 @@ fn is_word(text: &str, edge: fn(&u8) -> bool, inner: &[u8]) -> bool {
         && bytes.iter().all(|byte| edge(byte) || inner.contains(byte))
 }
 
-fn check_name(name: &str) -> Result<(), String> {
+pub(crate) fn check_name(name: &str) -> Result<(), String> {
     let segment = match name.split_once('/') {
         Some((prefix, segment)) if is_subdomain(prefix) => segment,
         Some(_) => {

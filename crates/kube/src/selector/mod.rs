@@ -1,7 +1,7 @@
 //! Which objects of a collection a request is about.
 
 mod fields;
-mod labels;
+pub(crate) mod labels;
 mod shards;
 
 use std::hash::{Hash, Hasher};

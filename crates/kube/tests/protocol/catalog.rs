@@ -296,7 +296,7 @@ fn discovery_leads_a_client_to_every_collection() {
     }
     found.sort_unstable();
     found.dedup();
-    assert_eq!(found.len(), 7);
+    assert_eq!(found.len(), 8);
     assert_eq!(
         document("/apis/example.com/v1")["resources"][0]["shortNames"],
         json!(["th"])

@@ -60,7 +60,7 @@ impl Keeper {
     }
 
     /// The key of the record.
-    pub(crate) fn key(&self) -> &[u8] {
+    pub fn key(&self) -> &[u8] {
         self.key.as_bytes()
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tidemark_etcd::{Expected, Guard, Lane, Target, WriteError};
 use tidemark_kv::StoreKind;
+use tidemark_net::FlowId;
 use tidemark_proto::etcdserverpb::{
     LeaseGrantRequest, LeaseGrantResponse, LeaseKeepAliveRequest, LeaseKeepAliveResponse,
     LeaseRevokeRequest, LeaseRevokeResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse,
@@ -39,6 +40,15 @@ impl Mirror {
     /// Has the store carry out a transaction, at most once.
     pub async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, WriteError> {
         self.store().txn(request).await
+    }
+
+    /// The same for a client, in whose `flow` it waits at the store.
+    pub async fn txn_for(
+        &self,
+        flow: FlowId,
+        request: TxnRequest,
+    ) -> Result<TxnResponse, WriteError> {
+        self.store().txn_for(flow, request).await
     }
 
     /// Reads a few keys from upstream.

@@ -468,13 +468,25 @@ async fn no_path_reaches_a_secret_through_another_collection() {
     ] {
         assert!(!reader.get(path).await.text().contains("hunter2"), "{path}");
     }
+    let writer = client(&cluster, Subject::client("writer", &[Role::Writer]));
+    let before = cluster.stores[0].etcd().revision().await;
+    let body = json!({"metadata": {"name": "../../secrets/default/token"}});
     for method in ["POST", "PUT", "PATCH", "DELETE"] {
-        let response = cluster.caches[0]
-            .http()
-            .try_send(method, "/api/v1/namespaces/default/pods/theirs")
-            .await;
-        assert_eq!(response.unwrap().status(), 405);
+        let pods = "/api/v1/namespaces/default/pods";
+        for (http, name) in [
+            (&reader, "/theirs"),
+            (&writer, "/..%2F..%2Fsecrets%2Fdefault%2Ftoken"),
+            (&writer, ""),
+        ] {
+            let reply = http.write(method, &format!("{pods}{name}"), &body).await;
+            assert!(
+                matches!(reply.status, 400 | 403 | 405 | 422),
+                "{}",
+                reply.text()
+            );
+        }
     }
+    assert_eq!(cluster.stores[0].etcd().revision().await, before);
 }
 
 #[tokio::test]

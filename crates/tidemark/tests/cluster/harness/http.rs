@@ -1,8 +1,8 @@
-//! A terse client of the Kubernetes read API, with a new connection for each request.
+//! A terse client of the Kubernetes API, with a new connection for each request.
 
 use bytes::{Bytes, BytesMut};
 use http::{HeaderMap, Request, Response};
-use http_body_util::{BodyExt, Empty};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -48,6 +48,15 @@ impl Http {
 
     /// Sends a request, and leaves its body unread: hold the response to be a stalled reader.
     pub async fn try_send(&self, method: &str, path: &str) -> anyhow::Result<Response<Incoming>> {
+        self.try_send_body(method, path, Bytes::new()).await
+    }
+
+    async fn try_send_body(
+        &self,
+        method: &str,
+        path: &str,
+        body: Bytes,
+    ) -> anyhow::Result<Response<Incoming>> {
         let mut request = Request::builder().method(method);
         for (name, value) in &self.headers {
             request = request.header(name, value);
@@ -59,7 +68,7 @@ impl Http {
             (!timed_out).then_some(outcome)
         });
         let io = TokioIo::new(connected.await?);
-        let body = Empty::<Bytes>::new();
+        let body = Full::new(body);
         let exchange = async {
             if self.http2 {
                 let (mut sender, connection) = http2::handshake(TokioExecutor::new(), io).await?;
@@ -79,7 +88,27 @@ impl Http {
 
     /// Reads a whole answer, whatever its status.
     pub async fn try_get(&self, path: &str) -> anyhow::Result<Reply> {
-        let (head, body) = self.try_send("GET", path).await?.into_parts();
+        self.try_exchange("GET", path, Bytes::new()).await
+    }
+
+    /// Sends JSON, which for `PATCH` is a merge patch, and reads the whole answer.
+    pub async fn write(&self, method: &str, path: &str, body: &Value) -> Reply {
+        let patch = if method == "PATCH" {
+            "merge-patch+"
+        } else {
+            ""
+        };
+        let typed = self
+            .clone()
+            .header("content-type", &format!("application/{patch}json"));
+        (typed
+            .try_exchange(method, path, body.to_string().into())
+            .await)
+            .unwrap()
+    }
+
+    async fn try_exchange(&self, method: &str, path: &str, body: Bytes) -> anyhow::Result<Reply> {
+        let (head, body) = self.try_send_body(method, path, body).await?.into_parts();
         let body = patiently(path, body.collect()).await?.to_bytes();
         Ok(Reply {
             status: head.status.as_u16(),

@@ -1,4 +1,4 @@
-//! The Kubernetes read API, as a client of a real cache sees it.
+//! The Kubernetes API, as a client of a real cache sees it.
 
 mod bad_values;
 mod busy_streams;
@@ -16,6 +16,7 @@ mod split_revisions;
 mod transport;
 mod watches;
 mod websockets;
+mod writes;
 
 use serde_json::{Value, json};
 

@@ -1,0 +1,240 @@
+//! The stages of a write over HTTP: parse, authorize, queue, read the body, and [`swap`].
+
+mod anonymous;
+mod event_lease;
+mod rights;
+mod swap;
+mod transaction;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use http::Response;
+use http::header::{ACCEPT, CONTENT_TYPE};
+use http::request::Parts;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use tidemark_clients::verb_and_resource;
+use tidemark_kube::write::{MAX_BODY_BYTES, Write};
+use tidemark_kube::{Collection, Status};
+use tidemark_net::{Peer, Permit, Queue};
+use tokio::time::{Instant, timeout_at};
+
+pub use self::anonymous::AnonymousWrites;
+use self::event_lease::EventLease;
+use self::rights::WriteRights;
+use super::definitions::Attempt;
+use super::flow::Client;
+use super::rights::Rights;
+use super::stages::header;
+use super::transfers::Transfer;
+use super::{Call, HttpApi};
+
+/// The memory for the writes that are under way. It has room for about 7,000 small ones, which is fewer
+/// than the streams of the connection to the store that they share.
+const MEMORY_BYTES: usize = 256 << 20;
+/// What any write counts as.
+const BYTES_PER_WRITE: usize = 32 << 10;
+/// An object takes about so many times its length, parsed and in its copies.
+const COPIES: usize = 8;
+/// The longest that a write takes, as in kube-apiserver.
+const TIMEOUT: Duration = Duration::from_secs(34);
+
+/// What all writes share.
+pub struct Writes {
+    memory: Queue,
+    event_lease: EventLease,
+}
+
+impl Default for Writes {
+    fn default() -> Self {
+        Self {
+            memory: tidemark_etcd::budget(MEMORY_BYTES),
+            event_lease: EventLease::default(),
+        }
+    }
+}
+
+/// One request. It is parsed again if the collections are redefined before it has changed anything.
+struct Request<'a> {
+    api: &'a Arc<HttpApi>,
+    peer: &'a Peer,
+    head: &'a Parts,
+    arrived: Instant,
+    unread: Option<Body>,
+    /// The body, and its place in the memory for writes.
+    received: Option<(Bytes, Permit)>,
+    /// Set once the operator's policy has let it in.
+    admitted: Option<(Arc<Transfer>, Arc<Collection>)>,
+    /// Whether a transaction has been sent that is not known to have failed.
+    may_have_written: bool,
+}
+
+impl HttpApi {
+    /// Answers a request that is no GET, with the rights that the peer's certificate gives it.
+    pub async fn write(self: &Arc<Self>, peer: &Peer, head: &Parts, body: Body) -> Response<Body> {
+        let (verb, _) = verb_and_resource(head);
+        self.metrics.tallies.count_request(verb);
+        let mut request = Request {
+            api: self,
+            peer,
+            head,
+            arrived: Instant::now(),
+            unread: Some(body),
+            received: None,
+            admitted: None,
+            may_have_written: false,
+        };
+        let mut attempt = Attempt::first(self);
+        let outcome = loop {
+            match request.attempt(&attempt).await {
+                Err(why) if request.may_have_written => {
+                    break Err(Status::unknown_outcome(&why.message));
+                }
+                Err(_) if request.has_body() && attempt.repeats(self) => {}
+                outcome => break outcome,
+            }
+        };
+        let code =
+            (outcome.as_ref()).map_or_else(|refusal| refusal.code, |it| it.status().as_u16());
+        let (transfer, collection) = request.admitted.unzip();
+        (self.metrics.tallies).count_response(verb, collection.as_deref(), code);
+        match transfer {
+            Some(transfer) => {
+                (transfer.meter).answered(code, outcome.as_ref().err().map(|it| &*it.message))
+            }
+            None => self.count_unserved(peer, head, &outcome),
+        }
+        self.deliver(peer, head, outcome)
+    }
+}
+
+impl Request<'_> {
+    /// False once reading it has failed.
+    fn has_body(&self) -> bool {
+        self.unread.is_some() || self.received.is_some()
+    }
+
+    async fn attempt(&mut self, attempt: &Attempt) -> Result<Response<Body>, Status> {
+        let (write, rights) = match self.authorize(attempt) {
+            Ok(authorized) => authorized,
+            Err(refusal) => {
+                return Box::pin(self.api.catch_up_for(self.head, attempt, Err(refusal))).await;
+            }
+        };
+        let call = self.call(&write, attempt)?;
+        let deadline = self.arrived + write.timeout.unwrap_or(TIMEOUT).min(TIMEOUT);
+        let writing = async {
+            if let Some(body) = self.unread.take() {
+                self.received = Some(receive(&call, body).await?);
+            }
+            call.wait_for_definitions().await?;
+            let (body, memory) = self.received.as_mut().expect("it has a body");
+            swap::run(
+                &call,
+                write,
+                rights,
+                (body.clone(), memory),
+                &mut self.may_have_written,
+            )
+            .await
+        };
+        let outcome = timeout_at(deadline, writing).await;
+        outcome.unwrap_or_else(|_| Err(call.retry_later("the request has run out of time")))
+    }
+
+    fn authorize(&self, attempt: &Attempt) -> Result<(Write, WriteRights), Status> {
+        let Self {
+            api, peer, head, ..
+        } = *self;
+        let write = Write::parse(
+            &attempt.definitions.catalog,
+            head.method.as_str(),
+            head.uri.path(),
+            head.uri.query().unwrap_or(""),
+            header(head, ACCEPT),
+            header(head, CONTENT_TYPE),
+        )?;
+        let refusal = match peer.caller.is_anonymous() {
+            // To ignore it would be to write with more rights than the client meant to.
+            _ if head.headers.contains_key("impersonate-user") => {
+                Some("impersonation is not supported")
+            }
+            true => api.settings.anonymous_writes.refusal(peer, head),
+            false => None,
+        };
+        if let Some(why) = refusal {
+            return Err(Status::forbidden(&write.collection, why));
+        }
+        let rights = WriteRights::of(&peer.caller, &write)?;
+        Ok((write, rights))
+    }
+
+    fn call(&mut self, write: &Write, attempt: &Attempt) -> Result<Call, Status> {
+        let (
+            Self {
+                api, peer, head, ..
+            },
+            read,
+        ) = (&*self, write.as_read());
+        let transfer = match &self.admitted {
+            Some((transfer, _)) => transfer.clone(),
+            None => {
+                let meter = api.meter(peer, Client::of(peer, None, head), &read, head)?;
+                Transfer::new(meter, peer.connection.clone())
+            }
+        };
+        self.admitted = Some((transfer.clone(), write.collection.clone()));
+        Ok(Call {
+            api: self.api.clone(),
+            read,
+            definitions: attempt.definitions.clone(),
+            source: self.api.source.clone(),
+            transfer,
+            viewed: self.arrived.into(),
+            may_gzip: false,
+            rights: Rights::Selection,
+            withdrawn: None,
+            server_timeout: None.into(),
+        })
+    }
+}
+
+/// Waits in the fair queue for the memory that the write takes, and reads its body.
+async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
+    let too_large = || Status::too_large(format!("a body may have at most {MAX_BODY_BYTES} bytes"));
+    let length = body.size_hint().exact().unwrap_or(MAX_BODY_BYTES as u64);
+    if length > MAX_BODY_BYTES as u64 {
+        return Err(too_large());
+    }
+    let (meter, began) = (&call.transfer.meter, Instant::now());
+    let queueing = call
+        .api
+        .writes
+        .memory
+        .admit(meter.flow, memory_for(length as usize), 0);
+    let mut memory =
+        (call.hold(async { queueing.await.or(Err("too many writes are under way")) })).await?;
+    let wait = began.elapsed();
+    let body = Limited::new(body, MAX_BODY_BYTES).collect().await;
+    let body = body
+        .map_err(|why| match why.is::<LengthLimitError>() {
+            true => too_large(),
+            false => Status::bad_request(format!("the body broke off: {why}")),
+        })?
+        .to_bytes();
+    meter.charge(tidemark_net::Usage {
+        received: body.len(),
+        wait,
+        ..Default::default()
+    });
+    if body.len() as u64 != length {
+        memory.resize(memory_for(body.len()));
+    }
+    Ok((body, memory))
+}
+
+fn memory_for(object_bytes: usize) -> usize {
+    BYTES_PER_WRITE + COPIES * object_bytes
+}

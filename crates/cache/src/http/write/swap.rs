@@ -1,0 +1,307 @@
+//! Carries a write out, as one compare-and-swap at the store.
+//!
+//! It starts from the version that the cache has in memory, with no proof that this is the latest.
+//! A swap that succeeds is that proof, so the usual write takes one round trip. One that fails brings
+//! the latest version. Any other answer, such as a 404, a conflict or "nothing to change", is given
+//! only for a version that the store has shown since the request arrived.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use bytes::Bytes;
+use http::header::WARNING;
+use http::{Response, StatusCode};
+use tidemark_etcd::WriteError;
+use tidemark_history::Revision;
+use tidemark_kube::Status;
+use tidemark_kube::write::{self, Change, Effect, Outcome, Write, WriteVerb};
+use tidemark_kv::Error;
+use tidemark_mirror::Mirror;
+use tidemark_mirror::source::Age;
+use tidemark_net::Permit;
+use tidemark_proto::etcdserverpb::TxnResponse;
+use tonic::Code;
+
+use super::memory_for;
+use super::rights::WriteRights;
+use super::transaction::{Expected, Found, Keys, Version};
+use crate::http::objects::unix_time;
+use crate::http::{Call, response, warning};
+use crate::refused_write::is_refused_write;
+
+/// Work on more bytes than this leaves the threads that deliver events. So large a version is also
+/// read from the store and not from memory, since it would be too costly to compare.
+const SMALL_BYTES: usize = 32 << 10;
+/// So many generated names are tried, as in kube-apiserver.
+const MAX_NAMES: usize = 8;
+
+struct Swap<'a> {
+    call: &'a Call,
+    store: &'a Mirror,
+    change: Arc<Change>,
+    rights: Arc<WriteRights>,
+    keys: Keys,
+    /// What the object's key is thought to hold.
+    version: Option<Version>,
+    /// Whether the store has shown that since the request arrived.
+    is_proven: bool,
+    may_have_written: &'a mut bool,
+}
+
+/// A write that is allowed and valid.
+struct Decision {
+    outcome: Outcome,
+    /// What to put, if that is its effect.
+    value: Option<Bytes>,
+}
+
+/// Sets `may_have_written` for as long as a failure would not mean that nothing has changed.
+pub async fn run(
+    call: &Call,
+    write: Write,
+    rights: WriteRights,
+    (body, memory): (Bytes, &mut Permit),
+    may_have_written: &mut bool,
+) -> Result<Response<Body>, Status> {
+    let store = call.api.store.mirror().ok_or_else(Status::unknown_path)?;
+    let body_bytes = body.len();
+    let change = work(call, body_bytes, move || {
+        write.with_body(&body, rand::random())
+    })
+    .await?;
+    let mut swap = Swap {
+        call,
+        store,
+        keys: Keys {
+            object: change.key().into(),
+            record: Bytes::copy_from_slice(store.definitions().key()),
+        },
+        change: change.into(),
+        rights: rights.into(),
+        version: None,
+        is_proven: false,
+        may_have_written,
+    };
+    swap.guess().await?;
+    let mut names = 1;
+    loop {
+        let bytes = body_bytes + swap.version.as_ref().map_or(0, |it| it.value.len());
+        if bytes > SMALL_BYTES {
+            memory.resize(memory_for(bytes));
+        }
+        let (change, rights, version) = (
+            swap.change.clone(),
+            swap.rights.clone(),
+            swap.version.clone(),
+        );
+        let decision = work(call, bytes, move || {
+            decide(&change, &rights, version.as_ref())
+        })
+        .await;
+        let write = &swap.change.write;
+        let (outcome, revision) = match decision {
+            Ok(Decision { outcome, value })
+                if outcome.effect != Effect::Nothing && !write.is_dry_run =>
+            {
+                match swap.send(value).await? {
+                    Some(revision) => (outcome, Some(revision)),
+                    None => continue,
+                }
+            }
+            // No version could make it valid, and its key may be no object's.
+            Err(refusal) if write.verb == WriteVerb::Create && swap.version.is_none() => {
+                return Err(refusal);
+            }
+            _ if !swap.is_proven => {
+                swap.read().await?;
+                continue;
+            }
+            Ok(Decision { outcome, .. }) => (outcome, None),
+            Err(refusal) => {
+                let other = swap.change.with_another_name(rand::random());
+                swap.change = other.filter(|_| names < MAX_NAMES).ok_or(refusal)?.into();
+                (swap.keys.object, swap.version, swap.is_proven) =
+                    (swap.change.key().into(), None, false);
+                names += 1;
+                continue;
+            }
+        };
+        let change = swap.change;
+        let (response, length) = work(call, bytes, move || {
+            answer(&change.write, outcome, revision)
+        })
+        .await;
+        call.transfer.meter.sent(length);
+        return Ok(response);
+    }
+}
+
+impl Swap<'_> {
+    /// Takes the version from memory, if the cache has a copy of all keys.
+    async fn guess(&mut self) -> Result<(), Status> {
+        if self.store.is_cut_off() {
+            // The client's next attempt should get the chance of another cache.
+            self.call.transfer.connection.close_gracefully();
+            return Err(self
+                .call
+                .retry_later("the cache cannot reach the store, and nothing was changed"));
+        }
+        let view = self.call.position(Age::Any).await?;
+        let record =
+            (self.change.write.verb != WriteVerb::Create).then(|| view.head.get(&self.keys.object));
+        self.version =
+            (record.flatten().filter(|it| it.value.len() <= SMALL_BYTES)).map(|it| Version {
+                value: Bytes::copy_from_slice(&it.value.read()),
+                revision: it.mod_revision,
+                lease: it.lease,
+            });
+        Ok(())
+    }
+
+    async fn read(&mut self) -> Result<(), Status> {
+        let answer = self
+            .store
+            .txn_for(self.call.transfer.meter.flow, self.keys.read())
+            .await;
+        self.learn(answer.map_err(|why| self.refusal(&why))?).await
+    }
+
+    /// Puts `value`, or deletes the key. Returns the revision of that, or `None` if it must be decided again.
+    async fn send(&mut self, value: Option<Bytes>) -> Result<Option<Revision>, Status> {
+        let api = &self.call.api;
+        let expires = value.is_some() && self.change.write.collection.holds_events();
+        let lease = match expires {
+            // Boxed, because few writes get here and all would pay for its size.
+            true => {
+                Box::pin(
+                    api.writes
+                        .event_lease
+                        .get(self.store, api.settings.event_ttl),
+                )
+                .await
+            }
+            false => Ok(self.version.as_ref().map_or(0, |it| it.lease)),
+        };
+        let lease = lease.map_err(|why| self.refusal(&why))?;
+        let expected = Expected {
+            object: self.version.as_ref(),
+            // A restored etcd uses its revisions again, and the cache may not have noticed yet.
+            compares_value: !self.is_proven && self.store.store_kind().is_etcd(),
+            record: self.call.definitions.revision,
+        };
+        let request = self.keys.swap(expected, value.map(|it| (it, lease)));
+        *self.may_have_written = true;
+        let answer = self
+            .store
+            .txn_for(self.call.transfer.meter.flow, request)
+            .await;
+        *self.may_have_written = matches!(
+            &answer,
+            Ok(TxnResponse {
+                succeeded: true,
+                ..
+            }) | Err(WriteError::Unknown(_))
+        );
+        match answer {
+            Ok(answer) if answer.succeeded => {
+                return Ok(Some(Revision(answer.header.unwrap_or_default().revision)));
+            }
+            Ok(answer) => self.learn(answer).await?,
+            Err(WriteError::Refused(why)) if expires && Error::LeaseNotFound.is(&why) => {
+                api.writes.event_lease.forget(lease).await
+            }
+            Err(WriteError::Unknown(why)) => return Err(self.call.retry_later(why.message())),
+            Err(why) => return Err(self.refusal(&why)),
+        }
+        Ok(None)
+    }
+
+    async fn learn(&mut self, answer: TxnResponse) -> Result<(), Status> {
+        let (call, definitions) = (self.call, &self.call.definitions);
+        let found = Found::in_answer(answer)
+            .ok_or_else(|| call.retry_later("the store's answer is malformed"))?;
+        if found.record > definitions.revision {
+            self.store.request_probe();
+            Box::pin(self.store.definitions().replaced(definitions)).await;
+        }
+        (self.version, self.is_proven) = (found.object, true);
+        call.require_current_definitions()
+    }
+
+    /// The answer when a call to the store has failed, and has left the object as it was.
+    fn refusal(&self, failure: &WriteError) -> Status {
+        let (status, why) = (failure.status(), failure.status().message());
+        match status.code() {
+            Code::PermissionDenied => Status::forbidden(
+                &self.change.write.collection,
+                &format!("the store does not let this cache write it: {why}"),
+            ),
+            _ if Error::RequestTooLarge.is(status) => Status::too_large(why),
+            code if code == Code::InvalidArgument || is_refused_write(status) => {
+                Status::refused_by_store(why)
+            }
+            _ => self.call.retry_later(format!("nothing was changed: {why}")),
+        }
+    }
+}
+
+/// Judges the write against one `version` of its key.
+fn decide(
+    change: &Change,
+    rights: &WriteRights,
+    version: Option<&Version>,
+) -> Result<Decision, Status> {
+    let (
+        Write {
+            collection, verb, ..
+        },
+        key,
+    ) = (&change.write, &change.key());
+    let stored = version.map(|it| write::load(collection, key, &it.value, it.revision));
+    let stored = match verb {
+        // It is refused whatever the key holds, which its caller may have no right to hear.
+        WriteVerb::Create => stored.map(Result::unwrap_or_default),
+        _ => {
+            rights.check_stored(key, stored.as_ref().and_then(|it| it.as_ref().ok()))?;
+            stored.transpose()?
+        }
+    };
+    let mut outcome = change.apply(stored.as_ref(), unix_time())?;
+    let new = Some(&outcome.object).filter(|_| *verb != WriteVerb::Delete);
+    rights.check_change(key, stored.as_ref(), new)?;
+    let (replaced, encoding) = match version {
+        Some(old) => (&old.value[..], write::encoding_of(&old.value)),
+        None => (&[][..], change.encoding()),
+    };
+    let encode = || write::encode(collection, key, &mut outcome.object, encoding, replaced);
+    let value = (outcome.effect == Effect::Put)
+        .then(encode)
+        .transpose()?
+        .map(Bytes::from);
+    Ok(Decision { outcome, value })
+}
+
+/// The response, and the length of its body.
+fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> (Response<Body>, usize) {
+    let warnings = Vec::from_iter(outcome.warnings.iter().map(|it| (WARNING, warning(it))));
+    let (body, encoding) = write.answer(outcome, revision);
+    let length = body.len();
+    let mut response = response(encoding.content_type(), body);
+    response.headers_mut().extend(warnings);
+    if write.verb == WriteVerb::Create {
+        *response.status_mut() = StatusCode::CREATED;
+    }
+    (response, length)
+}
+
+/// Does a `step` whose time depends on `bytes`, and charges it to the call.
+async fn work<T: Send + 'static>(
+    call: &Call,
+    bytes: usize,
+    step: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match bytes <= SMALL_BYTES {
+        true => call.transfer.meter.timed(step),
+        false => call.api.on_other_cores(&call.transfer, step).await,
+    }
+}

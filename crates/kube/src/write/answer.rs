@@ -1,0 +1,41 @@
+//! The answer to a write that has succeeded.
+
+use serde_json::json;
+use tidemark_history::Revision;
+
+use super::stored::serialize;
+use super::{Effect, Outcome, Write, WriteVerb, events, text};
+use crate::format::{Encoding, Shape};
+
+impl Write {
+    /// The body of the answer, and its encoding. `revision` is that of the write, if the store made one.
+    pub fn answer(&self, outcome: Outcome, revision: Option<Revision>) -> (Vec<u8>, Encoding) {
+        let Outcome {
+            mut object, effect, ..
+        } = outcome;
+        if let (Effect::Put, Some(revision)) = (effect, revision) {
+            object["metadata"]["resourceVersion"] = revision.to_string().into();
+        }
+        if (self.verb, effect) == (WriteVerb::Delete, Effect::Delete) {
+            let details = [
+                ("name", &*self.name),
+                ("group", &self.collection.group),
+                ("kind", &self.collection.plural),
+                ("uid", text(&object, "uid")),
+            ];
+            let details =
+                serde_json::Value::from_iter(details.into_iter().filter(|(_, it)| !it.is_empty()));
+            object = json!({"kind": "Status", "apiVersion": "v1", "metadata": {}, "status": "Success", "details": details});
+        } else if self.format.shape == Shape::Metadata {
+            let metadata = object["metadata"].take();
+            object = json!({"kind": "PartialObjectMetadata", "apiVersion": "meta.k8s.io/v1", "metadata": metadata});
+        } else if self.uses_events_api {
+            events::to_events_api(&mut object);
+        }
+        // The write is done, so this may not fail. Clients go by the answer's `Content-Type`.
+        match serialize(&object, self.format.encoding) {
+            Ok(body) => (body, self.format.encoding),
+            Err(_) => (object.to_string().into_bytes(), Encoding::Json),
+        }
+    }
+}
