@@ -576,10 +576,10 @@ Another tester saw up to five reads through a cache fail in each rolling restart
 
 ## The same check after packed records, fair shares and shedding
 
-Its twelve loads ran once on `fc924a3b`, beside a full test run. **None lost a confirmed write or judged a state wrong. Three were flagged, and no cause has been found or fixed yet.**
+Its twelve loads ran once on `fc924a3b`, beside a full test run. **None lost a confirmed write or judged a state wrong. Three were flagged.**
 
 | Load | What was flagged | What the logs show |
 | --- | --- | --- |
-| Restores of etcd, in front of kube-apiserver | One node's informer lacked the store's state 60 s after a restore with a bump, which followed one without | It showed again with the same seed. One cache was paused during the restore. For the next 50 s it gave no answer, within the client's 8 s, to resumes from an early revision of the new history |
+| Restores of etcd, in front of kube-apiserver | One node's informer lacked the store's state 60 s after a restore with a bump, which followed one without | A cache that had started over [held resumes for a minute](bugs/refilled_cache_holds_resumes.md), where it should have answered 410. That is fixed |
 | Overrules | Two etcd watches were cancelled, and one continue token expired, with no need | Not read |
 | Changes of collections | A chained cache was unready 40 s after the faults | Its feed lagged while it filled. The shedder took that for sickness, and gave back its full weight after 51 s |

@@ -3,10 +3,14 @@ package suite
 import (
 	"fmt"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -97,6 +101,42 @@ func TestAResumeOnEtcdCrossesAMassDeleteThatFitsTheWindow(t *testing.T) {
 	cache := harness.NewCache(t, etcd.Endpoint)
 	cache.Argv = append(cache.Argv, "--window-bytes=1GiB")
 	assert.Contains(t, resume(t, cache.Launch().Await(), first), `"last"`)
+}
+
+// The window of a cache that starts over begins where its copy ends, well after the probe that began it.
+func TestAResumeOnEtcdIsServedFromJustBeforeACopyThatWasMadeUnderWrites(t *testing.T) {
+	t.Parallel()
+	etcd, store := quickEtcd(t)
+	putMany(store, "/registry/old/", "{}", 500, 100)
+	cache := harness.StartCache(t, etcd.Endpoint)
+	cache.Signal(syscall.SIGSTOP)
+	etcd.Stop(syscall.SIGKILL)
+	etcd.Launch().Await()
+	putMany(store, "/registry/busy/", "", 10, 1)
+	_, err := store.Compact(harness.Context(t), store.put("default/first", "node-1", "one"))
+	require.NoError(t, err)
+
+	var isFilled atomic.Bool
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for !isFilled.Load() {
+			putMany(store, "/registry/busy/", "", 4, 1)
+		}
+	})
+	cache.Signal(syscall.SIGCONT)
+	var fills [][]string
+	assert.Eventually(t, func() bool {
+		fills = regexp.MustCompile(`filled revision=(\d+)`).FindAllStringSubmatch(cache.Log(), -1)
+		return len(fills) == 2
+	}, time.Minute, 20*time.Millisecond)
+	isFilled.Store(true)
+	writer.Wait()
+	require.Len(t, fills, 2)
+
+	filled, err := strconv.ParseInt(fills[1][1], 10, 64)
+	require.NoError(t, err)
+	store.put("default/last", "node-1", "one")
+	assert.Contains(t, resume(t, cache, filled), `"last"`)
 }
 
 // For such a watch etcd would read all later revisions, and take no write meanwhile.

@@ -129,7 +129,9 @@ impl Backfill {
                 return;
             }
             // A client that is a little further back would otherwise cost a round of its own.
-            goal = (goal - (self.start.revision.0 - goal.0) / 8).max(self.oldest);
+            // After starting over, the window begins later than `start`, and so may the goal.
+            let margin = (self.start.revision.0 - goal.0).max(0) / 8;
+            goal = (goal - margin).max(self.oldest);
             at_once = WATCHES_PER_PASS * self.upstream.members.count();
         }
         while self.asked_after > goal && self.reading.len() < at_once {
