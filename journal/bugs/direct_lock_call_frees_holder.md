@@ -20,7 +20,14 @@ And [a cache never deletes a holder's key](cancelled_lock_frees_direct_holder.md
 
 So send all calls on one lease to caches. Or guard each write under the lock with a comparison of the key's creation revision, which a lease that can expire needs anyway.
 
-**Tried and failed.** Only by reasoning. The cache could hold the lock under a key of another name, which etcd would not delete. That is the "neither" above: a caller whose cache crashed, and who calls again at etcd
-or with Go's `concurrency` package, would wait behind its own key. It would get no error, and hold up the whole line for as long as it renews its lease. That follows every such failover, while this bug needs a cancellation that is late.
+**Tried and failed.** Only by reasoning, by two models apart.
+
+| Idea | Why it fails |
+| --- | --- |
+| Hold the lock under a key of another name, which etcd would not delete | That is the "neither" above. A caller whose cache crashed, and who calls again at etcd or with Go's `concurrency` package, would wait behind its own key. It would get no error, and hold up the whole line for as long as it renews its lease. Programs that delete or compare `NAME/LEASE` would break too |
+| Write that key beside `NAME/LEASE`, and delete both at an Unlock | An Unlock at etcd would leave it. Nor can it be added to a place that etcd has made, since it would be younger than the next waiter's key |
+| Refuse a lease whose key a call at etcd has created | The cache's call can come first, and etcd's then leaves no trace. The script's second case shows the fault in that order |
+
+None would make such a client safe. One that ever sends Lock to etcd can lose its lock in the same way between two calls at etcd, which no cache sees.
 
 **Test.** `bugs/scripts/direct_lock_call_frees_holder.py`, which is expected to fail. `TestACallInFrontOfEtcdIsNotGrantedOnAKeyThatEtcdHasDeleted` in `compat/suite` checks what holds.
