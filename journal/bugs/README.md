@@ -340,7 +340,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An idle edge stays on a frozen member](idle_edge_stays_on_frozen_member.md)
 - [A cache with an empty prefix falls behind](empty_prefix_starves_cache.md)
 - [A distant member never got its vote under load](distant_member_never_votes.md)
-- [A follower with a stalled disk stopped serving after an election](stalled_follower_stops_serving.md) (**open**)
+- [A follower with a stalled disk stopped serving after an election](stalled_follower_stops_serving.md)
 - [A member with a stalled disk held its clients after SIGTERM](stop_on_stalled_disk_holds_clients.md)
 - [A member that never started blocked the restart of a lone store](unstarted_member_blocks_restart.md)
 - [Two caches that name each other refuse a restore](caches_in_a_ring_refuse_restore.md)
@@ -389,6 +389,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore, a cache that is cut off from the store refuses resumes that it should pass on](cut_off_cache_refuses_resumes_after_restore.md)
 - [Behind a proxy, waiting Lock calls stopped a cache's writes and renewals](lock_waiters_stop_caches_writes.md)
 - [Behind a proxy, one passed-on watch too many silenced its whole stream](watch_beyond_proxy_limit_silences_stream.md)
+- [After starting over in front of etcd, a cache held resumes for a minute](refilled_cache_holds_resumes.md)
 
 ## Needless "too old"
 

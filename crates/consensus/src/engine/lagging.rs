@@ -1,8 +1,8 @@
 //! Followers behind a slow link or a stalled disk.
 //!
-//! The library knows of a follower only by its answers. Those wait behind a large message, and for
-//! the follower's disk. Reports wait for neither, and say what has arrived. None of this counts as
-//! an acknowledgement.
+//! The library knows of a follower only by its answers. Those wait behind a large message, and
+//! acknowledgements wait for the follower's disk. Reports wait for neither, and say what has arrived.
+//! None of this counts as an acknowledgement.
 
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
@@ -49,11 +49,12 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     /// After a rejection the library goes back to the last acknowledged entry. With none, it would
-    /// send the whole log or a snapshot, whereas a probe follows the follower's hint.
+    /// send the whole log or a snapshot. And a follower ignores an append from below its commit index,
+    /// which runs ahead of a stalled disk. A probe follows the follower's hint instead.
     pub(super) fn prepare_for_rejection(&mut self, rejection: &Message) {
         if let Some(progress) = self.raft.mut_prs().get_mut(rejection.from)
             && progress.state == ProgressState::Replicate
-            && progress.matched == 0
+            && progress.matched < rejection.index
         {
             progress.become_probe();
             progress.next_idx = rejection.index + 1;

@@ -245,6 +245,8 @@ impl<R: Send + 'static> Engine<R> {
             };
             let promises_nothing = match message.msg_type {
                 MsgHeartbeatResponse => true,
+                // The leader sends nothing of use until it hears of the gap.
+                MessageType::MsgAppendResponse => message.reject,
                 // A sole voter leads before its term is durable. If it told anyone and then
                 // crashed, it could lead that same term again with other entries.
                 MsgAppend | MsgHeartbeat | MsgSnapshot | MsgTimeoutNow => vote_is_synced,

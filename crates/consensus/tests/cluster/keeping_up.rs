@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::ledger::{chunks, command};
 use crate::harness::network::url;
+use crate::harness::seeded::simulate;
 use crate::harness::{Cluster, name, seconds};
 
 #[tokio::test(start_paused = true)]
@@ -119,6 +120,41 @@ async fn a_follower_with_a_stalled_disk_goes_on_serving_under_a_new_leader() {
         cluster.node(successor).propose(noise.into()).await.unwrap();
     }
     assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_with_a_stalled_disk_gets_the_entries_that_the_last_leader_could_not_send() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, successor, stalled) = cluster.roles().await;
+    sleep(seconds(1)).await;
+    cluster.members[stalled].disk.set_sync_delay(seconds(1_000));
+    cluster.network.cut(leader, stalled);
+    cluster.write(leader, 3).await;
+    cluster.lead(successor, &[0, 1, 2]).await;
+    sleep(seconds(1)).await;
+    cluster.network.heal();
+    assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 3);
+}
+
+/// The follower's first report to the new leader may be outdated by the time it arrives.
+#[test]
+fn a_follower_with_a_stalled_disk_goes_on_serving_if_writes_follow_an_election_at_once() {
+    let run = async |seed| {
+        let mut cluster = Cluster::start(3, seed).await;
+        let (_, successor, stalled) = cluster.roles().await;
+        sleep(seconds(1) + Duration::from_millis(7 * seed)).await;
+        cluster.members[stalled].disk.set_sync_delay(seconds(1_000));
+        cluster.network.cut(stalled, successor);
+        cluster.lead(successor, &[0, 1, 2]).await;
+        for written in 0..60 {
+            if written == seed % 20 {
+                cluster.network.heal();
+            }
+            cluster.write(successor, 1).await;
+        }
+        assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 60);
+    };
+    (0..200).for_each(|seed| simulate(seed, run));
 }
 
 #[tokio::test(start_paused = true)]
