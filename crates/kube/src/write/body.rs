@@ -71,6 +71,7 @@ impl Write {
             )
             .map_err(unreadable)?;
         }
+        duplicates.dedup();
         Ok(Change {
             write: self,
             body,

@@ -122,7 +122,7 @@ pub fn encoding_of(value: &[u8]) -> Encoding {
 }
 
 /// The value to store for `object`, in the place of `replaced`, which is empty for a new key. It
-/// takes the `resourceVersion` out of `object`, and fails unless every reader could be served the value.
+/// fails unless every reader could be served the value. `object` is left as it was.
 pub fn encode(
     collection: &Collection,
     key: &[u8],
@@ -130,12 +130,14 @@ pub fn encode(
     encoding: Encoding,
     replaced: &[u8],
 ) -> Result<Vec<u8>, Status> {
-    set(&mut object["metadata"], "resourceVersion", None);
+    let revision = (object["metadata"].as_object_mut()).and_then(|it| it.remove("resourceVersion"));
+    let value = serialize(object, encoding);
+    set(&mut object["metadata"], "resourceVersion", revision);
     let refuse = |why: String| {
         let error = FieldError::forbidden("object", &format!("it could not be served: {why}"));
         Status::invalid_object(collection, text(object, "name"), vec![error])
     };
-    let value = serialize(object, encoding).map_err(|why| refuse(why.to_string()))?;
+    let value = value.map_err(|why| refuse(why.to_string()))?;
     match decode_stored(collection, key, &value, Some(replaced)) {
         Decoded::Object(_) => Ok(value),
         Decoded::Malformed(bad) => Err(refuse(bad.defect.to_string())),

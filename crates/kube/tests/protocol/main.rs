@@ -19,6 +19,7 @@ mod shards;
 mod spellings;
 mod stored_versions;
 mod tables;
+mod writes;
 
 use std::sync::{Arc, LazyLock};
 

@@ -53,7 +53,9 @@ async fn each_change_is_one_revision_on_a_cache_on_an_edge_and_on_etcd() {
         let dry_run = http
             .write("PATCH", &format!("{MAP}?dryRun=All"), &setting("b", "0"))
             .await;
-        assert_eq!(expect_object(dry_run, 200)["data"]["b"], "0");
+        let imagined = expect_object(dry_run, 200);
+        assert_eq!(imagined["data"]["b"], "0");
+        assert_eq!(revision_of(&imagined), revision_of(&created));
         let patched = expect_object(http.write("PATCH", MAP, &setting("a", "1")).await, 200);
         expect_status(&http.write("PUT", MAP, &created).await, 409);
         let marked = expect_object(http.write("DELETE", MAP, &json!({})).await, 200);

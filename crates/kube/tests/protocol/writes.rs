@@ -1,0 +1,280 @@
+//! What a write does to an object. The meaning for a custom resource is compared with kube-apiserver's
+//! in compat/suite, so these are the cases that it has no counterpart for.
+
+use serde_json::{Value, json};
+use tidemark_history::Revision;
+use tidemark_kube::write::{Effect, Outcome, Write, encode, load};
+use tidemark_kube::{Catalog, Encoding, Status};
+
+use crate::{POD_KEY, pods};
+
+const POD: &str = "/api/v1/namespaces/shop/pods/web";
+const MERGE: &str = "merge-patch+json";
+const STRATEGIC: &str = "strategic-merge-patch+json";
+
+/// The outcome of a request when `stored` is at revision 7, and its answer.
+fn write(
+    line: &str,
+    media_type: &str,
+    body: Value,
+    stored: Option<&Value>,
+) -> Result<(Outcome, Value), Status> {
+    let catalog = Catalog::new("/registry/", "[[collection]]\nplural = 'secrets'").unwrap();
+    let (method, target) = line.split_once(' ').unwrap();
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let write = Write::parse(
+        &catalog,
+        method,
+        path,
+        query,
+        "",
+        &format!("application/{media_type}"),
+    )?;
+    let change = write.clone().with_body(body.to_string().as_bytes(), 1)?;
+    let stored = stored.map(|it| {
+        load(
+            &write.collection,
+            &change.key(),
+            it.to_string().as_bytes(),
+            Revision(7),
+        )
+    });
+    let outcome = change.apply(stored.transpose()?.as_ref(), 0)?;
+    let (answer, _) = write.answer(outcome.clone(), Some(Revision(8)));
+    Ok((outcome, serde_json::from_slice(&answer).unwrap()))
+}
+
+fn patch_pod(media_type: &str, body: Value, stored: &Value) -> Result<Outcome, Status> {
+    write(&format!("PATCH {POD}"), media_type, body, Some(stored)).map(|(outcome, _)| outcome)
+}
+
+#[test]
+fn what_is_not_supported_is_refused_by_name() {
+    for (line, media_type, code, words) in [
+        (
+            "PATCH POD?fieldManager=a&force=true",
+            "apply-patch+yaml",
+            415,
+            "server-side apply",
+        ),
+        ("PATCH POD", STRATEGIC, 415, "patch --type merge"),
+        ("PUT POD", "yaml", 415, "application/json"),
+        ("PUT POD?resourceVersion=1", "json", 400, "resourceVersion"),
+        (
+            "DELETE POD?propagationPolicy=Orphan",
+            "json",
+            400,
+            "garbage collector",
+        ),
+        (
+            "DELETE POD?orphanDependents=true",
+            "json",
+            400,
+            "garbage collector",
+        ),
+        (
+            "DELETE /api/v1/namespaces/shop/pods",
+            "json",
+            405,
+            "deletecollection",
+        ),
+        ("POST POD/eviction", "json", 404, "/eviction"),
+        (
+            "PUT /api/v1/namespaces/a/configmaps/b/status",
+            "json",
+            404,
+            "/status",
+        ),
+        ("POST /api/v1/namespaces", "json", 405, "lifecycle"),
+        ("DELETE /api/v1/namespaces/shop", "json", 405, "lifecycle"),
+        (
+            "POST /api/v1/namespaces/a/serviceaccounts/b/token",
+            "json",
+            405,
+            "tokens",
+        ),
+        (
+            "POST /apis/rbac.authorization.k8s.io/v1/clusterroles",
+            "json",
+            405,
+            "RBAC",
+        ),
+        (
+            "POST /apis/admissionregistration.k8s.io/v1/mutatingwebhookconfigurations",
+            "json",
+            405,
+            "webhooks",
+        ),
+        (
+            "DELETE /apis/events.k8s.io/v1/namespaces/shop/pods/web",
+            "json",
+            404,
+            "could not find",
+        ),
+    ] {
+        let refusal = write(
+            &line.replace("POD", POD),
+            media_type,
+            json!({}),
+            Some(&json!({})),
+        )
+        .unwrap_err();
+        assert!(
+            refusal.code == code && refusal.message.contains(words),
+            "{line}: {refusal:?}"
+        );
+    }
+}
+
+#[test]
+fn no_built_in_object_is_stored_that_a_go_client_could_not_decode() {
+    for (patch, field) in [
+        (json!({"spec": {"priority": "3"}}), "spec.priority"),
+        (json!({"spec": {"priority": 1u64 << 40}}), "spec.priority"),
+        (
+            json!({"spec": {"containers": [{"resources": {"limits": {"cpu": "2 cores"}}}]}}),
+            "resources.limits",
+        ),
+        (
+            json!({"spec": {"overhead": {"cpu": "1e999999999"}}}),
+            "spec.overhead",
+        ),
+        (json!({"status": {"startTime": "noon"}}), "status.startTime"),
+    ] {
+        let refusal = patch_pod(MERGE, patch, &json!({})).unwrap_err();
+        assert!(
+            refusal.code == 422 && refusal.message.contains(field),
+            "{refusal:?}"
+        );
+    }
+    let fine = json!({"spec": {"priority": 3.0, "overhead": {"cpu": "0.5", "memory": "2Gi"}, "containers": [{"name": "a", "imagge": "b"}]}});
+    let Outcome {
+        object, warnings, ..
+    } = patch_pod(MERGE, fine, &json!({})).unwrap();
+    assert_eq!(object["spec"]["priority"].to_string(), "3");
+    assert_eq!(object["spec"]["containers"][0].get("imagge"), None);
+    assert_eq!(warnings, [r#"unknown field "spec.containers[0].imagge""#]);
+}
+
+#[test]
+fn an_object_from_the_etcd_port_loses_nothing_and_stays_writable() {
+    let stored = json!({
+        "metadata": {"labels": {"a": "two words"}, "annotations": {}},
+        "spec": {"containers": [{"name": "a", "ownField": 0.1 + 0.2}]},
+        "extra": [1],
+    });
+    assert_eq!(
+        patch_pod(MERGE, json!({}), &stored).unwrap().effect,
+        Effect::Nothing
+    );
+    let Outcome {
+        object, warnings, ..
+    } = patch_pod(MERGE, json!({"metadata": {"labels": {"b": "1"}}}), &stored).unwrap();
+    assert_eq!(
+        object["metadata"]["labels"],
+        json!({"a": "two words", "b": "1"})
+    );
+    assert_eq!(object["spec"]["containers"][0]["ownField"], 0.1 + 0.2);
+    assert_eq!((&object["extra"], warnings.len()), (&stored["extra"], 0));
+    let damaged = patch_pod(MERGE, json!({}), &json!({"kind": "Node"})).unwrap_err();
+    assert!(damaged.code == 500 && damaged.message.contains("/registry/pods/shop/web"));
+}
+
+#[test]
+fn a_pod_is_not_stored_without_the_spec_that_its_node_would_miss() {
+    let stored = json!({"spec": {"nodeName": "n1"}});
+    let refusal = encode(
+        pods(),
+        POD_KEY,
+        &mut json!({"status": {}}),
+        Encoding::Json,
+        stored.to_string().as_bytes(),
+    );
+    assert_eq!(refusal.unwrap_err().code, 422);
+}
+
+#[test]
+fn a_json_patch_cannot_blow_an_object_up() {
+    let copy = |from: &str, path: String| json!({"op": "copy", "from": from, "path": path});
+    let wider = (0..40).map(|nth| copy("/spec", format!("/spec/{nth}")));
+    let deeper = (0..12).map(|nth| copy("/spec", "/spec".repeat(1 + (1 << nth))));
+    let longer = std::iter::repeat_n(json!({"op": "test", "path": "/a", "value": null}), 10_001);
+    let empty = json!({"op": "add", "path": "/spec", "value": {}});
+    for operations in [Vec::from_iter(wider), deeper.collect(), longer.collect()] {
+        let patch = [vec![empty.clone()], operations].concat().into();
+        assert_eq!(
+            patch_pod("json-patch+json", patch, &json!({}))
+                .unwrap_err()
+                .code,
+            413
+        );
+    }
+}
+
+#[test]
+fn an_event_of_either_api_is_stored_in_the_older_form() {
+    let path = "/apis/events.k8s.io/v1/namespaces/shop/events";
+    let sent =
+        json!({"metadata": {"name": "system:a.1"}, "regarding": {"name": "web"}, "note": "hello"});
+    let (Outcome { object, .. }, answer) =
+        write(&format!("POST {path}"), "json", sent, None).unwrap();
+    assert_eq!(
+        [
+            &object["apiVersion"],
+            &object["involvedObject"]["name"],
+            &object["message"]
+        ],
+        ["v1", "web", "hello"]
+    );
+    assert_eq!(
+        [&answer["apiVersion"], &answer["note"]],
+        ["events.k8s.io/v1", "hello"]
+    );
+    let patch = |body| {
+        write(
+            &format!("PATCH {path}/system:a.1"),
+            STRATEGIC,
+            body,
+            Some(&object),
+        )
+    };
+    assert_eq!(
+        patch(json!({"note": "again"})).unwrap().0.object["message"],
+        "again"
+    );
+    for merges_otherwise in [
+        json!({"metadata": {"finalizers": ["a"]}}),
+        json!({"series": {"$patch": "delete"}}),
+    ] {
+        assert_eq!(patch(merges_otherwise).unwrap_err().code, 415);
+    }
+}
+
+#[test]
+fn a_secrets_string_data_becomes_its_data() {
+    let sent = json!({"metadata": {"name": "a"}, "data": {"a": "MQ==", "b": "MQ=="}, "stringData": {"b": "2"}});
+    let (_, secret) = write("POST /api/v1/namespaces/shop/secrets", "json", sent, None).unwrap();
+    assert_eq!(
+        (&secret["data"], secret.get("stringData")),
+        (&json!({"a": "MQ==", "b": "Mg=="}), None)
+    );
+}
+
+#[test]
+fn a_lease_is_never_replaced_unseen() {
+    let put = |path: &str| {
+        write(
+            &format!("PUT {path}/a"),
+            "json",
+            json!({"metadata": {"name": "a"}}),
+            Some(&json!({})),
+        )
+    };
+    assert!(put("/api/v1/namespaces/shop/configmaps").is_ok());
+    assert_eq!(
+        put("/apis/coordination.k8s.io/v1/namespaces/shop/leases")
+            .unwrap_err()
+            .code,
+        422
+    );
+}
