@@ -47,6 +47,7 @@ func recordCommand(arguments []string) error {
 	urls("cache-etcd", "the caches' etcd `URLs`", &options.CacheEtcd)
 	urls("edges", "the edges' `URLs`", &options.Edges)
 	flags.BoolVar(&options.Crowd, "crowd", true, "add machines with several informers on one connection, and readers of ever new slices")
+	flags.BoolVar(&options.Edits, "edits", false, "write over HTTP, in place of the usual load")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the clients' choices")
 	flags.IntVar(&options.WritesPerSecond, "rate", 500, "writes offered a second")
 	flags.DurationVar(&options.CompactEvery, "compact-every", 20*time.Second, "mean time between compactions; 0 for none")

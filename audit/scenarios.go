@@ -88,7 +88,9 @@ func plantCommand(arguments []string) error {
 		return err
 	}
 	faults := plant.Faults
-	if sound.Gateway != nil {
+	if sound.Edited != nil {
+		faults = plant.EditFaults
+	} else if sound.Gateway != nil {
 		faults = plant.GatewayFaults
 	} else if len(sound.Edges) > 0 {
 		faults = plant.EdgeFaults

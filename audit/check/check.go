@@ -35,6 +35,8 @@ const (
 type Verdict struct {
 	Violations                                                map[Promise][]string
 	Revisions, Acknowledged, Unknown, Reads, Events, Progress int
+	// Effective counts the writes over HTTP whose outcome was unknown, and that took effect.
+	Effective int
 	// Stock counts what client-go was checked on, and Early what caches answered before their copy was done.
 	Stock struct{ Events, Contents int }
 	Early struct{ Gets, NodeLists, Resumes int }
@@ -57,6 +59,10 @@ func Check(r *Record) Verdict {
 	c := &checker{record: r, Verdict: Verdict{Violations: map[Promise][]string{}, Reads: len(r.Reads)}}
 	for _, breach := range r.Breaches {
 		c.fail(Conduct, "%s", breach)
+	}
+	if r.Edited != nil {
+		c.checkEdits(r.Edited)
+		return c.Verdict
 	}
 	c.rebuildHistory()
 	c.frontier = frontierOf(r)
@@ -102,8 +108,11 @@ func (v Verdict) String() string {
 			fmt.Fprintf(&text, "  %.600s\n", violation)
 		}
 	}
-	fmt.Fprintf(&text, "%s: %d revisions, %d writes acknowledged and %d unknown, %d reads, %d events, %d progress marks",
-		map[bool]string{true: "PASS", false: "FAIL"}[v.Passed()], v.Revisions, v.Acknowledged, v.Unknown, v.Reads, v.Events, v.Progress)
+	fmt.Fprintf(&text, "%s: %d revisions, ", map[bool]string{true: "PASS", false: "FAIL"}[v.Passed()], v.Revisions)
+	if v.Reads == 0 {
+		return text.String() + fmt.Sprintf("%d requests answered and %d unknown, of which %d took effect", v.Acknowledged, v.Unknown, v.Effective)
+	}
+	fmt.Fprintf(&text, "%d writes acknowledged and %d unknown, %d reads, %d events, %d progress marks", v.Acknowledged, v.Unknown, v.Reads, v.Events, v.Progress)
 	fmt.Fprintf(&text, "; client-go: %d events, %d contents", v.Stock.Events, v.Stock.Contents)
 	if early := v.Early; early.Gets+early.NodeLists+early.Resumes > 0 {
 		fmt.Fprintf(&text, "; before a copy was done: %d gets, %d nodes' lists, %d resumes", early.Gets, early.NodeLists, early.Resumes)

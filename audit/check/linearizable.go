@@ -66,12 +66,16 @@ func (c *checker) checkLinearizable(writes []Write) {
 		if Leased.Has(Key(key)) || Key(key) == Advance || len(operations) == 0 {
 			continue
 		}
-		switch porcupine.CheckOperationsTimeout(registerModel, operations, time.Minute) {
-		case porcupine.Illegal:
-			c.fail(Linearizable, "the %d requests on %v have no legal order", len(operations), Key(key))
-		case porcupine.Unknown:
-			c.fail(Conclusive, "porcupine ran out of time on %v", Key(key))
-		}
+		c.requireOrder(registerModel, operations, Key(key).String())
+	}
+}
+
+func (c *checker) requireOrder(model porcupine.Model, operations []porcupine.Operation, key string) {
+	switch porcupine.CheckOperationsTimeout(model, operations, time.Minute) {
+	case porcupine.Illegal:
+		c.fail(Linearizable, "the %d requests on %s have no legal order", len(operations), key)
+	case porcupine.Unknown:
+		c.fail(Conclusive, "porcupine ran out of time on %s", key)
 	}
 }
 

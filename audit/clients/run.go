@@ -44,6 +44,8 @@ type Options struct {
 	Reader *tls.Config
 	// Gateway is set if the caches stand in front of kube-apiserver.
 	Gateway *ControlPlane
+	// Edits has all clients write over HTTP, in place of the usual load.
+	Edits bool
 }
 
 type run struct {
@@ -92,6 +94,10 @@ func Run(options Options, during func(strike func(edge string))) (*Record, error
 	}
 	r.acknowledged.Store(r.record.Base)
 	r.witnessed.Store(r.record.Base)
+	if r.Edits {
+		r.recordEdits(func() { during(func(string) {}) })
+		return &r.record, nil
+	}
 
 	witnesses, watchers, loaders := r.newCrew(), r.newCrew(), r.newCrew()
 	start, settle := r.startClients, r.settle
@@ -108,15 +114,7 @@ func Run(options Options, during func(strike func(edge string))) (*Record, error
 	during(func(edge string) { keep(r, &r.record.Strikes, Strike{Edge: edge, At: r.now()}) })
 	r.settling.Store(true)
 	loaders.stop()
-	deadline := time.Now().Add(settleLimit)
-	await := func(what string, done func() bool) {
-		for ; !done(); time.Sleep(50 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				r.breach("%v after the faults ended, still waiting for %s", settleLimit, what)
-				return
-			}
-		}
-	}
+	await := r.awaiter()
 	last := settle(await)
 	for _, p := range r.positions {
 		await(fmt.Sprintf("%s to reach revision %d", p.name, last), func() bool { return p.Load() >= last })
@@ -234,6 +232,18 @@ func consistently(span Span) Read { return Read{Filter: Filter{Span: span}, Fres
 
 // awaiter reports a breach unless something is done within settleLimit of the end of the faults.
 type awaiter func(what string, done func() bool)
+
+func (r *run) awaiter() awaiter {
+	deadline := time.Now().Add(settleLimit)
+	return func(what string, done func() bool) {
+		for ; !done(); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				r.breach("%v after the faults ended, still waiting for %s", settleLimit, what)
+				return
+			}
+		}
+	}
+}
 
 func (r *run) awaitWrites(await awaiter) {
 	for _, s := range r.servers {

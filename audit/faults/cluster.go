@@ -71,6 +71,10 @@ func (c *cluster) add(ctx context.Context, list *[]*node, kind, port string) *no
 }
 
 func (c *cluster) addStores(ctx context.Context, binary string, s Scenario) {
+	if s.OnEtcd {
+		c.addEtcd(ctx, filepath.Join(s.Repository, "compat/.tools/bin/etcd"), s.Members)
+		return
+	}
 	var members []string
 	for range s.Members {
 		n := c.add(ctx, &c.stores, "store", etcdPort)

@@ -29,11 +29,7 @@ func (c *cluster) startKubernetes(ctx context.Context, binary string, s Scenario
 	must(exec.Command(binary, "certs", "--probe", "--dir", c.directory).Run())
 	c.client.Transport.(*http.Transport).TLSClientConfig = ca.certify("admin", "system:masters")
 
-	if s.OnEtcd {
-		c.addEtcd(ctx, tool("bin/etcd"), s.Members)
-	} else {
-		c.addStores(ctx, binary, s)
-	}
+	c.addStores(ctx, binary, s)
 	each(c.stores, (*node).start)
 	gateway := &clients.ControlPlane{Certify: ca.certify}
 	for range 2 {

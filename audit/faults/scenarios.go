@@ -29,6 +29,8 @@ type Scenario struct {
 	Edges, Crowd bool
 	// EdgeTLS has the edges serve TLS. HTTP clients then read from nothing else.
 	EdgeTLS bool
+	// Edits has the clients write over HTTP, through every cache and edge. OnEtcd then puts the caches in front of etcd.
+	Edits bool
 	// Kubernetes is the release of the kube-apiservers that the caches stand in front of, if any. OnEtcd gives them etcd.
 	Kubernetes string
 	OnEtcd     bool
@@ -61,6 +63,7 @@ var Sets = map[string][]Scenario{
 		{Name: "starting", Members: 3, BallastMiB: 24, Crowd: true, lanes: [][]fault{{startSlowly}, {killMembers}}},
 		{Name: "edges", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins}, edgeFaults}},
 		{Name: "gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, lanes: [][]fault{{killMembers, killAPIServer, pauseAPIServers}, {killCaches, cutCachesFromStore, cutCachesFromAPIServers, tearAnswers}}},
+		{Name: "edits", Members: 3, Edits: true, Edges: true, Length: 12 * time.Second, WritesPerSecond: 600, LongestFault: 3 * time.Second, lanes: [][]fault{{killMembers, pauseMembers}, {killCaches, pauseCaches, cutOffCaches}, {killEdges, tearJoins}}},
 	}),
 	"long": sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
@@ -82,6 +85,8 @@ var Sets = map[string][]Scenario{
 		{Name: "tight-edges", Members: 3, Edges: true, Crowd: true, StoreFlags: smallHistory, CacheFlags: smallWindow, CompactEvery: 300 * time.Millisecond, lanes: [][]fault{{killSourceDuringJoins, killAllMembers, oldDisks, killCaches}, edgeFaults}},
 		{Name: "edges-tls", Members: 3, Edges: true, EdgeTLS: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins, killMembers, killCaches}, edgeFaults}},
 		{Name: "strays", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{strayMember}, {killCaches, stopCaches, pauseCaches}, {killEdges, pauseEdges}}},
+		{Name: "edits", Members: 3, Edits: true, Edges: true, WritesPerSecond: 2000, StoreFlags: smallLog, lanes: append(slices.Clone(allFaults), edgeFaults)},
+		{Name: "edits-etcd", Members: 3, Edits: true, OnEtcd: true, WritesPerSecond: 2000, lanes: [][]fault{{killMembers, pauseMembers, killAllMembers}, {killCaches, stopCaches, pauseCaches}, {cutOffCaches}}},
 		{Name: "gateway-etcd", Members: 3, Kubernetes: "1.34", OnEtcd: true, lanes: [][]fault{planeFaults, gatewayFaults}},
 		{Name: "gateway-store", Members: 3, Kubernetes: "1.37", lanes: [][]fault{planeFaults, gatewayFaults}},
 		{Name: "tight-gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, CacheFlags: smallWindow, CompactEvery: 3 * time.Second, lanes: [][]fault{planeFaults, gatewayFaults}},
@@ -97,7 +102,7 @@ var Sets = map[string][]Scenario{
 func sized(length time.Duration, writesPerSecond int, scenarios []Scenario) []Scenario {
 	for i := range scenarios {
 		s := &scenarios[i]
-		s.Length, s.WritesPerSecond, s.LongestFault = length, writesPerSecond, max(s.LongestFault, 6*time.Second)
+		s.Length, s.WritesPerSecond, s.LongestFault = cmp.Or(s.Length, length), cmp.Or(s.WritesPerSecond, writesPerSecond), cmp.Or(s.LongestFault, 6*time.Second)
 		if s.Kubernetes != "" {
 			s.WritesPerSecond /= 2 // kube-apiserver is asked for every version.
 		}
@@ -117,7 +122,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	c := newCluster(directory)
-	options := clients.Options{Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "", Crowd: s.Crowd}
+	options := clients.Options{Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "", Crowd: s.Crowd, Edits: s.Edits}
 	if s.Kubernetes != "" {
 		options.Gateway = c.startKubernetes(ctx, binary, s)
 	} else {
@@ -129,6 +134,8 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	read := c.caches
 	if s.EdgeTLS {
 		read = c.edges
+	} else if s.Edits {
+		read = slices.Concat(c.caches, c.edges)
 	} else if s.Edges {
 		read = append(slices.Clone(c.edges), c.caches[0])
 	}
@@ -148,7 +155,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 			s.upgrade.play(newLane(len(s.lanes)), binary)
 		}
 		lanes.Wait()
-		if s.Edges {
+		if s.Edges && !s.Edits {
 			c.tearJoinsOnceMore(logger)
 		}
 		each(c.apiServers, func(n *node) { n.awaitStart() })

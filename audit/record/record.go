@@ -28,6 +28,8 @@ type Record struct {
 	Strikes []Strike
 	// Gateway is set if the caches stood in front of kube-apiserver.
 	Gateway *Gateway
+	// Edited is set if the clients wrote over HTTP. The record then has no other requests.
+	Edited  *Edited
 	Writes  []Write
 	Reads   []Read
 	Watches []Watch
