@@ -25,11 +25,15 @@ func (r *randomWrites) next() randomWrite {
 	r.name = pick(r.requests, "a", "b", "c.d")
 	path := widgetsPath + "/" + r.name
 	either := path + sometimes(r.requests, 3, "/status")
-	dryRun := "?" + sometimes(r.requests, 8, "dryRun="+pick(r.requests, "All", "All", "All", "yes"))
-	query := dryRun + sometimes(r.requests, 3, "&fieldManager=m&fieldValidation="+pick(r.requests, "Strict", "Strict", "Strict", "Warn", "Ignore", "Ignore", "Lax"))
+	dryRun := "?" + sometimes(r.requests, 8, "dryRun=All")
+	query := dryRun + sometimes(r.requests, 3, "&fieldManager=m&fieldValidation="+pick(r.requests, "Strict", "Strict", "Strict", "Warn", "Ignore"))
+	if r.oneIn(50) {
+		query = pick(r.requests, "?dryRun=yes", "?fieldValidation=Lax")
+	}
 	switch r.IntN(12) {
 	case 0, 1:
-		return randomWrite{"POST", widgetsPath + query, "application/json", r.text(r.changed(r.blank()))}
+		// The policy withoutManagedFields would correct a new object's wrong kind.
+		return randomWrite{"POST", widgetsPath + query, "application/json", strings.ReplaceAll(r.text(r.changed(r.blank())), `"Other"`, "null")}
 	case 2, 3, 4:
 		return randomWrite{"PUT", either + query, "application/json", r.text(r.changed(r.someVersion()))}
 	case 5, 6, 7:

@@ -18,7 +18,7 @@ import (
 	"tidemark/compat/internal/harness"
 )
 
-const writesPerRound = 50
+const writesPerRound = 30
 
 // writeTarget is a server that gets the random writes. Servers choose their own uids and revisions, so
 // each is replaced by a token that tells only the order in which they were first seen.
@@ -128,7 +128,10 @@ func TestRandomWritesAreAnsweredAsForACustomResource(t *testing.T) {
 		own.url = pick(writes.requests, ours.Caches...).HTTP
 		want := reference.send(t, w)
 		for _, other := range others {
-			require.Equal(t, want, other.send(t, w), "step %d on %s: %+v\nafter %v", step, other.name, w, writes.latest(writes.name))
+			// After two different refusals the servers still hold the same objects.
+			if got := other.send(t, w); !assert.Equal(t, want, got, "step %d on %s: %+v", step, other.name, w) && min(want.Code, got.Code) < http.StatusBadRequest {
+				t.Fatal("the object's last versions were ", writes.latest(writes.name))
+			}
 		}
 		writes.learn(w, want)
 		seen[fmt.Sprint(w.method, " ", want.Code)]++

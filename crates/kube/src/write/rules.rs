@@ -171,11 +171,9 @@ impl Change {
         metadata["creationTimestamp"] = timestamp(now);
         metadata["generation"] = 1.into();
         self.require_valid(metadata::check_new(collection, object), object, None)?;
-        if text(object, "resourceVersion")
-            .parse()
-            .is_ok_and(|it: u64| it > 0)
-        {
-            // kube-apiserver's code, although the fault is the client's.
+        let revision = text(object, "resourceVersion").parse::<u64>();
+        if revision.is_ok_and(|it| it > 0) && !self.write.is_dry_run {
+            // kube-apiserver notices this only as it stores the object, and so gives this code.
             return Err(Status::new(
                 500,
                 "",
@@ -275,11 +273,8 @@ impl Change {
     ) -> Result<(), Status> {
         let kind = &self.write.collection.kind;
         if object["kind"] != *kind {
-            errors = vec![FieldError::invalid(
-                "kind",
-                object["kind"].clone(),
-                format!("must be {kind}"),
-            )];
+            let why = format!("must be {kind}");
+            errors.push(FieldError::invalid("kind", object["kind"].clone(), why));
         }
         errors.extend(validate::validate(&self.write.collection, object, old));
         match errors.is_empty() {

@@ -93,7 +93,9 @@ impl HttpApi {
                     break Err(Status::unknown_outcome(&why.message));
                 }
                 Err(_) if request.has_body() && attempt.repeats(self) => {}
-                outcome => break outcome,
+                outcome => {
+                    break outcome.map(|response| response.map(|it| request.body_of_answer(it)));
+                }
             }
         };
         let code =
@@ -116,7 +118,30 @@ impl Request<'_> {
         self.unread.is_some() || self.received.is_some()
     }
 
-    async fn attempt(&mut self, attempt: &Attempt) -> Result<Response<Body>, Status> {
+    /// A large one keeps its place in the memory for writes until the client has taken it.
+    fn body_of_answer(&mut self, bytes: Vec<u8>) -> Body {
+        struct Counted(
+            Vec<u8>,
+            #[expect(dead_code, reason = "it is only held")] Permit,
+        );
+        impl AsRef<[u8]> for Counted {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        if let Some((transfer, _)) = &self.admitted {
+            transfer.meter.sent(bytes.len());
+        }
+        match self.received.take() {
+            Some((_, mut memory)) if bytes.len() > BYTES_PER_WRITE => {
+                memory.resize(bytes.capacity());
+                Bytes::from_owner(Counted(bytes, memory)).into()
+            }
+            _ => bytes.into(),
+        }
+    }
+
+    async fn attempt(&mut self, attempt: &Attempt) -> Result<Response<Vec<u8>>, Status> {
         let (write, rights) = match self.authorize(attempt) {
             Ok(authorized) => authorized,
             Err(refusal) => {

@@ -7,10 +7,9 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use bytes::Bytes;
-use http::header::WARNING;
-use http::{Response, StatusCode};
+use http::header::{CONTENT_TYPE, WARNING};
+use http::{HeaderValue, Response, StatusCode};
 use tidemark_etcd::WriteError;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
@@ -26,7 +25,7 @@ use super::memory_for;
 use super::rights::WriteRights;
 use super::transaction::{Expected, Found, Keys, Version};
 use crate::http::objects::unix_time;
-use crate::http::{Call, response, warning};
+use crate::http::{Call, warning};
 use crate::refused_write::is_refused_write;
 
 /// Work on more bytes than this leaves the threads that deliver events. So large a version is also
@@ -62,7 +61,7 @@ pub async fn run(
     rights: WriteRights,
     (body, memory): (Bytes, &mut Permit),
     may_have_written: &mut bool,
-) -> Result<Response<Body>, Status> {
+) -> Result<Response<Vec<u8>>, Status> {
     let store = call.api.store.mirror().ok_or_else(Status::unknown_path)?;
     let body_bytes = body.len();
     let change = work(call, body_bytes, move || {
@@ -127,12 +126,10 @@ pub async fn run(
             }
         };
         let change = swap.change;
-        let (response, length) = work(call, bytes, move || {
+        return Ok(work(call, bytes, move || {
             answer(&change.write, outcome, revision)
         })
-        .await;
-        call.transfer.meter.sent(length);
-        return Ok(response);
+        .await);
     }
 }
 
@@ -281,17 +278,19 @@ fn decide(
     Ok(Decision { outcome, value })
 }
 
-/// The response, and the length of its body.
-fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> (Response<Body>, usize) {
+fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> Response<Vec<u8>> {
     let warnings = Vec::from_iter(outcome.warnings.iter().map(|it| (WARNING, warning(it))));
     let (body, encoding) = write.answer(outcome, revision);
-    let length = body.len();
-    let mut response = response(encoding.content_type(), body);
+    let (mut response, content_type) = (
+        Response::new(body),
+        HeaderValue::from_static(encoding.content_type()),
+    );
+    response.headers_mut().insert(CONTENT_TYPE, content_type);
     response.headers_mut().extend(warnings);
     if write.verb == WriteVerb::Create {
         *response.status_mut() = StatusCode::CREATED;
     }
-    (response, length)
+    response
 }
 
 /// Does a `step` whose time depends on `bytes`, and charges it to the call.

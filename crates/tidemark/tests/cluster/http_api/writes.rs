@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures::FutureExt;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
 use tidemark_proto::etcdserverpb::{LeaseRevokeRequest, PutRequest};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Barrier;
 use tower::ServiceExt;
 
 use super::*;
@@ -27,6 +29,13 @@ fn named(name: &str) -> Value {
 
 fn setting(name: &str, value: &str) -> Value {
     json!({"data": {name: value}})
+}
+
+async fn declare(cluster: &Cluster, collection: &str) {
+    let file = cluster.path().join("collections.toml");
+    std::fs::write(&file, format!("[[collection]]\n{collection}")).unwrap();
+    let arguments = ["collections", "apply", file.to_str().unwrap()];
+    cluster.cli(&arguments).await.success();
 }
 
 #[track_caller]
@@ -121,6 +130,37 @@ async fn a_write_whose_answer_is_lost_says_so_and_is_not_repeated() {
         "client-go would send it again"
     );
     assert_eq!((sent.load(SeqCst), store.revision().await), (1, before + 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_is_overtaken_by_new_definitions_is_judged_by_those() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (store, gate) = (cluster.stores[0].etcd(), Arc::new(Barrier::new(2)));
+    let (channel, held) = (
+        store.channel.clone(),
+        Arc::new(Mutex::new(Some(gate.clone()))),
+    );
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let is_write = request.headers().contains_key("tidemark-client");
+        let (channel, Some(gate)) = (channel.clone(), held.lock().take_if(|_| is_write)) else {
+            return Continue(request);
+        };
+        Break(Box::pin(async move {
+            gate.wait().await;
+            gate.wait().await;
+            channel.oneshot(request).await.unwrap()
+        }))
+    })
+    .await;
+    cluster.ready().await;
+    let (http, map) = (cluster.caches[0].http(), named("a"));
+    let (created, ()) = tokio::join!(http.write("POST", MAPS, &map), async {
+        gate.wait().await;
+        declare(&cluster, "plural = 'configmaps'\nprefix = 'elsewhere'").await;
+        gate.wait().await;
+    });
+    assert_eq!(expect_object(created, 201), http.json(MAP).await);
+    assert_eq!(store.get(MAP_KEY).await, None);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -307,12 +347,7 @@ async fn events_need_a_declaration_in_a_store_that_kube_apiserver_uses() {
     let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
     store.put("/registry/ranges/servicenodeports", "{}").await;
     assert!(expect_status(&http.get(EVENTS).await, 404).contains("may keep its Events in another"));
-    let file = cluster.path().join("events.toml");
-    std::fs::write(&file, "[[collection]]\nplural = 'events'").unwrap();
-    cluster
-        .cli(&["collections", "apply", file.to_str().unwrap()])
-        .await
-        .success();
+    declare(&cluster, "plural = 'events'").await;
     until("events to be served", async || {
         http.get(EVENTS).await.status == 200
     })
