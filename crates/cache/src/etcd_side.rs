@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidemark_etcd::{Authority, Backend, Error, Responder};
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
+use tidemark_kube::Collection;
 use tidemark_kv::{StoreKind, Timelines};
 use tidemark_load::Board;
 use tidemark_mirror::restores::Verdict;
@@ -202,6 +203,19 @@ impl Backend for EtcdSide {
 
     fn board(&self) -> Arc<Mutex<Board>> {
         self.mirror.exchange.board.clone()
+    }
+
+    fn collections_with_writers(&self) -> Option<Vec<Arc<Collection>>> {
+        // Our store judges by its own records, which are never older than the cache's.
+        if !self.store_kind().is_etcd() {
+            return Some(Vec::new());
+        }
+        let definitions = self.mirror.definitions().current();
+        let all = definitions.catalog.collections().iter();
+        let with_writers = all.filter(|it| it.write_rights.writers.is_some());
+        definitions
+            .are_known()
+            .then(|| with_writers.cloned().collect())
     }
 
     fn policy(&self) -> Option<&dyn Policy> {

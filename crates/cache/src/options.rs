@@ -49,6 +49,9 @@ pub struct Options {
     /// Its credentials.
     #[command(flatten)]
     pub security: SecurityArgs,
+    /// The clients that it shuts out.
+    #[command(flatten)]
+    pub denied: tidemark_net::DeniedArgs,
     /// The CA of --upstream's servers, if that is not --ca
     #[arg(long, value_name = "FILE")]
     pub upstream_ca: Option<PathBuf>,

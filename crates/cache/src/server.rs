@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use serde_json::json;
 use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_gateway::Gateway;
-use tidemark_kube::Catalog;
+use tidemark_kube::{Catalog, Declaration};
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Mirror, Need};
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
@@ -50,7 +50,12 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         options.etcd_listen.is_none() || options.gateway.kubeconfig.is_none(),
         "--etcd-listen cannot be used with --kubeconfig, because that port would go round RBAC and the audit log: serve etcd's clients from another cache"
     );
+    anyhow::ensure!(
+        options.denied.denied.is_none() || options.gateway.kubeconfig.is_none(),
+        "--denied cannot be used with --kubeconfig, because Kubernetes decides who may connect there"
+    );
     let security = options.security.load()?;
+    security.deny(&options.denied)?;
     let catalog = read_catalog(&options)?;
     anyhow::ensure!(
         options.limits.is_none() || options.gateway.kubeconfig.is_none(),
@@ -259,7 +264,11 @@ fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
     let Some(path) = &options.collections else {
         return Ok(Catalog::new(root, "")?);
     };
-    let read = || anyhow::Ok(Catalog::new(root, &std::fs::read_to_string(path)?)?);
+    let read = || {
+        let (declaration, notes) = Declaration::read(path)?;
+        notes.iter().for_each(|note| tracing::warn!("{note}"));
+        Catalog::declared(root, declaration)
+    };
     read().with_context(|| format!("cannot use {}", path.display()))
 }
 

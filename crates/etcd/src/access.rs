@@ -38,6 +38,8 @@ fn values_returned(asks: bool, range_end: &[u8]) -> usize {
 pub struct Footprint {
     /// The keys of every compare and operation.
     pub keys: Vec<KeyRange>,
+    /// The positions among them of the keys that it could put or delete.
+    written: Vec<usize>,
     /// The revisions that its reads name.
     pub past_reads: Vec<i64>,
     pub writes: bool,
@@ -103,12 +105,17 @@ impl Footprint {
         self.keys.iter().try_for_each(|range| keys(caller, range))
     }
 
+    pub fn written_keys(&self) -> impl Iterator<Item = &KeyRange> {
+        self.written.iter().map(|&position| &self.keys[position])
+    }
+
     fn returns(&mut self, values: usize) {
         self.values_returned = self.values_returned.saturating_add(values);
     }
 
     fn add_put(&mut self, put: &PutRequest, conditions: &[Compare]) {
         self.records.add_put(put, conditions);
+        self.written.push(self.keys.len());
         self.keys.push(KeyRange::key(&put.key));
         self.returns(put.prev_kv.into());
         self.writes = true;
@@ -117,6 +124,7 @@ impl Footprint {
     fn add_delete(&mut self, delete: &DeleteRangeRequest) {
         let keys = KeyRange::from_etcd(&delete.key, &delete.range_end);
         self.records.add_delete(&keys);
+        self.written.push(self.keys.len());
         self.keys.push(keys);
         self.returns(values_returned(delete.prev_kv, &delete.range_end));
         self.writes = true;

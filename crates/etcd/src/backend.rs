@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
+use tidemark_kube::Collection;
 use tidemark_kv::{Error, StoreKind, Timelines, TxnOutcome};
 use tidemark_load::Board;
 use tidemark_net::{FlowId, Policy};
@@ -166,6 +167,12 @@ pub trait Backend: Send + Sync + 'static {
     /// The same, if a read of `key` is such a call.
     fn shortcut_for(&self, _key: &[u8]) -> Option<OwnedSemaphorePermit> {
         None
+    }
+
+    /// The collections that name their writers. `None` if nobody behind this server would enforce that,
+    /// and it learns them only by the time that it is [ready to watch](Backend::ready_to_watch).
+    fn collections_with_writers(&self) -> Option<Vec<Arc<Collection>>> {
+        Some(Vec::new())
     }
 
     /// The operator's say in each call.

@@ -77,6 +77,7 @@ impl<B: Backend> Call<B> {
             peer.connection.cancel_answer_at(deadline);
         }
         peer.caller.act_for(route.client);
+        route.writer = route.writer.claimed_by(&peer);
         let flow = classify(front.backend.policy(), &peer, &head, &method, &tally)?;
         let is_own = |run| run == front.backend.run_id();
         if route.run != 0 && !is_own(route.run) && !allowed_runs(&head.headers).any(is_own) {

@@ -28,8 +28,10 @@ const CHUNK_BYTES: usize = 4 << 10;
 pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CampaignRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
+    let line = waiting_line::authorize(&call, &request.name)?;
+    call.closed_collections().await?.check(&line)?;
     let candidate = Candidate {
-        line: waiting_line::authorize(&call, &request.name)?,
+        line,
         lease: request.lease,
         value: request.value.clone(),
         memory: waiting_line::admit(&call, request.encoded_len()).await?,
@@ -49,7 +51,7 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ProclaimRequest = call.request().await?;
-    let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    let (leader, still_leads) = authorize_leader(&call, &request.leader).await?;
     let flow = call.flow;
     call.delegate(request, async move |store, request| {
         let put = waiting_line::put(leader.key, request.value, leader.lease);
@@ -66,7 +68,7 @@ pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn resign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ResignRequest = call.request().await?;
-    let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    let (leader, still_leads) = authorize_leader(&call, &request.leader).await?;
     let flow = call.flow;
     call.delegate(request, async move |store, _| {
         let delete = waiting_line::delete(leader.key);
@@ -79,7 +81,7 @@ pub async fn resign<B: Backend>(mut call: Call<B>) -> Reply {
 }
 
 /// Returns the leader that a request names, and the condition that its key is still the same.
-fn authorize_leader<B: Backend>(
+async fn authorize_leader<B: Backend>(
     call: &Call<B>,
     leader: &Option<LeaderKey>,
 ) -> Result<(LeaderKey, Compare), Status> {
@@ -89,6 +91,9 @@ fn authorize_leader<B: Backend>(
         .ok_or_else(|| Status::unknown(r#""leader" field must be provided"#))?;
     call.authorize(&KeyRange::key(&leader.key))?;
     call.authorize_records(&RecordWrites::of_key(&leader.key))?;
+    call.closed_collections()
+        .await?
+        .check(&KeyRange::key(&leader.key))?;
     let created = TargetUnion::CreateRevision(leader.rev);
     let still_leads = waiting_line::compare(leader.key.clone(), CompareTarget::Create, created);
     Ok((leader, still_leads))

@@ -52,10 +52,28 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
     if spares_secrets && call.front.is_cache() {
         require_guard(&*call.front.backend).await?;
     }
+    require_writable_keys(&call, request.id).await?;
     call.delegate(request, async |store, request| {
         store.lease_revoke(request, spares_secrets).await
     })
     .await
+}
+
+/// Refuses to revoke a lease that holds a key of a collection whose writers the caller is not among.
+/// One of those writers could attach a key just after this look, and would then lose it.
+async fn require_writable_keys<B: Backend>(call: &Call<B>, id: i64) -> Result<(), Status> {
+    let closed = call.closed_collections().await?;
+    if closed.is_empty() {
+        return Ok(());
+    }
+    let (_turn, request) = (
+        turn_to_list(call).await?,
+        LeaseTimeToLiveRequest { id, keys: true },
+    );
+    let asking = call.ask(TIME_TO_LIVE, request, async |store, request| {
+        store.lease_time_to_live(request).await
+    });
+    (asking.await?.keys.iter()).try_for_each(|key| closed.check(&KeyRange::key(key)))
 }
 
 /// Revoking deletes the lease's keys. Our store checks them in the same step, and etcd does not.

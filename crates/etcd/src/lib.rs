@@ -34,6 +34,7 @@ mod upstream;
 mod waiting_line;
 mod watch;
 mod write_error;
+mod writers;
 
 pub use backend::{Authority, Backend, Responder, StopDelay, Store};
 pub use front::budget;

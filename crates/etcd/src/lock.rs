@@ -15,8 +15,10 @@ use crate::waiting_line::{self, Candidate};
 pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LockRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
+    let line = waiting_line::authorize(&call, &request.name)?;
+    call.closed_collections().await?.check(&line)?;
     let candidate = Candidate {
-        line: waiting_line::authorize(&call, &request.name)?,
+        line,
         lease: request.lease,
         value: Bytes::new(),
         memory: waiting_line::admit(&call, request.name.len()).await?,
@@ -33,6 +35,9 @@ pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {
     access::require(call.peer.caller.may_write())?;
     call.authorize(&KeyRange::key(&request.key))?;
     call.authorize_records(&RecordWrites::of_key(&request.key))?;
+    call.closed_collections()
+        .await?
+        .check(&KeyRange::key(&request.key))?;
     let flow = call.flow;
     call.delegate(request, async move |store, request| {
         let outcome =

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use crate::upstream::Expected;
+use crate::writers::Writer;
 
 const FROM_MEMBER: &str = "tidemark-from-member";
 const FROM_CACHE: &str = "tidemark-from-cache";
@@ -18,6 +19,7 @@ const RUN: &str = "tidemark-run";
 const OTHER_RUN: &str = "tidemark-other-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const CLIENT: &str = "tidemark-client";
+const WRITER: &str = "tidemark-writer";
 const HAS_LEADER: &str = "hasleader";
 /// No sensible chain of caches is this long, so a request that gets here is going round in circles.
 const MAX_HOPS: u32 = 8;
@@ -43,6 +45,8 @@ pub struct Route {
     pub run: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
+    /// Whom the lists of writers are to judge, whichever server has passed this on.
+    pub writer: Writer,
     /// Whose share of the server's resources it counts against, if not the caller's own.
     pub client: Option<u64>,
     /// The flow that the next server is told. This server's own is in its call.
@@ -76,6 +80,7 @@ impl Route {
             may_be_stale: false,
             run: position.map_or_else(|| number(headers, RUN), |_| 0),
             spares_secrets: is_set(SPARES_SECRETS),
+            writer: Writer::from_header(headers.get(WRITER)),
             client: headers
                 .contains_key(CLIENT)
                 .then(|| number(headers, CLIENT)),
@@ -110,6 +115,9 @@ impl Route {
             self.client
                 .map(|client| (HeaderName::from_static(CLIENT), client.into())),
         );
+        if let Some(writer) = self.writer.to_header() {
+            headers.insert(WRITER, writer);
+        }
         if let Some(flow) = self.flow {
             write_flow(headers, flow);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crate::collection::{Collection, CollectionId, Denied};
 use crate::declaration::Declaration;
 use crate::definition::Definition;
+use crate::write_rights::OwnerWrites;
 
 /// The most collections whose objects name their owner, pods included. A source of slices keeps an
 /// index of each, which refers to every object twice and decodes every write to its keys.
@@ -27,6 +28,22 @@ pub enum CatalogError {
     /// It is not TOML, lacks a key or has an unknown one.
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
+    /// It cannot be read.
+    #[error(transparent)]
+    Unreadable(#[from] std::io::Error),
+    /// It is what the key `crd` should name.
+    #[error(
+        "it is a CustomResourceDefinition: name it in a TOML file, as `crd = \"FILE\"` under `[[collection]]`"
+    )]
+    IsCrd,
+    /// A file that it names as a `crd` is of no use.
+    #[error("crd {path:?}: {problem}")]
+    Crd {
+        /// As it is written.
+        path: String,
+        /// What is wrong with it.
+        problem: String,
+    },
     /// One collection's declaration cannot be served.
     #[error("collection {plural:?}: {problem}")]
     Invalid {
@@ -44,6 +61,8 @@ pub struct Catalog {
     collections: Vec<Arc<Collection>>,
     declaration: Option<Declaration>,
     has_default_events: bool,
+    /// See [`Catalog::implies`].
+    implied_namespaces: Option<Arc<Collection>>,
 }
 
 impl Catalog {
@@ -79,6 +98,10 @@ impl Catalog {
             });
         }
         catalog.declaration = Some(declaration);
+        if catalog.find("", "v1", "namespaces").is_none() {
+            let namespaces = Definition::built_in("", "namespaces").map(|it| it.build(root));
+            catalog.implied_namespaces = namespaces.and_then(Result::ok).map(Arc::new);
+        }
         Ok(catalog)
     }
 
@@ -124,26 +147,33 @@ impl Catalog {
             collections,
             declaration: None,
             has_default_events: false,
+            implied_namespaces: None,
         })
     }
 
     /// Takes away every right that `file` does not give too, for the same keys. Those are the rights
-    /// of nodes, and the serving of secrets. Call it before any collection is shared.
+    /// of nodes and writers, and the serving of secrets. Call it before any collection is shared.
     pub fn restrict_to(&mut self, file: &Self) {
         for collection in &mut self.collections {
             let own = Arc::get_mut(collection).expect("it is not shared yet");
             let same = file.find(&own.group, &own.version, &own.plural);
             let same = same.filter(|it| it.meaning() == own.meaning());
-            let has_same_owner = |it: &Collection| {
+            let has_same_owner = same.is_some_and(|it| {
                 it.owner_field() == own.owner_field()
                     && it.owner_definition() == own.owner_definition()
-            };
+            });
+            if !has_same_owner {
+                own.write_rights.owner = OwnerWrites::None;
+            }
             own.denied = match same {
                 None if own.secret => Denied::Everybody,
-                Some(same) if same.shared || has_same_owner(same) => Denied::Nobody,
+                Some(same) if same.shared || has_same_owner => Denied::Nobody,
                 _ => Denied::Nodes,
             };
             own.shared &= same.is_some_and(|it| it.shared);
+            if let Some(same) = same {
+                own.write_rights.restrict_to(&same.write_rights);
+            }
         }
     }
 
@@ -169,6 +199,17 @@ impl Catalog {
         &self.collections
     }
 
+    /// All that have URLs: the stored collections, and namespaces.
+    pub fn served(&self) -> impl Iterator<Item = &Arc<Collection>> {
+        self.collections.iter().chain(&self.implied_namespaces)
+    }
+
+    /// Whether `collection` is not stored, but made up from the keys of the others. Namespaces are,
+    /// unless they are declared.
+    pub fn implies(&self, collection: &Arc<Collection>) -> bool {
+        (self.implied_namespaces.as_ref()).is_some_and(|it| Arc::ptr_eq(it, collection))
+    }
+
     /// The collection that holds `key`, by binary search.
     pub fn collection_of(&self, key: &[u8]) -> Option<&Arc<Collection>> {
         let after = self
@@ -181,7 +222,7 @@ impl Catalog {
 
     /// The collection served under these parts of an API path.
     pub fn find(&self, group: &str, version: &str, plural: &str) -> Option<&Arc<Collection>> {
-        self.collections.iter().find(|collection| {
+        self.served().find(|collection| {
             collection.plural == plural
                 && collection.group == group
                 && collection.version == version

@@ -7,7 +7,9 @@ use crate::convert::Converter;
 use crate::json::PathTree;
 use crate::protobuf::envelope::Type;
 use crate::protobuf::{MessageId, Routes};
+use crate::schema::LazySchema;
 use crate::table::Column;
+use crate::write_rights::WriteRights;
 
 /// Names a collection by everything that [`decode`](crate::decode) depends on. It is the same in every process
 /// and every catalog, so what was decoded or indexed under an id stays valid as long as the id does.
@@ -37,6 +39,9 @@ pub struct Collection {
     pub shared: bool,
     /// Whom the cache's own file denies what the store's record grants.
     pub denied: Denied,
+    /// Who may write it.
+    pub write_rights: WriteRights,
+    pub(crate) schema: Option<LazySchema>,
     /// Whether the status is written apart from the rest, at `/status`.
     pub has_status: bool,
     /// Whether it could hold a key under `/registry/secrets/`, so that reading it takes the grant.

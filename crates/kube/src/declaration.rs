@@ -1,10 +1,16 @@
 //! What a collections file declares, in the form in which the store keeps it.
 
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, io};
+
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::catalog::CatalogError;
+use crate::crd;
 use crate::definition::Definition;
+use crate::schema::Schema;
 
 /// The collections of one file, sorted by resource. The default collections are implied.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,13 +33,46 @@ struct File {
 }
 
 impl Declaration {
-    /// Reads the text of a collections file, which may be empty.
+    /// Reads the text of a collections file, which may be empty, and names no other file.
     pub fn parse(toml: &str) -> Result<Self, CatalogError> {
+        Ok(Self::parse_with(toml, |_| Err(io::ErrorKind::Unsupported.into()))?.0)
+    }
+
+    /// Reads a collections file, and the CRDs that it names. The notes say what is not served of those.
+    pub fn read(path: &Path) -> Result<(Self, Vec<String>), CatalogError> {
+        let text = fs::read_to_string(path)?;
+        let is_toml = text.parse::<toml::Table>().is_ok() || text.contains("[[collection]]");
+        if !is_toml && text.contains("CustomResourceDefinition") {
+            return Err(CatalogError::IsCrd);
+        }
+        Self::parse_with(&text, |crd| {
+            fs::read_to_string(path.with_file_name("").join(crd))
+        })
+    }
+
+    /// The same, where `read_crd` gives the text of each file that `toml` names.
+    pub fn parse_with(
+        toml: &str,
+        read_crd: impl Fn(&str) -> io::Result<String>,
+    ) -> Result<(Self, Vec<String>), CatalogError> {
         // Unlike the store's record, a file may have no key that this release does not know.
         Definition::parse_all(toml)?;
         let Self(mut all) = toml::from_str::<File>(toml)?.collection;
+        let mut notes = Vec::new();
+        for declared in &mut all {
+            if let Some(path) = declared.definition.crd.clone() {
+                let text = read_crd(&path).map_err(|why| why.to_string());
+                match text.and_then(|text| declared.complete_from_crd(&text)) {
+                    Ok(own) => notes.extend(own.iter().map(|note| format!("{path}: {note}"))),
+                    Err(problem) => return Err(CatalogError::Crd { path, problem }),
+                }
+            }
+            let plural = declared.definition.plural.clone();
+            (declared.check_schema())
+                .map_err(|problem| CatalogError::Invalid { plural, problem })?;
+        }
         all.sort_by(|a, b| a.definition.resource().cmp(&b.definition.resource()));
-        Ok(Self(all))
+        Ok((Self(all), notes))
     }
 
     /// The text of a file that declares the same.
@@ -49,6 +88,47 @@ impl Declaration {
 
     pub(crate) fn definitions(&self) -> Vec<Definition> {
         self.0.iter().map(|it| it.definition.clone()).collect()
+    }
+}
+
+impl Declared {
+    fn complete_from_crd(&mut self, text: &str) -> Result<Vec<String>, String> {
+        let mut written = self.written.clone();
+        written.remove("crd");
+        let notes = crd::complete(&mut written, text)?;
+        *self = Self::try_from(written).map_err(|why| why.to_string())?;
+        Ok(notes)
+    }
+
+    /// Refuses a schema with a rule that would not be enforced, unless the file says that it knows.
+    fn check_schema(&self) -> Result<(), String> {
+        let Definition {
+            group,
+            plural,
+            schema: Some(schema),
+            ignore,
+            ..
+        } = &self.definition
+        else {
+            return Ok(());
+        };
+        if Definition::built_in(group, plural).is_some() {
+            return Err("a kind that is built into Kubernetes takes no schema".into());
+        }
+        let mut unsupported = Schema::compile(schema)?.unsupported;
+        unsupported.retain(|it| !ignore.contains(&it.rule));
+        if unsupported.is_empty() {
+            return Ok(());
+        }
+        let places = unsupported
+            .iter()
+            .map(|it| format!("`{}` at {}", it.rule, it.path));
+        let rules = BTreeSet::from_iter(unsupported.iter().map(|it| &it.rule).chain(ignore));
+        Err(format!(
+            "Tidemark cannot check {}. Remove that from the schema, or accept such objects unchecked with `ignore = {:?}`",
+            Vec::from_iter(places).join(", "),
+            Vec::from_iter(rules),
+        ))
     }
 }
 

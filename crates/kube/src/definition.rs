@@ -13,7 +13,9 @@ use crate::decoded::OUTLINE_VERSION;
 use crate::json::PathTree;
 use crate::member_path;
 use crate::protobuf::{MessageId, Routes};
+use crate::schema::LazySchema;
 use crate::table::{self, Column};
+use crate::write_rights::{OwnerWrites, WriteRights};
 
 /// The only keys that the etcd API guards. It goes by keys alone, so no declaration can
 /// add to them.
@@ -69,6 +71,20 @@ pub struct Definition {
     pub owner: Option<String>,
     /// Whether every node may read all of it.
     pub shared: bool,
+    /// What a node may write of the objects that it owns.
+    pub owner_writes: OwnerWrites,
+    /// The only namespaces in which it may.
+    pub owner_namespaces: Option<Vec<String>>,
+    /// The only writers that may write it, by the names in their certificates.
+    pub writers: Option<Vec<String>>,
+    /// A file whose CustomResourceDefinition gives the keys that are not written. The store never has this one.
+    pub crd: Option<String>,
+    /// Its objects' schema, as JSON in the dialect of a CustomResourceDefinition.
+    pub schema: Option<String>,
+    /// The rules in that schema that nothing checks, as its author knows.
+    pub ignore: Vec<String>,
+    /// Whether the status is written apart from the rest.
+    pub status_subresource: Option<bool>,
     /// The columns of kubectl's table.
     pub columns: Vec<Column>,
     /// Whether kube-apiserver serves it too, and so may find labels in a value that is malformed
@@ -263,7 +279,9 @@ impl Definition {
             namespaced,
             shared: self.shared,
             denied: Denied::Nobody,
-            has_status: message.is_none_or(|it| it.has_member("status")),
+            write_rights: WriteRights::of(self)?,
+            schema: self.schema.clone().map(LazySchema::new),
+            has_status: self.has_status(),
             is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
             is_behind_gateway: self.is_behind_gateway,
             has_null_devices: self.minor_release.is_some_and(|minor| minor < 35),
@@ -285,6 +303,13 @@ impl Definition {
             columns: table::complete_columns(&self.columns)?,
             converter: Converter::default(),
         })
+    }
+
+    /// Unless it is declared, a built-in kind has the subresource if it has a status, and any other always.
+    pub(crate) fn has_status(&self) -> bool {
+        let message = MessageId::of_kind(&self.api_version(&self.version), &self.kind);
+        (self.status_subresource)
+            .unwrap_or_else(|| message.is_none_or(|it| it.has_member("status")))
     }
 
     pub(crate) fn api_version(&self, version: &str) -> String {

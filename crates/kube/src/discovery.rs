@@ -1,11 +1,13 @@
 //! The documents that tell clients what is served, in their unaggregated form.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 
 use crate::catalog::Catalog;
 use crate::collection::Collection;
+use crate::openapi;
 
 /// The Kubernetes release whose read API is served. Clients choose features by it.
 const KUBERNETES_MINOR: &str = "34";
@@ -13,9 +15,9 @@ const KUBERNETES_MINOR: &str = "34";
 /// The document at the path with these segments.
 pub(crate) fn document(catalog: &Catalog, path: &[&str]) -> Option<Value> {
     match *path {
-        [] => {
-            Some(json!({"paths": ["/api", "/apis", "/livez", "/metrics", "/readyz", "/version"]}))
-        }
+        [] => Some(
+            json!({"paths": ["/api", "/apis", "/livez", "/metrics", "/openapi/v3", "/readyz", "/version"]}),
+        ),
         ["version"] => Some(json!({
             "major": "1",
             "minor": KUBERNETES_MINOR,
@@ -46,13 +48,14 @@ pub(crate) fn document(catalog: &Catalog, path: &[&str]) -> Option<Value> {
             .map(|versions| group(name, versions)),
         ["api", version] => resources(catalog, version),
         ["apis", name, version] => resources(catalog, &format!("{name}/{version}")),
+        ["openapi", "v3", ref rest @ ..] => openapi::document(catalog, rest),
         _ => None,
     }
 }
 
 fn groups(catalog: &Catalog) -> BTreeMap<&str, BTreeSet<&str>> {
     let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
-    for collection in catalog.collections() {
+    for collection in catalog.served() {
         groups
             .entry(&*collection.group)
             .or_default()
@@ -78,23 +81,46 @@ fn group(name: &str, versions: &BTreeSet<&str>) -> Value {
 
 fn resources(catalog: &Catalog, api_version: &str) -> Option<Value> {
     let served = catalog
-        .collections()
-        .iter()
+        .served()
         .filter(|collection| collection.api_version == api_version);
-    let resources: Vec<_> = served.map(|collection| resource(collection)).collect();
+    let resources: Vec<_> = served.flat_map(|it| entries(catalog, it)).collect();
     (!resources.is_empty()).then(|| {
         json!({"kind": "APIResourceList", "apiVersion": "v1", "groupVersion": api_version, "resources": resources})
     })
 }
 
-fn resource(collection: &Collection) -> Value {
-    json!({
-        "name": collection.plural,
-        "singularName": collection.kind.to_lowercase(),
-        "kind": collection.kind,
-        "namespaced": collection.namespaced,
-        "verbs": ["get", "list", "watch"],
+/// The collection, and its subresource.
+fn entries(catalog: &Catalog, collection: &Arc<Collection>) -> Vec<Value> {
+    let Collection {
+        plural,
+        kind,
+        namespaced,
+        ..
+    } = &**collection;
+    let is_stored = !catalog.implies(collection);
+    let verbs = match is_stored {
+        true => &[
+            "create", "delete", "get", "list", "patch", "update", "watch",
+        ][..],
+        false => &["get", "list", "watch"],
+    };
+    let mut entries = vec![json!({
+        "name": plural,
+        "singularName": kind.to_lowercase(),
+        "kind": kind,
+        "namespaced": namespaced,
+        "verbs": verbs,
         "shortNames": collection.short_names,
         "categories": collection.categories,
-    })
+    })];
+    if is_stored && collection.has_status {
+        entries.push(json!({
+            "name": format!("{plural}/status"),
+            "singularName": "",
+            "kind": kind,
+            "namespaced": namespaced,
+            "verbs": ["get", "patch", "update"],
+        }));
+    }
+    entries
 }

@@ -32,6 +32,7 @@
 mod catalog;
 mod collection;
 mod convert;
+mod crd;
 mod declaration;
 mod decoded;
 mod definition;
@@ -42,17 +43,20 @@ mod format;
 mod json;
 mod meaning;
 mod member_path;
+mod openapi;
 pub mod own_keys;
 mod owner;
 mod protobuf;
 mod record;
 mod render;
 mod request;
+mod schema;
 mod selector;
 mod status;
 mod table;
 mod token;
 pub mod write;
+mod write_rights;
 
 pub use catalog::{Catalog, CatalogError, MAX_OWNED_KINDS};
 pub use collection::{Collection, CollectionId, Denied, ObjectName};
@@ -75,3 +79,4 @@ pub use selector::{MAX_NAME_BYTES, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selecto
 pub use status::Status;
 pub use table::Column;
 pub use token::Continue;
+pub use write_rights::{OwnerWrites, WriteRights};

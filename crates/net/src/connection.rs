@@ -83,8 +83,8 @@ pub(crate) struct Shared {
     pub drops_backlog: AtomicBool,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
-    /// Whose authorities the client's certificate must go on satisfying, if the port demands one.
-    pub judge: OnceLock<Arc<Tls>>,
+    /// The client, and whose rules its certificate must go on satisfying, if the port demands one.
+    pub client: OnceLock<(Caller, Arc<Tls>)>,
 }
 
 /// How far a connection has got on its way to closing.
@@ -127,7 +127,7 @@ impl Connection {
             is_moved: AtomicBool::new(false),
             drops_backlog: AtomicBool::new(false),
             destination: OnceLock::new(),
-            judge: OnceLock::new(),
+            client: OnceLock::new(),
         });
         Self { shared, stream: 0 }
     }

@@ -32,6 +32,8 @@ pub(crate) enum Lack {
     /// It speaks plain text. HAProxy's check does, since it gives a handshake too little time.
     Tls,
     Certificate,
+    /// Its name is in the file of `--denied`.
+    Admission,
 }
 
 /// Who is at the other end of a new connection.
@@ -123,7 +125,13 @@ pub(crate) async fn accept(
         Some(chain) => Caller::from_certificate(chain)?,
         None => Caller::unauthenticated(),
     };
-    let lack = (!is_trusted && !is_open).then_some(Lack::Certificate);
+    let (caller, lack) = match is_trusted && tls.denied.contains(caller.name()) {
+        true => (Caller::unauthenticated(), Some(Lack::Admission)),
+        false => (
+            caller,
+            (!is_trusted && !is_open).then_some(Lack::Certificate),
+        ),
+    };
     let chose_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2);
     Ok((
         Box::new(stream),

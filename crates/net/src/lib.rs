@@ -13,6 +13,7 @@ mod capacity;
 mod chunked;
 mod coarse;
 mod connection;
+mod denied;
 mod dialer;
 mod dials;
 mod fair;
@@ -70,7 +71,7 @@ pub use not_serving::{
 pub use pem_file::PemFile;
 pub use proxy_protocol::{Network, proxy_header_length};
 pub use scheduler::{Class, Scheduler, Urgent};
-pub use security::{Security, SecurityArgs};
+pub use security::{DeniedArgs, Security, SecurityArgs};
 pub use server::{Responding, Service, serve, serve_stream};
 pub use socket::Io;
 pub use steering::Steering;

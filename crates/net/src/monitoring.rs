@@ -39,6 +39,7 @@ pub(crate) struct Counters {
     pub refused: Counter,
     pub failed_handshakes: Counter,
     pub spare_dials: Counter,
+    pub denied_names: prometheus_client::metrics::gauge::Gauge,
     /// For each file in use, when each of its certificates expires.
     pub certificate_expiry: Mutex<BTreeMap<String, Vec<i64>>>,
 }
@@ -141,6 +142,11 @@ impl Collector for Process {
             "tidemark_connections_spare",
             "Connections closed with no handshake, because their client had another.",
             &COUNTERS.spare_dials,
+        )?;
+        emit(
+            "tidemark_denied_names",
+            "Names that this process has loaded from --denied.",
+            &COUNTERS.denied_names,
         )?;
         emit(
             "tidemark_tls_handshake_failures",

@@ -12,8 +12,10 @@ impl Peer {
     /// Whether a new handshake would succeed. If not, the connection begins to close. A stream that
     /// carries many requests must ask this for each.
     pub fn confirm_trust(&self) -> bool {
-        let shown = (self.connection.shared.judge.get()).zip(self.certificate.as_ref());
-        let is_trusted = shown.is_none_or(|(tls, chain)| tls.vouches_for(chain, UnixTime::now()));
+        let shown = (self.connection.shared.client.get()).zip(self.certificate.as_ref());
+        let is_trusted = shown.is_none_or(|((caller, tls), chain)| {
+            tls.vouches_for(chain, UnixTime::now()) && !tls.denied.contains(caller.name())
+        });
         if !is_trusted {
             self.connection.close_gracefully();
         }

@@ -31,6 +31,7 @@ pub(crate) fn unauthenticated<B>(request: &Request<B>, lack: Lack) -> Response<F
     let message = match lack {
         Lack::Tls => "this port speaks TLS: use https",
         Lack::Certificate => "this request needs a client certificate, and none was presented",
+        Lack::Admission => "the name in this certificate is denied by the server's --denied",
     };
     if is_grpc(request.headers()) {
         return tonic::Status::unauthenticated(message).into_http();

@@ -33,6 +33,15 @@ pub struct SecurityArgs {
     pub source_address: Option<IpAddr>,
 }
 
+/// The flag with which a server revokes certificates.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Security", about = None, long_about = None)]
+pub struct DeniedArgs {
+    /// Certificate names to shut out, one to a line, such as system:node:worker-1. It is read again each second
+    #[arg(long, value_name = "FILE")]
+    pub denied: Option<PathBuf>,
+}
+
 impl SecurityArgs {
     /// The arguments that give another process these certificates.
     pub fn flags(&self) -> Vec<String> {
@@ -81,6 +90,17 @@ pub struct Security {
 }
 
 impl Security {
+    /// Shuts the names in that file out of every port, and keeps following the file.
+    pub fn deny(&self, args: &DeniedArgs) -> anyhow::Result<()> {
+        match (&args.denied, &self.tls) {
+            (None, _) => Ok(()),
+            (Some(_), None) => {
+                bail!("--denied needs --ca, --cert and --key: without TLS no client has a name")
+            }
+            (Some(path), Some(tls)) => tls.denied.follow(path.clone()),
+        }
+    }
+
     /// Starts listening, on [inherited sockets](crate::inherit_sockets) if there are any for this
     /// address. Connections queue from now on. Bind every port before [serving](crate::serve) any.
     pub fn bind(&self, address: impl ToString) -> anyhow::Result<Listener> {

@@ -98,6 +98,8 @@ pub async fn serve(
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let dials = Dials::new(2 * threads);
     let _clock = AbortOnDropHandle::new(tokio::spawn(dials.clone().keep_time()));
+    let denying = (listener.tls.as_ref()).map(|tls| tls.denied.clone().enforce(steering.clone()));
+    let _denying = denying.map(|it| AbortOnDropHandle::new(tokio::spawn(it)));
     let port = Arc::new(Port {
         service,
         greeter: Arc::new(Greeter {
@@ -216,7 +218,10 @@ impl<S: Service> Port<S> {
         let service = self.service.clone();
         // The service of an open port judges certificates itself.
         if let Some(tls) = (self.greeter.tls.as_ref()).filter(|_| !self.greeter.is_open) {
-            peer.connection.shared.judge.get_or_init(|| tls.clone());
+            peer.connection
+                .shared
+                .client
+                .get_or_init(|| (peer.caller.clone(), tls.clone()));
         }
         if slot.is_over_limit {
             let place = OverLimit::new(slot);

@@ -137,7 +137,7 @@ impl Steering {
         self.all().iter().for_each(|it| it.advance_to(state));
     }
 
-    fn all(&self) -> Vec<Connection> {
+    pub(crate) fn all(&self) -> Vec<Connection> {
         let open = self.open.lock();
         open.connections.iter().map(|(_, it)| it.clone()).collect()
     }

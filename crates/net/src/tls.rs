@@ -13,11 +13,12 @@ use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, NamedGroup, ServerConfig};
 use tokio_rustls::TlsConnector;
 
+use crate::denied::DeniedNames;
 use crate::p521::P521;
 use crate::pem_file::PemFile;
 use crate::verifier::{Authorities, Chain, ClientVerifier};
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The name by which a handshake agrees on that protocol.
 pub(crate) const HTTP2: &[u8] = b"h2";
 /// Those that Go's servers take. When we dial, we send a share for the first.
@@ -155,12 +156,18 @@ fn provider(key_exchanges: &[&'static dyn SupportedKxGroup]) -> Arc<CryptoProvid
 }
 
 /// The newest usable credentials. Open connections keep the ones that they began with.
-pub(crate) struct Tls(ArcSwap<Configs>);
+pub(crate) struct Tls {
+    configs: ArcSwap<Configs>,
+    pub denied: Arc<DeniedNames>,
+}
 
 impl Tls {
     pub fn follow(files: Files) -> anyhow::Result<Arc<Self>> {
         let contents = files.read()?;
-        let tls = Arc::new(Self(ArcSwap::from_pointee(Configs::new(&contents)?)));
+        let tls = Arc::new(Self {
+            configs: ArcSwap::from_pointee(Configs::new(&contents)?),
+            denied: Arc::default(),
+        });
         let weak = Arc::downgrade(&tls);
         std::thread::Builder::new()
             .name("tls-reload".into())
@@ -170,18 +177,18 @@ impl Tls {
 
     /// `None` if the process has no certificate of its own. No reload changes that.
     pub fn serving(&self) -> Option<Arc<Serving>> {
-        self.0.load().serving.clone()
+        self.configs.load().serving.clone()
     }
 
     /// Whether the present authorities vouch for a client that shows `chain`.
     pub fn vouches_for(&self, chain: &Chain, now: UnixTime) -> bool {
-        let configs = self.0.load();
+        let configs = self.configs.load();
         let serving = configs.serving.as_ref();
         serving.is_some_and(|serving| serving.authorities.vouch_for(chain, now).is_ok())
     }
 
     pub fn connector(&self) -> TlsConnector {
-        self.0.load().client.clone().into()
+        self.configs.load().client.clone().into()
     }
 }
 
@@ -193,7 +200,7 @@ fn reload(tls: &Weak<Tls>, files: &Files, mut loaded: Contents) {
         let Some(tls) = tls.upgrade() else { return };
         let outcome = files.read().and_then(|contents| {
             if contents != loaded {
-                tls.0.store(Arc::new(Configs::new(&contents)?));
+                tls.configs.store(Arc::new(Configs::new(&contents)?));
                 loaded = contents;
                 tracing::info!(ca = %files.ca.display(), own = ?files.own, "reloaded the certificates");
             }

@@ -52,6 +52,8 @@ pub struct Options {
     first_revision: FirstRevision,
     #[command(flatten)]
     security: SecurityArgs,
+    #[command(flatten)]
+    denied: tidemark_net::DeniedArgs,
 }
 
 /// Which member of which cluster this is, and where its files are.
@@ -131,6 +133,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     // Caches that refill can keep every core busy, and writes must not wait for them.
     tidemark_net::threads::make_pool_give_way();
     let security = options.security.load()?;
+    security.deny(&options.denied)?;
     let mut listener = security.bind(&options.listen)?;
     listener.limits = &tidemark_net::Limits::STORE;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());

@@ -141,6 +141,15 @@ impl Backend for Service {
         self.0.member.barrier().await
     }
 
+    fn collections_with_writers(&self) -> Option<Vec<Arc<tidemark_kube::Collection>>> {
+        Some(
+            self.0
+                .member
+                .gate
+                .collections_with_writers(&self.history().view()),
+        )
+    }
+
     fn note_index_begun(&self, view: &View) {
         self.0.member.indexed.send_replace(Some(view.origin()));
     }

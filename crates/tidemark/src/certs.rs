@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use serde_json::json;
 use tidemark_net::Role;
 use tidemark_net::pki::{Authority, Subject};
 
@@ -40,7 +41,7 @@ pub struct Options {
     /// A client that may read
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     reader: Vec<String>,
-    /// A node's agent, which may read its own objects and the shared collections
+    /// A node's agent, which may read its own objects and the shared collections, and write as their owner-writes says
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     node: Vec<String>,
     /// A client that may read /metrics and run `tidemark top`, but reads no object, such as Prometheus
@@ -49,6 +50,9 @@ pub struct Options {
     /// Grant secrets to this command's readers and writers
     #[arg(long, help_heading = crate::config::REQUEST)]
     secrets: bool,
+    /// Also write NAME.kubeconfig for each client, with this URL of a cache or of their balancer
+    #[arg(long, value_name = "URL", help_heading = crate::config::REQUEST, value_parser = https_url)]
+    server: Option<String>,
     /// Also replace files that the new certificates do not merely renew
     // It is off because a replaced key is lost for good. Turn it on to change a name's roles or to drop
     // a host. See journal/safe-defaults.md.
@@ -68,6 +72,24 @@ struct Server {
 fn name(text: &str) -> anyhow::Result<String> {
     ensure!(!text.trim().is_empty(), "a name is empty");
     Ok(text.trim().to_owned())
+}
+
+fn https_url(text: &str) -> anyhow::Result<String> {
+    let url = tidemark_net::parse_url(text)?;
+    ensure!(
+        url.starts_with("https://"),
+        "a certificate is of use only with https://"
+    );
+    Ok(url)
+}
+
+/// It names the files beside it, so that the four can be copied to the client's machine together.
+fn kubeconfig(server: &str, client: &Subject) -> String {
+    let (name, stem) = (&client.name, client.file_stem());
+    let user =
+        json!({"client-certificate": format!("{stem}.crt"), "client-key": format!("{stem}.key")});
+    let cluster = json!({"server": server, "certificate-authority": "ca.crt"});
+    crate::kubeconfig::render(&[("tidemark", cluster)], name, user)
 }
 
 fn server(text: &str) -> anyhow::Result<Server> {
@@ -176,6 +198,14 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     for subject in &subjects {
         let flags = authority.issue(subject)?.flags();
         report += &format!("{}: {}\n", subject.name, flags.join(" "));
+        if let Some(server) = options.server.as_ref().filter(|_| subject.hosts.is_empty()) {
+            let path = options
+                .dir
+                .join(format!("{}.kubeconfig", subject.file_stem()));
+            let written = std::fs::write(&path, kubeconfig(server, subject));
+            written.with_context(|| format!("cannot write {}", path.display()))?;
+            report += &format!("{}: --kubeconfig {}\n", subject.name, path.display());
+        }
     }
     std::io::stderr().write_all(replaced.as_bytes())?;
     Ok(std::io::stdout().write_all(report.as_bytes())?)

@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use clap::builder::NonEmptyStringValueParser;
 use futures::{StreamExt, stream};
+use tidemark_history::KeyRange;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
@@ -17,8 +18,9 @@ use tonic::transport::Channel;
 
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
+use crate::objects::{Objects, Swapped};
 
-const PAGE_KEYS: i64 = 500;
+pub const PAGE_KEYS: i64 = 500;
 /// As a range's start this is the lowest key, and as its end it means "no end".
 pub const EVERYTHING: Bytes = Bytes::from_static(b"\0");
 
@@ -29,6 +31,9 @@ pub struct Put {
     key: String,
     /// Its value [default: standard input]
     value: Option<String>,
+    /// Store an object as it is, whatever its schema, resourceVersion or uid say. A damaged value is still refused
+    #[arg(long, help_heading = REQUEST)]
+    force: bool,
     #[command(flatten)]
     cluster: Endpoints,
 }
@@ -51,6 +56,9 @@ pub struct Get {
 pub struct Delete {
     #[command(flatten)]
     keys: Keys,
+    /// Delete objects at once, even if they have finalizers
+    #[arg(long, help_heading = REQUEST)]
+    force: bool,
     #[command(flatten)]
     cluster: Endpoints,
 }
@@ -100,7 +108,7 @@ async fn kv(cluster: Endpoints) -> anyhow::Result<KvClient<Channel>> {
     Ok(KvClient::new(cluster.locate()?.connect().await?).max_decoding_message_size(usize::MAX))
 }
 
-fn revision_of(header: Option<ResponseHeader>) -> anyhow::Result<i64> {
+pub fn revision_of(header: Option<ResponseHeader>) -> anyhow::Result<i64> {
     Ok(header.context("the answer has no header")?.revision)
 }
 
@@ -124,21 +132,21 @@ pub async fn put(options: Put) -> anyhow::Result<()> {
         Some(given) => value = given.into_bytes(),
         None => drop(std::io::stdin().read_to_end(&mut value)?),
     }
-    let request = PutRequest {
-        key: options.key.into(),
-        value: value.into(),
-        ..Default::default()
-    };
-    let response = kv(options.cluster)
-        .await?
-        .put(request)
-        .await
-        .map_err(explain)?;
-    Ok(writeln!(
-        stdout(),
-        "written at revision {}",
-        revision_of(response.into_inner().header)?
-    )?)
+    let mut client = kv(options.cluster).await?;
+    let revision =
+        match Objects::among(client.clone(), KeyRange::key(options.key.as_bytes())).await? {
+            Some(object) => object.put(&value, options.force).await?,
+            None => {
+                let request = PutRequest {
+                    key: options.key.into(),
+                    value: value.into(),
+                    ..Default::default()
+                };
+                let response = client.put(request).await.map_err(explain)?;
+                revision_of(response.into_inner().header)?
+            }
+        };
+    Ok(writeln!(stdout(), "written at revision {revision}")?)
 }
 
 pub async fn get(options: Get) -> anyhow::Result<()> {
@@ -182,22 +190,39 @@ pub async fn delete(options: Delete) -> anyhow::Result<()> {
     // An unset variable in a script must not delete everything.
     ensure!(!options.keys.key.is_empty(), "KEY is empty");
     let (key, range_end) = options.keys.range()?;
+    let mut client = kv(options.cluster).await?;
+    let keys = KeyRange::from_etcd(&key, &range_end);
+    if !options.force
+        && let Some(objects) = Objects::among(client.clone(), keys).await?
+    {
+        if !options.keys.prefix {
+            let Swapped {
+                existed,
+                exists,
+                revision,
+            } = objects.delete().await?;
+            let outcome = match exists {
+                true => "it has finalizers, so it was only marked for deletion".into(),
+                false => format!("deleted {}", u8::from(existed)),
+            };
+            return Ok(writeln!(stdout(), "{outcome} at revision {revision}")?);
+        }
+        objects.require_no_finalizers().await?;
+    }
     let request = DeleteRangeRequest {
         key,
         range_end,
         prev_kv: false,
     };
-    let response = kv(options.cluster)
-        .await?
+    let response = client
         .delete_range(request)
         .await
         .map_err(explain)?
         .into_inner();
+    let (deleted, revision) = (response.deleted, revision_of(response.header)?);
     Ok(writeln!(
         stdout(),
-        "deleted {} at revision {}",
-        response.deleted,
-        revision_of(response.header)?
+        "deleted {deleted} at revision {revision}"
     )?)
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use tidemark_kube::{Catalog, CollectionsRecord};
+use tidemark_kube::{Catalog, CollectionsRecord, Declaration};
 use tidemark_mirror::{NotRecorded, ReadKeys, Stored};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, TxnRequest};
@@ -15,7 +15,7 @@ use tonic::transport::Channel;
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
 
-const DEFAULT_PREFIX: &str = "/registry/";
+pub const DEFAULT_PREFIX: &str = "/registry/";
 
 #[derive(clap::Subcommand)]
 pub enum Collections {
@@ -76,7 +76,11 @@ pub async fn run(command: Collections) -> anyhow::Result<()> {
             prefix: Prefix { prefix, cluster },
         } => {
             let read = |path: PathBuf| {
-                let read = || anyhow::Ok(Catalog::new(&prefix, &std::fs::read_to_string(&path)?)?);
+                let read = || {
+                    let (declaration, notes) = Declaration::read(&path)?;
+                    notes.iter().for_each(|note| eprintln!("warning: {note}"));
+                    Catalog::declared(&prefix, declaration)
+                };
                 read().with_context(|| format!("cannot use {}", path.display()))
             };
             let file = file.map(read).transpose()?;

@@ -9,10 +9,12 @@ mod endpoints;
 #[cfg(test)]
 mod flags_page;
 mod gateway_status;
+mod kubeconfig;
 mod limit;
 mod logging;
 mod manifest;
 mod migrate;
+mod objects;
 mod operate;
 mod resolve;
 mod status;

@@ -4,7 +4,7 @@ use tidemark_kube::{Collection, Denied, Read, Status, Verb};
 use tidemark_mirror::selection::sole_owner;
 use tidemark_net::Caller;
 
-const DENIED_BY_FILE: &str =
+pub const DENIED_BY_FILE: &str =
     "is given no such right by this cache's --collections, which differ from the store's";
 
 /// What is left to check, or to hide, while an authorized read is answered.

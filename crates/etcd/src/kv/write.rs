@@ -79,6 +79,10 @@ pub async fn write<B: Backend, Q: Message + 'static>(
 ) -> Reply {
     call.authorize_all(&footprint)?;
     call.authorize_records(&footprint.records)?;
+    let closed = call.closed_collections().await?;
+    footprint
+        .written_keys()
+        .try_for_each(move |keys| closed.check(keys))?;
     match call.authority()? {
         Authority::Local(store) => {
             let _turn = admit(call, &footprint).await?;

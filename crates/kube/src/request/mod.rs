@@ -218,15 +218,7 @@ impl<'a> Target<'a> {
             [plural, name, subresource] if !watch => (plural, Some(name), Some(subresource)),
             _ => return Err(Status::unknown_path()),
         };
-        let Some(collection) = catalog.find(group, version, plural) else {
-            // After a 404 kubectl asks for the namespace, and on a second 404 reports that the
-            // namespace does not exist, which we cannot know.
-            return Err(if (group, plural) == ("", "namespaces") && name.is_some() {
-                Status::method_not_allowed("namespaces are not among the served collections".into())
-            } else {
-                Status::unknown_path()
-            });
-        };
+        let collection = (catalog.find(group, version, plural)).ok_or_else(Status::unknown_path)?;
         if (namespace.is_some() || name.is_some()) && namespace.is_some() != collection.namespaced {
             return Err(Status::unknown_path());
         }

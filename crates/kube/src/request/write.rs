@@ -33,11 +33,14 @@ impl Write {
         if uses_events_api {
             segments.splice(..2, ["api"]);
         }
-        let target = Target::find(catalog, &segments).map_err(|refusal| {
-            match missing_feature(&segments) {
-                Some(why) => Status::method_not_allowed(why.into()),
-                None => refusal,
-            }
+        let target =
+            Target::find(catalog, &segments).and_then(|it| match catalog.implies(it.collection) {
+                true => Err(Status::unknown_path()),
+                false => Ok(it),
+            });
+        let target = target.map_err(|refusal| match missing_feature(&segments) {
+            Some(why) => Status::method_not_allowed(why.into()),
+            None => refusal,
         })?;
         if uses_events_api && !target.collection.holds_events() {
             return Err(Status::unknown_path());

@@ -3,11 +3,13 @@
 mod age;
 mod network;
 mod node;
+mod path;
 mod pod;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+pub(crate) use self::path::check as check_column_path;
 use crate::collection::Collection;
 use crate::json::{elements, members};
 use crate::member_path;
@@ -25,6 +27,9 @@ pub struct Column {
     computed: Option<Computed>,
     /// What to show when the cell would be empty.
     absent: Option<String>,
+    /// Whether `path` leads to a time, whose age is shown.
+    #[serde(default)]
+    date: bool,
     /// Shown only with `-o wide`.
     #[serde(default)]
     wide: bool,
@@ -66,7 +71,7 @@ pub(crate) fn complete_columns(declared: &[Column]) -> Result<Vec<Column>, Strin
     for Column { name, path, .. } in &mut columns {
         if let Some(path) = path {
             *path = member_path::bare(path).to_owned();
-            member_path::check(path).map_err(|why| format!("column {name:?}: {why}"))?;
+            check_column_path(path).map_err(|why| format!("column {name:?}: {why}"))?;
         }
     }
     if columns
@@ -125,13 +130,11 @@ fn parse(json: &[u8], depth: usize) -> Value {
 impl Column {
     fn cell(&self, object: &Value, now: i64) -> Value {
         let Some(computed) = self.computed else {
-            let path = self.path.as_deref().unwrap_or_default();
-            return show(
-                member_path::names(path)
-                    .iter()
-                    .fold(object, |value, name| &value[name]),
-            )
-            .into();
+            let value = path::find(object, self.path.as_deref().unwrap_or_default());
+            return Value::String(match self.date && !value.is_null() {
+                true => age::since(age::timestamp(value), now),
+                false => show(value),
+            });
         };
         Value::String(match computed {
             Computed::DataCount => {

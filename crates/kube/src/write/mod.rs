@@ -28,6 +28,7 @@ mod patch;
 mod rules;
 mod stored;
 mod validate;
+mod whole;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub(crate) use self::body::MediaType;
 pub use self::body::{MAX_BODY_BYTES, decode_body};
 use self::patch::Patch;
 pub use self::stored::{encode, encoding_of, load};
+pub use self::whole::WholeValue;
 use crate::collection::Collection;
 use crate::format::{Encoding, Format, Shape};
 use crate::request::{Freshness, Read, Verb};

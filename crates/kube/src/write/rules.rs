@@ -17,7 +17,7 @@ use crate::field_error::FieldError;
 use crate::status::Status;
 
 /// Controllers search for these words.
-const MODIFIED: &str =
+pub(super) const MODIFIED: &str =
     "the object has been modified; please apply your changes to the latest version and try again";
 
 impl Change {
@@ -166,10 +166,9 @@ impl Change {
         ] {
             set(metadata, member, None);
         }
-        let uid = uuid::Builder::from_random_bytes(self.random.to_le_bytes()).into_uuid();
-        metadata["uid"] = uid.to_string().into();
-        metadata["creationTimestamp"] = timestamp(now);
-        metadata["generation"] = 1.into();
+        for (member, value) in first_metadata(self.random, now) {
+            metadata[member] = value;
+        }
         self.require_valid(metadata::check_new(collection, object), object, None)?;
         let revision = text(object, "resourceVersion").parse::<u64>();
         if revision.is_ok_and(|it| it > 0) && !self.write.is_dry_run {
@@ -209,12 +208,8 @@ impl Change {
             }
         }
         self.require_valid(metadata::check_update(object, old), object, Some(old))?;
-        // Only what has been moved here from Kubernetes can have a grace period left.
-        let has_grace = old["metadata"]["deletionGracePeriodSeconds"].as_i64() > Some(0);
-        let is_released =
-            is_being_deleted(&old["metadata"]) && !has_finalizers(&object["metadata"]);
         Ok(match object == old {
-            _ if is_released && !has_grace => Effect::Delete,
+            _ if is_released(object, old) => Effect::Delete,
             true => Effect::Nothing,
             false => Effect::Put,
         })
@@ -288,6 +283,23 @@ impl Change {
     }
 }
 
+/// What the server gives a new object.
+pub(super) fn first_metadata(random: u128, now: i64) -> [(&'static str, Value); 3] {
+    let uid = uuid::Builder::from_random_bytes(random.to_le_bytes()).into_uuid();
+    [
+        ("uid", uid.to_string().into()),
+        ("creationTimestamp", timestamp(now)),
+        ("generation", 1.into()),
+    ]
+}
+
+/// Whether replacing `old` by `object` completes its deletion.
+pub(super) fn is_released(object: &Value, old: &Value) -> bool {
+    // Only what has been moved here from Kubernetes can have a grace period left.
+    let has_grace = old["metadata"]["deletionGracePeriodSeconds"].as_i64() > Some(0);
+    is_being_deleted(&old["metadata"]) && !has_finalizers(&object["metadata"]) && !has_grace
+}
+
 /// An object with finalizers is only marked. The update that takes away the last one deletes it.
 fn delete(metadata: &mut Value, now: i64) -> Effect {
     if !has_finalizers(metadata) {
@@ -304,7 +316,7 @@ fn delete(metadata: &mut Value, now: i64) -> Effect {
 }
 
 /// Puts back what no client can change. Some attempts are left in, to be refused.
-fn keep_servers_metadata(new: &mut Value, old: &Value) {
+pub(super) fn keep_servers_metadata(new: &mut Value, old: &Value) {
     for (member, is_kept) in [
         ("resourceVersion", true),
         ("generation", true),
@@ -323,11 +335,11 @@ fn keep_servers_metadata(new: &mut Value, old: &Value) {
 }
 
 /// All but the metadata.
-fn contents(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+pub(super) fn contents(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
     (object.as_object().into_iter().flatten()).filter(|(name, _)| *name != "metadata")
 }
 
-fn raise_generation(metadata: &mut Value) {
+pub(super) fn raise_generation(metadata: &mut Value) {
     metadata["generation"] = metadata["generation"]
         .as_i64()
         .unwrap_or(0)

@@ -39,7 +39,7 @@ pub fn load(
     Ok(object)
 }
 
-fn parse(collection: &Collection, value: &[u8]) -> Result<Value, Mismatch> {
+pub(super) fn parse(collection: &Collection, value: &[u8]) -> Result<Value, Mismatch> {
     if encoding_of(value) == Encoding::Protobuf {
         let json = protobuf::to_json(
             collection,

@@ -286,6 +286,10 @@ fn discovery_leads_a_client_to_every_collection() {
     let mut found = Vec::new();
     for path in paths {
         for resource in document(&path)["resources"].as_array().unwrap() {
+            if let Some(plural) = resource["name"].as_str().unwrap().strip_suffix("/status") {
+                assert!(["pods", "nodes", "services", "things"].contains(&plural));
+                continue;
+            }
             let list = read_from(
                 &catalog,
                 &format!("{path}/{}", resource["name"].as_str().unwrap()),
@@ -296,7 +300,7 @@ fn discovery_leads_a_client_to_every_collection() {
     }
     found.sort_unstable();
     found.dedup();
-    assert_eq!(found.len(), 8);
+    assert_eq!(found.len(), 9);
     assert_eq!(
         document("/apis/example.com/v1")["resources"][0]["shortNames"],
         json!(["th"])

@@ -13,6 +13,7 @@ mod protobuf_model;
 mod records;
 mod requests;
 mod responses;
+mod schemas;
 mod selector_model;
 mod selectors;
 mod shards;

@@ -234,7 +234,8 @@ fn paths_map_to_keys() {
         "/api/v1/namespaces/shop/nodes",
         "/api/v1/namespaces//pods",
         "/api/v1/namespaces/shop/pods/web/log",
-        "/openapi/v3",
+        "/openapi/v2",
+        "/openapi/v3/apis/none/v1",
     ] {
         assert_refused(path, 404, "could not find");
     }

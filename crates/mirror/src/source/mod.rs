@@ -11,7 +11,7 @@ use tidemark_kube::{Expiry, Read};
 
 use self::full_copy::FullCopy;
 use self::only_slices::OnlySlices;
-use crate::{Hold, Index, Mirror, Snapshot, Unproven, View, Watch};
+use crate::{Hold, Index, Mirror, Need, Snapshot, Unproven, View, Watch};
 
 /// Answers reads with states and with changes. A view that it gives is exact for the read that it was
 /// asked for, and may lack all other objects.
@@ -160,6 +160,14 @@ impl Mirror {
             true => Err(Refusal::TooOld { asked, floor }),
             false => State::at(view, asked),
         }
+    }
+
+    /// Waits for a fresh state of all collections together, which an edge never has.
+    pub async fn all_keys(&self) -> Result<State, Refusal> {
+        if self.is_edge() {
+            return Err(Unproven::TooWide.into());
+        }
+        State::latest(self.checked(self.fresh_view(Need::Everything).await?)?)
     }
 
     /// Every view that is read by collection goes through here.

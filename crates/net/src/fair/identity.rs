@@ -54,11 +54,16 @@ impl Peer {
     /// is believed, or a client could make itself any number of kinds.
     pub fn passed_on_flow(&self, headers: &HeaderMap) -> Option<FlowId> {
         let text = headers.get(FLOW)?.to_str().ok()?;
+        parse_flow(text).filter(|_| self.speaks_for_others())
+    }
+
+    /// Whether it is a cache, a member or an administrator.
+    pub fn speaks_for_others(&self) -> bool {
         let is_cache = || {
             self.caller.may_read_secrets()
                 && self.certificate.as_ref().is_some_and(|it| it.is_servers())
         };
-        parse_flow(text).filter(|_| self.caller.is_admin() || self.caller.is_member() || is_cache())
+        self.caller.is_admin() || self.caller.is_member() || is_cache()
     }
 }
 

@@ -9,19 +9,22 @@ mod decision;
 mod outlines;
 mod packing;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_consensus::Patience;
+use tidemark_history::View;
+use tidemark_kube::Collection;
 use tidemark_kv::{BaseChooser, Error, TxnOutcome};
 use tidemark_mvcc::{Command, Outcome};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tokio::time::Instant;
 use tonic::Status;
 
-use self::collections::Collections;
+use self::collections::{Collections, names_writers};
 use self::decision::{Damage, Decision, Fate, Outlines, decide};
 pub(crate) use self::outlines::keep_outlined;
 use crate::member::Member;
@@ -34,6 +37,7 @@ const CONTENTION_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// `tidemark status` shows a refusal for as long as the alert `DamagedWrites` fires.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_mins(10);
+const WRITERS_TOO_EARLY: &str = "tidemark: a collection can name its writers only once every member has been seen to run 0.6.0, because an older one would let anybody write: finish the upgrade first";
 const REMEDY: &str = "mend its writer, or the collection with `tidemark collections apply`";
 
 #[derive(Default)]
@@ -73,6 +77,9 @@ impl ValueGate {
         let state = member.published.state();
         let may_pack =
             state.has_packed_log || member.status.borrow().lowest_version >= PACKED_LOG_VERSION;
+        if !may_pack && names_writers(&request) {
+            return Err(Status::failed_precondition(WRITERS_TOO_EARLY));
+        }
         let packed =
             may_pack.then(|| packing::pack(&request, outlines, &state.bases, &self.chooser));
         drop(state);
@@ -126,6 +133,12 @@ impl ValueGate {
             }
             (decision, has_caught_up) = (self.decide(member, &request), true);
         }
+    }
+
+    /// Those of all prefixes. The list of writers holds even if a later release has added other keys.
+    pub fn collections_with_writers(&self, view: &View) -> Vec<Arc<Collection>> {
+        let prefixes = self.collections.prefixes(view);
+        prefixes.collections_where(view, |it| it.write_rights.writers.is_some())
     }
 
     /// Names the last value that this member refused, if that was recent.

@@ -14,6 +14,7 @@ use crate::cli::Cli;
 use crate::logging::Logging;
 use crate::manifest::{Cache, Credentials, LIMITS_FILE_NAME, Manifest, Process, Store};
 
+const DENIED_FILE_NAME: &str = "denied";
 const CACHE_HTTP_OFFSET: u16 = 20;
 const CACHE_ETCD_OFFSET: u16 = 40;
 const EDGE_OFFSET: u16 = 60;
@@ -31,12 +32,24 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
             .map(|authority| authority.issue(subject))
             .transpose()
     };
+    let denied = options.data_dir.join(DENIED_FILE_NAME);
+    if options.tls {
+        std::fs::File::options()
+            .append(true)
+            .create(true)
+            .open(&denied)?;
+    }
     let hosts = ["127.0.0.1".to_owned(), "localhost".to_owned()];
     let url = |address: &str| format!("{}://{address}", if options.tls { "https" } else { "http" });
     let process = |subject: Subject, arguments: &[&str], extra: &[String]| {
         let mut argv = vec![program.clone()];
         argv.extend(arguments.iter().map(ToString::to_string));
         argv.extend(issue(&subject)?.unwrap_or_default().flags());
+        let has_own =
+            |flag: &String| flag.starts_with("--denied") || flag.starts_with("--kubeconfig");
+        if options.tls && !extra.iter().any(has_own) {
+            argv.push(format!("--denied={}", denied.display()));
+        }
         argv.extend(logging.flags());
         argv.extend(with_absolute_paths(arguments[0], extra)?);
         let log = options.data_dir.join(format!("logs/{}.log", subject.name));

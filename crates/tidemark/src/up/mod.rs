@@ -1,7 +1,6 @@
 //! `tidemark up`: a whole cluster on loopback, each node in its own process.
 
 mod demo;
-mod kubeconfig;
 mod layout;
 mod process;
 
@@ -102,7 +101,7 @@ pub async fn run(
         };
         publish(
             &options.data_dir.join("kubeconfig"),
-            &kubeconfig::render(&manifest),
+            &crate::kubeconfig::of_administrator(&manifest),
         )?;
         publish(&manifest_path, &serde_json::to_string_pretty(&manifest)?)?;
         // The cluster keeps running even if nobody reads this.

@@ -22,10 +22,16 @@ async fn a_newcomer_writes_reads_watches_and_deletes() {
     // The client needs no particular member.
     cluster.stores[0].kill();
     cluster.leader().await;
-    assert_eq!(
-        cluster.cli(&["get", &key]).await.success(),
-        format!("{object}\n")
-    );
+    let printed = cluster.cli(&["get", &key]).await.success();
+    let stored: serde_json::Value = serde_json::from_str(&printed).unwrap();
+    let mut expected = pod("web", "n1");
+    // Go writes these even if they are empty.
+    expected["spec"]["containers"] = serde_json::Value::Null;
+    expected["status"] = serde_json::json!({});
+    for added in ["uid", "creationTimestamp", "generation"] {
+        expected["metadata"][added] = stored["metadata"][added].clone();
+    }
+    assert_eq!(printed, format!("{expected}\n"));
     assert_eq!(
         cluster.cli(&["delete", &key]).await.success(),
         "deleted 1 at revision 3\n"
@@ -55,7 +61,7 @@ async fn a_newcomer_writes_reads_watches_and_deletes() {
         &cluster.caches[0].etcd_url,
     ];
     let _watch = Process::spawn(&mut Process::command(arguments), &printed);
-    let expected = format!("2 PUT {key} {object}\n3 DELETE {key}\n");
+    let expected = format!("2 PUT {key} {expected}\n3 DELETE {key}\n");
     let output = || std::fs::read_to_string(&printed).unwrap();
     until("a second line, or an error", async || {
         output().contains("error") || output().lines().count() > 1

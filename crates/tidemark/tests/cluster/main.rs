@@ -28,6 +28,7 @@ mod needless_relists;
 mod odd_upstreams;
 mod others_objects;
 mod overtaken;
+mod own_platform;
 mod replaced_midway;
 mod restored_etcd;
 mod runbook;

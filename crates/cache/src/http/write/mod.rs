@@ -2,6 +2,7 @@
 
 mod anonymous;
 mod event_lease;
+mod reviews;
 mod rights;
 mod swap;
 mod transaction;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::anonymous::AnonymousWrites;
 use self::event_lease::EventLease;
+use self::reviews::Review;
 use self::rights::WriteRights;
 use super::definitions::Attempt;
 use super::flow::Client;
@@ -74,6 +76,12 @@ struct Request<'a> {
 impl HttpApi {
     /// Answers a request that is no GET, with the rights that the peer's certificate gives it.
     pub async fn write(self: &Arc<Self>, peer: &Peer, head: &Parts, body: Body) -> Response<Body> {
+        if let Some(review) = Review::of(head) {
+            // Boxed, because few requests get here and all would pay for its size.
+            let outcome = Box::pin(self.review(review, peer, head, body)).await;
+            self.count_unserved(peer, head, &outcome);
+            return self.deliver(peer, head, outcome);
+        }
         let (verb, _) = verb_and_resource(head);
         self.metrics.tallies.count_request(verb);
         let mut request = Request {

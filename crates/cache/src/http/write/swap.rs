@@ -265,7 +265,7 @@ fn decide(
     };
     let mut outcome = change.apply(stored.as_ref(), unix_time())?;
     let new = Some(&outcome.object).filter(|_| *verb != WriteVerb::Delete);
-    rights.check_change(key, stored.as_ref(), new)?;
+    rights.check_new(key, new)?;
     let (replaced, encoding) = match version {
         Some(old) => (&old.value[..], write::encoding_of(&old.value)),
         None => (&[][..], change.encoding()),

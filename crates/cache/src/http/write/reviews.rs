@@ -1,0 +1,116 @@
+//! `kubectl auth can-i` and `whoami`. Their requests are POSTs, but store nothing.
+
+use axum::body::Body;
+use http::header::CONTENT_TYPE;
+use http::request::Parts;
+use http::{Method, Response, StatusCode};
+use serde_json::{Value, json};
+use tidemark_kube::write::{Write, WriteVerb, decode_body};
+use tidemark_kube::{Catalog, Encoding, Status};
+use tidemark_net::{Caller, Peer};
+use tokio::time::timeout;
+
+use super::TIMEOUT;
+use super::rights::WriteRights;
+use crate::http::definitions::Attempt;
+use crate::http::rights::{Rights, authorize};
+use crate::http::stages::header;
+use crate::http::{HttpApi, response};
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+const ONLY_ITS_OWN: &str = "a node has that right at most for the objects that it owns";
+
+/// What a caller asks about itself.
+#[derive(Clone, Copy)]
+pub enum Review {
+    Identity,
+    Access,
+}
+
+impl Review {
+    pub fn of(head: &Parts) -> Option<Self> {
+        match head.uri.path() {
+            _ if head.method != Method::POST => None,
+            "/apis/authentication.k8s.io/v1/selfsubjectreviews" => Some(Self::Identity),
+            "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews" => Some(Self::Access),
+            _ => None,
+        }
+    }
+}
+
+impl HttpApi {
+    pub(super) async fn review(
+        &self,
+        review: Review,
+        peer: &Peer,
+        head: &Parts,
+        body: Body,
+    ) -> Result<Response<Body>, Status> {
+        if head.headers.contains_key("impersonate-user") {
+            return Err(Status::bad_request(
+                "impersonation is not supported: ask with that user's certificate",
+            ));
+        }
+        let Ok(Ok(body)) = timeout(TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES)).await
+        else {
+            return Err(Status::bad_request(format!(
+                "the body broke off, or has more than {MAX_BODY_BYTES} bytes"
+            )));
+        };
+        let spec = &decode_body(header(head, CONTENT_TYPE), &body)?["spec"];
+        let answer = match review {
+            Review::Identity => {
+                let user = peer.caller.identity();
+                let status = json!({"userInfo": {"username": user.name, "groups": user.groups}});
+                json!({"apiVersion": "authentication.k8s.io/v1", "kind": "SelfSubjectReview", "metadata": {}, "status": status})
+            }
+            Review::Access => {
+                // As for a path that is not served: the collections may have changed a moment ago.
+                let missing = Err::<(), _>(Status::unknown_path());
+                if let Err(why) = self
+                    .catch_up_for(head, &Attempt::first(self), missing)
+                    .await
+                    && why.code != StatusCode::NOT_FOUND
+                {
+                    return Err(why);
+                }
+                let catalog = &Attempt::first(self).definitions.catalog;
+                let status = match may(&peer.caller, catalog, &spec["resourceAttributes"]) {
+                    Ok(()) => json!({"allowed": true}),
+                    Err(why) => json!({"allowed": false, "reason": why}),
+                };
+                json!({"apiVersion": "authorization.k8s.io/v1", "kind": "SelfSubjectAccessReview", "metadata": {}, "spec": spec, "status": status})
+            }
+        };
+        let mut response = response(Encoding::Json.content_type(), answer.to_string());
+        *response.status_mut() = StatusCode::CREATED;
+        Ok(response)
+    }
+}
+
+/// Says why not, unless `caller` may do it to every object of the collection.
+fn may(caller: &Caller, catalog: &Catalog, attributes: &Value) -> Result<(), String> {
+    let [group, plural, subresource, verb] = ["group", "resource", "subresource", "verb"]
+        .map(|name| attributes[name].as_str().unwrap_or_default());
+    let collection = (catalog.served())
+        .find(|it| it.group == group && it.plural == plural)
+        .filter(|it| subresource.is_empty() || (subresource == "status" && it.has_status))
+        .ok_or("it names no resource that is served")?;
+    // Rights are the same for all verbs that write, and for all that read.
+    let mut write = Write::new(collection.clone(), WriteVerb::Update, "", "");
+    write.is_status = !subresource.is_empty();
+    let has_all = match verb {
+        "get" | "list" | "watch" => match authorize(caller, &write.as_read()) {
+            Err(_) if caller.node().is_some() => Ok(false),
+            rights => rights.map(|it| matches!(it, Rights::Collection)),
+        },
+        "create" | "update" | "patch" | "delete" if !catalog.implies(collection) => {
+            WriteRights::of(caller, &write).map(|it| matches!(it, WriteRights::Collection))
+        }
+        _ => return Err(format!("{plural} have no verb {verb:?}")),
+    };
+    match has_all.map_err(|why| why.message)? {
+        true => Ok(()),
+        false => Err(ONLY_ITS_OWN.into()),
+    }
+}

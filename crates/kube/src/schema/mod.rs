@@ -1,0 +1,91 @@
+//! The schema of a kind, in the dialect of OpenAPI that CustomResourceDefinitions use.
+//!
+//! The `jsonschema` library checks values, once [`dialect`] has translated the schema for it. What
+//! Kubernetes adds is done here: pruning and defaults in [`normalize`], and the keys of lists and the
+//! tolerance for unchanged values in [`violations`].
+
+mod dialect;
+mod normalize;
+mod pattern;
+mod violations;
+
+use std::sync::OnceLock;
+
+use jsonschema::Validator;
+use serde_json::Value;
+
+pub(crate) use self::dialect::Unsupported;
+
+/// A kind's schema. It is compiled for the first write, so that it delays no cache's start.
+#[derive(Debug)]
+pub(crate) struct LazySchema {
+    json: String,
+    compiled: OnceLock<Result<Schema, String>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Schema {
+    /// As it was declared.
+    pub root: Value,
+    /// The rules in it that nothing checks.
+    pub unsupported: Vec<Unsupported>,
+    validator: Validator,
+}
+
+impl LazySchema {
+    pub fn new(json: String) -> Self {
+        let compiled = OnceLock::new();
+        Self { json, compiled }
+    }
+
+    pub fn get(&self) -> Result<&Schema, &String> {
+        let compile = || Schema::compile(&self.json);
+        self.compiled.get_or_init(compile).as_ref()
+    }
+}
+
+impl Schema {
+    pub fn compile(json: &str) -> Result<Self, String> {
+        let root: Value =
+            serde_json::from_str(json).map_err(|why| format!("its schema is not JSON: {why}"))?;
+        if root["type"] != "object" {
+            return Err("its schema must have the type object".into());
+        }
+        let (validator, unsupported) = dialect::compile(&root)?;
+        let schema = Self {
+            root,
+            unsupported,
+            validator,
+        };
+        Ok(schema)
+    }
+}
+
+/// The schema of the member `name` of an object.
+fn schema_of_member<'a>(schema: &'a Value, name: &str) -> Option<&'a Value> {
+    let of_any = || {
+        schema
+            .get("additionalProperties")
+            .filter(|it| **it != false)
+    };
+    schema["properties"].get(name).or_else(of_any)
+}
+
+/// The way to a value from the object's root. It becomes text only for an error.
+#[derive(Clone, Copy)]
+enum Path<'a> {
+    Root,
+    Member(&'a Path<'a>, &'a str),
+    Item(&'a Path<'a>, usize),
+}
+
+impl std::fmt::Display for Path<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Root => Ok(()),
+            Self::Member(Self::Root, name) => write!(f, "{name}"),
+            Self::Member(parent, name) => write!(f, "{parent}.{name}"),
+            Self::Item(parent, index) => write!(f, "{parent}[{index}]"),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Finds where an object breaks its schema, and says so in kube-apiserver's terms.
+
+use std::collections::{HashMap, HashSet};
+
+use jsonschema::ValidationError;
+use jsonschema::error::{TypeKind, ValidationErrorKind as Kind};
+use jsonschema::paths::LocationSegment;
+use serde_json::Value;
+
+use super::{Path, Schema, schema_of_member};
+use crate::field_error::FieldError;
+
+/// An answer names no more than these, however many items of a long list are wrong.
+const MAX_ERRORS: usize = 100;
+/// Nor does it repeat more of a value than this.
+const MAX_SHOWN_CHARACTERS: usize = 256;
+
+impl Schema {
+    /// What is wrong with `object`, which has been normalized. As in Kubernetes, a value that is the
+    /// same in `old` is let through, or a stricter schema would freeze the objects that predate it.
+    pub fn violations(&self, object: &Value, old: Option<&Value>) -> Vec<FieldError> {
+        let mut errors = Vec::new();
+        if !self.validator.is_valid(object) {
+            let mut unchanged = HashSet::new();
+            if let Some(old) = old {
+                find_unchanged(&self.root, [object, old], Path::Root, &mut unchanged);
+            }
+            let all = self.validator.iter_errors(object).filter_map(|error| {
+                let paths = paths_down_to(&error, object);
+                let is_new = !paths.iter().any(|it| unchanged.contains(it));
+                is_new.then(|| describe(&error, paths.last().expect("it has the root")))
+            });
+            errors.extend(all.take(MAX_ERRORS));
+        }
+        let duplicates = |object| {
+            let mut found = Vec::new();
+            find_duplicates(&self.root, object, Path::Root, &mut found);
+            found
+        };
+        let found = duplicates(object);
+        if !found.is_empty() && old.is_none_or(|it| duplicates(it).is_empty()) {
+            errors.extend(found);
+        }
+        errors.truncate(MAX_ERRORS);
+        errors
+    }
+}
+
+/// The paths of the root, of each value on the way to the one at fault, and of that.
+fn paths_down_to(error: &ValidationError, mut value: &Value) -> Vec<String> {
+    let mut paths = vec![String::new()];
+    for segment in error.instance_path().segments() {
+        let parent = paths.last().expect("it has the root");
+        // The library takes any name of digits for an index.
+        let (path, child) = match (&segment, value) {
+            (LocationSegment::Index(index), Value::Array(_)) => {
+                (format!("{parent}[{index}]"), &value[index])
+            }
+            _ if paths.len() == 1 => (segment.to_string(), &value[segment.to_string()]),
+            _ => (format!("{parent}.{segment}"), &value[segment.to_string()]),
+        };
+        paths.push(path);
+        value = child;
+    }
+    paths
+}
+
+/// Collects the outermost values that are as they were. Only in a list with keys has an item a past.
+fn find_unchanged(
+    schema: &Value,
+    [new, old]: [&Value; 2],
+    path: Path,
+    found: &mut HashSet<String>,
+) {
+    match (new, old) {
+        _ if new == old => drop(found.insert(path.to_string())),
+        (Value::Object(members), _) => {
+            for (name, new) in members {
+                if let Some((schema, old)) = schema_of_member(schema, name).zip(old.get(name)) {
+                    find_unchanged(schema, [new, old], Path::Member(&path, name), found);
+                }
+            }
+        }
+        (Value::Array(items), Value::Array(old)) if schema["x-kubernetes-list-type"] == "map" => {
+            let old = old.iter().map(|it| (key_of_item(schema, it), it));
+            let old = HashMap::<_, _>::from_iter(old);
+            for (index, new) in items.iter().enumerate() {
+                if let Some(old) = old.get(&key_of_item(schema, new)) {
+                    find_unchanged(
+                        &schema["items"],
+                        [new, old],
+                        Path::Item(&path, index),
+                        found,
+                    );
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+/// What no two items of a list may share, if its schema says so.
+fn key_of_item(list: &Value, item: &Value) -> Option<Value> {
+    match list["x-kubernetes-list-type"].as_str()? {
+        "set" => Some(item.clone()),
+        "map" => {
+            let names = list["x-kubernetes-list-map-keys"].as_array()?.iter();
+            let names = names.filter_map(Value::as_str);
+            let members = names.filter_map(|name| Some((name, item.get(name)?.clone())));
+            Some(members.collect())
+        }
+        _ => None,
+    }
+}
+
+fn find_duplicates(schema: &Value, value: &Value, path: Path, found: &mut Vec<FieldError>) {
+    for (name, member) in value.as_object().into_iter().flatten() {
+        if let Some(schema) = schema_of_member(schema, name) {
+            find_duplicates(schema, member, Path::Member(&path, name), found);
+        }
+    }
+    let mut seen = HashSet::new();
+    for (index, item) in value.as_array().into_iter().flatten().enumerate() {
+        let path = Path::Item(&path, index);
+        if let Some(key) = key_of_item(schema, item).and_then(|key| seen.replace(key)) {
+            found.push(FieldError {
+                reason: "FieldValueDuplicate",
+                field: path.to_string(),
+                message: format!("Duplicate value: {}", shown(&key)),
+            });
+        }
+        find_duplicates(&schema["items"], item, path, found);
+    }
+}
+
+fn describe(error: &ValidationError, path: &str) -> FieldError {
+    let value = &**error.instance();
+    let invalid = |reason, value: &Value, rule: String| {
+        let message = format!("Invalid value: {}: {path} in body {rule}", shown(value));
+        (reason, message)
+    };
+    let should = |rule: String| invalid("FieldValueInvalid", value, format!("should {rule}"));
+    let mistyped = |expected: &str, found: &Value| {
+        let rule = format!("must be of type {expected}: {}", shown(found));
+        invalid("FieldValueTypeInvalid", found, rule)
+    };
+    let mut field = path.to_owned();
+    let (reason, message) = match error.kind() {
+        Kind::Required { property } => {
+            field += if path.is_empty() { "" } else { "." };
+            field += property.as_str().unwrap_or_default();
+            ("FieldValueRequired", "Required value".into())
+        }
+        Kind::Enum { options } => {
+            let options = options.as_array().into_iter().flatten();
+            let options = Vec::from_iter(options.map(Value::to_string)).join(", ");
+            let value = shown(value);
+            let message = format!("Unsupported value: {value}: supported values: {options}");
+            ("FieldValueNotSupported", message)
+        }
+        Kind::MaxLength { limit } => (
+            "FieldValueTooLong",
+            format!("Too long: may not be more than {limit} characters"),
+        ),
+        Kind::MaxItems { limit } | Kind::MaxProperties { limit } => (
+            "FieldValueTooMany",
+            format!("Too many: must have at most {limit} items"),
+        ),
+        Kind::Type { kind } => {
+            let expected = match kind {
+                TypeKind::Single(one) => vec![one.to_string()],
+                TypeKind::Multiple(all) => all.iter().map(|it| it.to_string()).collect(),
+            };
+            mistyped(&expected.join(","), &type_of(value).into())
+        }
+        Kind::Format { format } => mistyped(format, value),
+        Kind::Minimum { limit } => should(format!("be greater than or equal to {limit}")),
+        Kind::Maximum { limit } => should(format!("be less than or equal to {limit}")),
+        Kind::ExclusiveMinimum { limit } => should(format!("be greater than {limit}")),
+        Kind::ExclusiveMaximum { limit } => should(format!("be less than {limit}")),
+        Kind::MinLength { limit } => should(format!("be at least {limit} chars long")),
+        Kind::MinItems { limit } => should(format!("have at least {limit} items")),
+        Kind::Custom { message, .. } => should(message.clone()),
+        _ => should(format!("fit its schema, but {}", error.masked())),
+    };
+    FieldError {
+        reason,
+        field,
+        message,
+    }
+}
+
+fn shown(value: &Value) -> String {
+    format!("{:.MAX_SHOWN_CHARACTERS$}", value.to_string())
+}
+
+fn type_of(value: &Value) -> &'static str {
+    match value {
+        Value::Null => "null",
+        Value::Bool(_) => "boolean",
+        Value::Number(number) if number.is_f64() => "number",
+        Value::Number(_) => "integer",
+        Value::String(_) => "string",
+        Value::Array(_) => "array",
+        Value::Object(_) => "object",
+    }
+}
