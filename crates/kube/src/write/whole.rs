@@ -8,7 +8,7 @@ use tidemark_history::Revision;
 
 use super::body::make_whole_numbers_integers;
 use super::rules::{self, MODIFIED};
-use super::stored::{conform, parse};
+use super::stored::{conform, parse, set_type};
 use super::{encode, encoding_of, load, metadata, text, validate};
 use crate::collection::Collection;
 use crate::decoded::{Decoded, decode_stored};
@@ -50,7 +50,7 @@ impl WholeValue<'_> {
         let mut object = load(collection, key, self.value, Revision(0))?;
         make_whole_numbers_integers(&mut object);
         let name = text(&object, "name").to_owned();
-        let given = parse(collection, self.value).unwrap_or_default();
+        let mut given = parse(collection, self.value).unwrap_or_default();
         let current = self.stored.map(|(_, revision)| revision.to_string());
         if !["", "0", &current.unwrap_or_default()].contains(&text(&given, "resourceVersion")) {
             return Err(Status::conflict(collection, &name, MODIFIED));
@@ -100,6 +100,13 @@ impl WholeValue<'_> {
             if metadata[member].is_null() {
                 metadata[member] = value;
             }
+        }
+        // Go's spelling of a built-in kind served only for comparing, and can be much longer.
+        if collection.has_protobuf() && given.is_object() {
+            set_type(collection, &mut given);
+            make_whole_numbers_integers(&mut given);
+            given["metadata"] = metadata.take();
+            object = given;
         }
         encode(
             collection,
