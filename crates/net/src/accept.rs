@@ -12,7 +12,7 @@ use std::time::Duration;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
 
-use crate::capacity::{CAPACITY, Slot};
+use crate::capacity::{CAPACITY, Slot, first_port_descriptor};
 use crate::dials::Dials;
 use crate::monitoring::COUNTERS;
 use crate::tls::Tls;
@@ -142,7 +142,9 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
     }
     socket.bind(&address.into())?;
     socket.listen(i32::from(u16::MAX))?;
-    Ok(socket.into())
+    // Linux closes a dying process's descriptors from the highest down. If the port closed last, its
+    // clients would dial it again meanwhile, and then be reset (journal/spare-dials.md).
+    Ok(rustix::io::fcntl_dupfd_cloexec(socket, first_port_descriptor())?.into())
 }
 
 /// Accepts the next connection, and waits for a slot in which to serve it or tell it why not.

@@ -39,8 +39,18 @@ pub fn raise_open_file_limit() -> std::io::Result<()> {
         },
     )?;
     // This fails only if that descriptor is taken, and then the table is large enough.
-    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), current.min(1 << 17) as i32 - 1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), table_size() - 1);
     Ok(())
+}
+
+fn table_size() -> i32 {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.unwrap_or(MOST_DESCRIPTORS).min(1 << 17) as i32
+}
+
+/// Listening sockets take the descriptors from here up, above those of the connections.
+pub(crate) fn first_port_descriptor() -> i32 {
+    table_size() - (table_size() / 2).min(RESERVED as i32)
 }
 
 pub(crate) struct Capacity {

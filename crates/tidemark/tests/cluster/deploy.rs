@@ -122,6 +122,31 @@ async fn the_balancer_holds_a_dial_that_comes_before_it_has_noticed_an_outage() 
     assert_eq!(dial.await.unwrap().status, 200);
 }
 
+/// A balancer can send a refused dial elsewhere, but not one that is accepted and then reset.
+#[tokio::test]
+async fn a_killed_cache_refuses_dials_before_its_clients_learn_of_its_death() {
+    use std::io::{ErrorKind, Read, Write};
+    use std::net::TcpStream;
+
+    let cluster = Cluster::start(1, 1).await;
+    let address = cluster.caches[0].url.replace("http://", "");
+    let connect = |_| {
+        let mut client = TcpStream::connect(&address).unwrap();
+        let request = b"GET /livez HTTP/1.1\r\nHost: cache\r\n\r\n";
+        client.write_all(request).unwrap();
+        client.read_exact(&mut [0]).unwrap();
+        client
+    };
+    let mut clients = Vec::from_iter((0..600).map(connect));
+    let mut middle = clients.swap_remove(300);
+    let redial = std::thread::spawn(move || {
+        _ = middle.read_to_end(&mut Vec::new());
+        TcpStream::connect(address).err().map(|error| error.kind())
+    });
+    cluster.caches[0].kill();
+    assert_eq!(redial.join().unwrap(), Some(ErrorKind::ConnectionRefused));
+}
+
 /// The kernel's default would leave a watcher of a lost cache without events for two hours.
 #[tokio::test]
 async fn the_balancer_probes_both_sides_of_a_quiet_connection_within_seconds() {
