@@ -47,37 +47,41 @@ impl Speaking {
 }
 
 impl Greeter {
+    /// `None` if nobody waits for the connection. That is most of a storm's, and an error costs more to make.
     pub async fn greet(
         self: &Arc<Self>,
         mut socket: Socket,
         address: SocketAddr,
         is_over_limit: bool,
-    ) -> anyhow::Result<(Speaking, Client)> {
+    ) -> anyhow::Result<Option<(Speaking, Client)>> {
         let opening = Opening::read(&mut socket, address, &self.balancers);
         if self.tls.is_none() {
             if opening.await?.origin.client.is_some() {
                 socket.note_proxy();
             }
             let speaking = Speaking::wait(Box::new(socket)).await?;
-            return Ok((speaking, Client::on_plain_port()));
+            return Ok(Some((speaking, Client::on_plain_port())));
         }
         let Opening { origin, dial } = self.unless_in_the_way(is_over_limit, opening).await??;
         // A health check in plain text waits for no turn.
         let Some(dial) = dial else {
             let speaking = Speaking::wait(Box::new(socket));
             let speaking = self.unless_in_the_way(is_over_limit, speaking).await??;
-            return Ok((speaking, Client::without_tls()));
+            return Ok(Some((speaking, Client::without_tls())));
         };
         let port = self.clone();
         run_handshake(async move {
             // A connection over the limit has no time to wait, and may be another member's.
             let mut ticket = (!is_over_limit).then(|| port.dials.arrive(origin, dial));
-            if let Some(ticket) = &mut ticket {
-                wait_for_turn(ticket, &socket).await?;
+            if let Some(ticket) = &mut ticket
+                && !gets_turn(ticket, &socket).await
+            {
+                return Ok(None);
             }
             // Boxed, because most dials of a storm never get here.
             let shaking = Box::pin(port.shake_hands(socket, address, ticket));
-            port.unless_in_the_way(is_over_limit, shaking).await?
+            let greeted = port.unless_in_the_way(is_over_limit, shaking).await?;
+            greeted.map(Some)
         })
         .await
     }
@@ -122,15 +126,15 @@ impl Greeter {
     }
 }
 
-async fn wait_for_turn(ticket: &mut Ticket, socket: &Socket) -> anyhow::Result<()> {
+/// False if the dial is spare, or its client has given up.
+async fn gets_turn(ticket: &mut Ticket, socket: &Socket) -> bool {
     let is_answered = tokio::select! {
         biased;
-        () = socket.peer_closes() => anyhow::bail!("the client gave up"),
+        () = socket.peer_closes() => return false,
         is_answered = ticket.turn() => is_answered,
     };
     if !is_answered {
         COUNTERS.spare_dials.inc();
-        anyhow::bail!("a spare dial");
     }
-    Ok(())
+    is_answered
 }

@@ -207,7 +207,9 @@ impl<S: Service> Port<S> {
                 () = over_limit::turn_ends(), if slot.is_over_limit => None,
             }
         });
-        let (speaking, client) = greeting.await.context("no request in time")??;
+        let Some((speaking, client)) = greeting.await.context("no request in time")?? else {
+            return Ok(());
+        };
         slot.assign(&client.caller);
         let peer = Peer {
             caller: client.caller,
