@@ -15,8 +15,25 @@ use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DE
 
 /// Longer than a storm keeps every probe slow.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(30);
-/// So many resumes within one [`LULL`] are a storm. That is 640 a second.
-const RESUMES_IN_A_STORM: usize = 32;
+/// So many resumes or connections within one [`LULL`] are a storm. That is 640 a second.
+const ARRIVALS_IN_A_STORM: u64 = 32;
+
+/// A running count of resumes or of connections.
+#[derive(Default)]
+struct Arrivals {
+    count: u64,
+    /// When that last passed a multiple of [`ARRIVALS_IN_A_STORM`].
+    counted_at: Option<Instant>,
+}
+
+impl Arrivals {
+    /// Returns the time if the new count shows a storm.
+    fn advance(&mut self, count: u64, clock: impl FnOnce() -> Instant) -> Option<Instant> {
+        let earlier = std::mem::replace(&mut self.count, count);
+        let now = (count / ARRIVALS_IN_A_STORM > earlier / ARRIVALS_IN_A_STORM).then(clock)?;
+        (now - self.counted_at.replace(now)? < LULL).then_some(now)
+    }
+}
 
 /// The signs that the store, the network or this process has too much to do.
 #[derive(Default)]
@@ -25,8 +42,8 @@ pub struct Congestion {
     backlog: Option<Instant>,
     /// When nodes last had to, for their own objects.
     nodes_backlog: Option<Instant>,
-    /// How many have resumed, and when that count last was a multiple of [`RESUMES_IN_A_STORM`].
-    resumes: (usize, Option<Instant>),
+    resumes: Arrivals,
+    connections: Arrivals,
     probe_sent: Option<Instant>,
     last_round_trip: Duration,
     /// The least round trips of this [`ROUND_TRIP_PERIOD`] and of the one before, and when this one began.
@@ -41,17 +58,13 @@ impl Congestion {
 
     /// A storm of resumes needs the cores, even when it asks nothing of the store.
     pub fn note_resume(&mut self, clock: impl FnOnce() -> Instant) {
-        let (count, counted_at) = &mut self.resumes;
-        *count += 1;
-        if count.is_multiple_of(RESUMES_IN_A_STORM) {
-            let now = clock();
-            if counted_at
-                .replace(now)
-                .is_some_and(|last| now - last < LULL)
-            {
-                self.note_backlog(now);
-            }
-        }
+        let storm = self.resumes.advance(self.resumes.count + 1, clock);
+        self.backlog = storm.or(self.backlog);
+    }
+
+    /// So do the handshakes that come before them. `accepted` counts all connections so far.
+    pub fn note_connections(&mut self, accepted: u64, now: Instant) {
+        self.backlog = self.connections.advance(accepted, || now).or(self.backlog);
     }
 
     pub fn note_nodes_backlog(&mut self, now: Instant) {
@@ -181,6 +194,20 @@ mod tests {
         };
         assert!(is_congested(Duration::from_millis(1)));
         assert!(!is_congested(Duration::from_millis(10)));
+    }
+
+    #[test]
+    fn a_storm_of_connections_holds_the_copy_back_and_a_trickle_does_not() {
+        let is_congested = |per_interval: u64| {
+            let (mut congestion, start) = (Congestion::default(), Instant::now());
+            let at = |nth| start + THROTTLE_INTERVAL * nth as u32;
+            (1..=100).for_each(|nth| congestion.note_connections(nth * per_interval, at(nth)));
+            congestion.is_present(at(100))
+        };
+        assert_eq!(
+            [0, 2, 10, 500].map(is_congested),
+            [false, false, true, true]
+        );
     }
 
     #[test]

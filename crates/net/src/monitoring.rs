@@ -46,6 +46,11 @@ pub(crate) struct Counters {
 
 pub(crate) static COUNTERS: LazyLock<Counters> = LazyLock::new(Counters::default);
 
+/// How many connections the process has accepted so far.
+pub fn accepted_connections() -> u64 {
+    COUNTERS.accepted.get()
+}
+
 /// Serves `registry`, with the process's start time and connection counts added, and a readiness
 /// check whose error is the reason why not.
 pub fn routes<F>(

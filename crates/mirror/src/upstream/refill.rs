@@ -134,7 +134,9 @@ async fn steer(upstream: &Upstream, throttle: &Throttle) -> Infallible {
     loop {
         upstream.proof.request_probe();
         sleep(THROTTLE_INTERVAL).await;
-        throttle.adjust(upstream.congestion.lock().is_present(Instant::now()));
+        let (now, mut congestion) = (Instant::now(), upstream.congestion.lock());
+        congestion.note_connections(tidemark_net::monitoring::accepted_connections(), now);
+        throttle.adjust(congestion.is_present(now));
     }
 }
 
