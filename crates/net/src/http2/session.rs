@@ -250,6 +250,9 @@ impl Session {
 
     fn handle_settings(&mut self, frame: &Frame) -> Result<(), Reason> {
         if frame.has(frame::ACK) {
+            if let Some(counter) = &mut self.first_requests {
+                counter.note_acknowledgement(Instant::now());
+            }
             return frame.exactly::<0>().map(drop);
         }
         let (settings, []) = frame.payload.as_chunks::<6>() else {
