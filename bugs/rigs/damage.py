@@ -1,4 +1,4 @@
-"""Ways to plant a damaged value, which the store refuses: through a store of 0.5.0, whose binary is $RELEASED."""
+"""Ways to plant a damaged value, which the store and `tidemark put` refuse: through those of 0.5.0, whose binary is $RELEASED."""
 
 from __future__ import annotations
 
@@ -16,6 +16,7 @@ from etcdrig import launch
 def store_of_0_5(rig: Rig, *flags: object) -> subprocess.Popen:
     released = Path(os.environ.get("RELEASED", "")).resolve()
     need(released.is_file(), "RELEASED must name the binary of 0.5.0")
+    rig.program_for_puts = str(released)
     store = launch(rig, STORE, released, "store", "--data-dir", "store", "--listen", f"127.0.0.1:{STORE}", *flags)
     rig.ready(STORE)
     return store

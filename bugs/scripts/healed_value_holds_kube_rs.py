@@ -6,7 +6,7 @@ The store refuses such a value, so it is written to etcd.
 """
 
 from alone import *
-from etcdrig import TOOLS, etcd
+from etcdrig import TOOLS, Kv, etcd
 
 CLIENT = [TOOLS / "bin/follower", "informer"] if os.environ.get("CONTROL") == "1" else [TOOLS / "bin/kube-rs-follower"]
 
@@ -30,7 +30,7 @@ def check(rig):
     with open(output, "w") as log:
         rig.processes.append(subprocess.Popen(CLIENT, stdout=log, stderr=log, env={"KUBECONFIG": str(config)}))
     need(until(lambda: "set a/one" in output.read_text(), 10), "the client did not list")
-    rig.put("/registry/pods/a/one", "junk")
+    Kv(rig.stores[0]).put("/registry/pods/a/one", "junk")
     time.sleep(1)
     rig.put("/registry/pods/a/one", good("one"))
     rig.put("/registry/pods/a/two", good("two"))

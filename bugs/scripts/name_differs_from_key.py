@@ -20,7 +20,7 @@ def check(rig):
     rig.cache(FULL)
     seen = rig.put("/registry/pods/web/db", VALUE)
     for copy in COPIES:
-        rig.put(f"/registry/pods/{copy}", VALUE)
+        Kv(rig.stores[0]).put(f"/registry/pods/{copy}", VALUE)
         status, body = get(FULL, "/api/v1/pods")
         if status != 500 or copy.encode() not in body:
             faults.append(f"a list that holds {copy} gives {status}")

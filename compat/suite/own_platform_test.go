@@ -77,6 +77,28 @@ func TestTheSameProgramsRunOnTidemarkAloneAndOnKubeAPIServer(t *testing.T) {
 	}
 }
 
+func TestACacheInFrontOfEtcdLetsOnlyACollectionsWritersWrite(t *testing.T) {
+	t.Parallel()
+	pki, cache := t.TempDir(), harness.NewCache(t, endpointsOf(harness.StartEtcd(t, 1))...)
+	harness.MustRun(t, "", harness.TidemarkProgram(), "certs", "--dir", pki, "--cache", "cache=127.0.0.1", "--writer", "named,other")
+	as := func(user string, argv ...string) []string {
+		return append(argv, "--ca", pki+"/ca.crt", "--cert", pki+"/"+user+".crt", "--key", pki+"/"+user+".key")
+	}
+	declared := harness.WriteFile(t, "[[collection]]\nplural = 'configmaps'\nwriters = ['named']")
+	harness.Background(t, "cache", as("cache", append(cache.Argv, "--collections", declared)...)...)
+	put := func(user string) (string, error) {
+		endpoint := strings.Replace(cache.Etcd, "http:", "https:", 1)
+		return harness.Run(t, "{}", as(user, harness.TidemarkProgram(), "put", "/registry/configmaps/a/b", "--endpoints", endpoint)...)
+	}
+	harness.Eventually(t, func() error {
+		_, err := put("named")
+		return err
+	})
+	output, err := put("other")
+	assert.Error(t, err)
+	assert.Contains(t, output, "not among the writers of configmaps")
+}
+
 func (p platform) testExamples(t *testing.T) {
 	scheduler := func() *harness.Server {
 		return harness.Background(t, "scheduler", harness.Tool("scheduler"), "-kubeconfig", p.kubeconfig("scheduler"))

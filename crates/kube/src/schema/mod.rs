@@ -15,6 +15,7 @@ use jsonschema::Validator;
 use serde_json::Value;
 
 pub(crate) use self::dialect::Unsupported;
+use crate::write::make_whole_numbers_integers;
 
 /// A kind's schema. It is compiled for the first write, so that it delays no cache's start.
 #[derive(Debug)]
@@ -46,18 +47,18 @@ impl LazySchema {
 
 impl Schema {
     pub fn compile(json: &str) -> Result<Self, String> {
-        let root: Value =
+        let mut root: Value =
             serde_json::from_str(json).map_err(|why| format!("its schema is not JSON: {why}"))?;
+        make_whole_numbers_integers(&mut root);
         if root["type"] != "object" {
             return Err("its schema must have the type object".into());
         }
         let (validator, unsupported) = dialect::compile(&root)?;
-        let schema = Self {
+        Ok(Self {
             root,
             unsupported,
             validator,
-        };
-        Ok(schema)
+        })
     }
 }
 

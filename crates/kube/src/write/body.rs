@@ -153,7 +153,7 @@ fn parse_json(bytes: &[u8]) -> Result<Value, Status> {
 }
 
 /// kube-apiserver stores `3.0` as `3`. Go's clients would not take the former for an integer.
-pub(super) fn make_whole_numbers_integers(value: &mut Value) {
+pub(crate) fn make_whole_numbers_integers(value: &mut Value) {
     match value {
         Value::Array(all) => all.iter_mut().for_each(make_whole_numbers_integers),
         Value::Object(all) => all.values_mut().for_each(make_whole_numbers_integers),

@@ -35,8 +35,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-pub(crate) use self::body::MediaType;
 pub use self::body::{MAX_BODY_BYTES, decode_body};
+pub(crate) use self::body::{MediaType, make_whole_numbers_integers};
 use self::patch::Patch;
 pub use self::stored::{encode, encoding_of, load};
 pub use self::whole::WholeValue;

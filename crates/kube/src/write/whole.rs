@@ -11,7 +11,7 @@ use super::rules::{self, MODIFIED};
 use super::stored::{conform, parse, set_type};
 use super::{encode, encoding_of, load, metadata, text, validate};
 use crate::collection::Collection;
-use crate::decoded::{Decoded, decode_stored};
+use crate::decoded::{Decoded, Verdict, decode_stored, judge};
 use crate::field_error::FieldError;
 use crate::status::Status;
 
@@ -30,15 +30,24 @@ pub struct WholeValue<'a> {
 impl WholeValue<'_> {
     /// Refuses a damaged value, which no reader could be served.
     pub fn check_intact(&self) -> Result<(), Status> {
-        match decode_stored(self.collection, self.key, self.value, Some(self.replaced())) {
-            Decoded::Malformed(bad) => Err(Status::bad_request(format!(
-                "the value for {} is refused, since it is no object of {}: {}",
-                String::from_utf8_lossy(self.key),
-                self.collection.resource(),
-                bad.defect,
-            ))),
-            Decoded::Object(_) | Decoded::Foreign(_) => Ok(()),
-        }
+        let Self {
+            collection,
+            key,
+            value,
+            ..
+        } = *self;
+        let defect = match decode_stored(collection, key, value, Some(self.replaced())) {
+            Decoded::Malformed(bad) => bad.defect,
+            Decoded::Foreign(_) if let Verdict::Damaged(defect) = judge(collection, key, value) => {
+                defect
+            }
+            Decoded::Object(_) | Decoded::Foreign(_) => return Ok(()),
+        };
+        Err(Status::bad_request(format!(
+            "the value for {} is refused, since it is no object of {}: {defect}",
+            String::from_utf8_lossy(key),
+            collection.resource(),
+        )))
     }
 
     /// The value to store. `None` if it takes the last finalizer from an object that is being deleted.
@@ -50,7 +59,7 @@ impl WholeValue<'_> {
         let mut object = load(collection, key, self.value, Revision(0))?;
         make_whole_numbers_integers(&mut object);
         let name = text(&object, "name").to_owned();
-        let mut given = parse(collection, self.value).unwrap_or_default();
+        let given = parse(collection, self.value).unwrap_or_default();
         let current = self.stored.map(|(_, revision)| revision.to_string());
         if !["", "0", &current.unwrap_or_default()].contains(&text(&given, "resourceVersion")) {
             return Err(Status::conflict(collection, &name, MODIFIED));
@@ -102,7 +111,9 @@ impl WholeValue<'_> {
             }
         }
         // Go's spelling of a built-in kind served only for comparing, and can be much longer.
-        if collection.has_protobuf() && given.is_object() {
+        if collection.has_protobuf()
+            && let Ok(mut given) = serde_json::from_slice(self.value)
+        {
             set_type(collection, &mut given);
             make_whole_numbers_integers(&mut given);
             given["metadata"] = metadata.take();

@@ -141,7 +141,7 @@ fn what_cannot_be_honoured_is_refused_by_name() {
 #[test]
 fn an_object_is_pruned_and_gets_its_defaults() {
     let schema = json!({"type": "object", "properties": {
-        "limits": {"type": "object", "default": {}, "required": ["cpu"], "properties": {"cpu": {"type": "integer", "default": 1}}},
+        "limits": {"type": "object", "default": {}, "required": ["cpu"], "properties": {"cpu": {"type": "integer", "default": 1.0}}},
         "free": {"type": "object", "x-kubernetes-preserve-unknown-fields": true, "properties": {"known": {"type": "object"}}},
         "map": {"type": "object", "additionalProperties": {"type": "string"}},
         "list": {"type": "array", "items": {"type": "object", "default": {}}},

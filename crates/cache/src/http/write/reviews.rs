@@ -92,6 +92,9 @@ impl HttpApi {
 fn may(caller: &Caller, catalog: &Catalog, attributes: &Value) -> Result<(), String> {
     let [group, plural, subresource, verb] = ["group", "resource", "subresource", "verb"]
         .map(|name| attributes[name].as_str().unwrap_or_default());
+    if caller.is_admin() && [plural, verb].contains(&"*") {
+        return Ok(());
+    }
     let collection = (catalog.served())
         .find(|it| it.group == group && it.plural == plural)
         .filter(|it| subresource.is_empty() || (subresource == "status" && it.has_status))
