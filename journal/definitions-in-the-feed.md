@@ -53,8 +53,8 @@ That run showed that a cache under another prefix went on by the old record alon
 With no record for the defaults, a cache under another prefix cannot see whether `/registry/` has caches. It goes by whether that has objects. If not, it writes its own record and retires `/registry/` in the same
 transaction, because a cache there may be serving empty lists. It does so only at its first read over HTTP, so that a cache for etcd's clients writes nothing.
 
-That has a cost. In a store with no object at all, a mistyped prefix that is read first becomes the first prefix, and the right caches refuse until `tidemark collections move` is run. In 0.5.0 they [recovered by themselves](bugs/refusing_cache_disputes_for_good.md), so this is [an open bug](bugs/mistyped_prefix_stops_right_caches.md).
-I worked through two ways to claim only at the first object, and built neither. Both hold the feed for a write, and both need a record that a cache may change later, which only an administrator should.
+In a store with no object at all, it waits for its first one too, and holds the feed for that write. At first it did not, and [a mistyped prefix stopped the right caches](bugs/mistyped_prefix_stops_right_caches.md).
+We had thought that waiting needs a record that a cache may change later. It needs none, since empty lists are the same under every prefix.
 
 ## Wrong guesses
 
@@ -69,7 +69,7 @@ No server can notice a client that is pointed at another declared tenant: [the t
 ## The rules in 0.6.0
 
 - The default collections under `/registry/` need no record, so a cache with default settings writes none. Any other cache creates it if it is missing: at its start, or
-  at its first read over HTTP if `--prefix` differs from `--tenant`.
+  at its first read over HTTP if `--prefix` differs from `--tenant`. With no file, it then also waits for its first object.
 - If it is deleted, running caches put it back, and otherwise the next cache to start writes its own. No watch resumes from before that.
 - A cache answers 429 for a collection that is declared with a key of a later release. It does so for all collections if the record is damaged or has a later format, until `tidemark collections apply FILE` replaces it.
 

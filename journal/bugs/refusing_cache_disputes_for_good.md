@@ -18,5 +18,4 @@ The fix and the tests below have since been replaced by [one record in the feed]
 
 **Tried and failed.** Nothing.
 
-**Since 0.6.0,** which works otherwise here, the test is `a_mistyped_prefix_that_was_read_first_hides_no_object_and_is_undone_by_one_command`.
-The mistyped prefix then becomes the first, and [the right caches refuse](mistyped_prefix_stops_right_caches.md) until `tidemark collections move` is run.
+**Since 0.6.0,** which [works otherwise here](mistyped_prefix_stops_right_caches.md), the test is `a_mistyped_prefix_that_was_read_first_hides_no_object_and_stops_no_other_cache`.

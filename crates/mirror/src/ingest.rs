@@ -325,7 +325,8 @@ impl<'a> Ingest<'a> {
         let mut events = 0;
         let before = self.history.draft().revision();
         while let Some(Ok(batch)) = next {
-            if !self.upstream.definitions.follow(&batch.changes) {
+            let keeper = &self.upstream.definitions;
+            if !keeper.claim_if_occupied(self.mirror).await || !keeper.follow(&batch.changes) {
                 (self.is_redefined, next) = (true, Some(Err(Compacted)));
                 break;
             }

@@ -249,6 +249,42 @@ impl Keeper {
         true
     }
 
+    /// Call before a batch is applied. It holds a vacant prefix's first object back until the prefix has
+    /// its record. If it returns false, the batch must not be applied, and the mirror has to start over.
+    pub(crate) async fn claim_if_occupied(&self, mirror: &Mirror) -> bool {
+        let is_empty = || *mirror.upstream.proof.prefix.borrow() == Prefix::Empty;
+        if self.current.load().standing != Standing::Vacant || is_empty() {
+            return true;
+        }
+        let claiming = async {
+            self.create(mirror).await.ok()?;
+            let store = Probed::at_window(mirror);
+            let stored = Stored::read(&store, &self.own.prefix, &self.own.tenant).await;
+            let (stored, earlier) = (stored.ok()?, self.current());
+            let next = earlier.after_reading(&self.own, &stored);
+            (stored.record.is_some() && next.continues(&earlier)).then_some(next)
+        };
+        let claimed = Box::pin(timeout(CREATION_TIMEOUT, claiming)).await;
+        claimed.ok().flatten().is_some_and(|next| self.adopt(next))
+    }
+
+    /// Serves a prefix that could take the tenant's place without doing so, if the store has no object.
+    /// It may be mistyped, and would then keep out the right one.
+    async fn leave_vacant(&self, mirror: &Mirror, held: &Arc<Definitions>) -> Result<bool, Status> {
+        let prefix = &mirror.upstream.proof.prefix;
+        if *prefix.borrow() != Prefix::Empty || self.own.file().is_some() {
+            return Ok(false);
+        }
+        let view = mirror.fresh_view(Need::Changes).await;
+        let view = view.map_err(|why| Status::unavailable(why.to_string()))?;
+        // While this is borrowed, no check can let a first object into the feed.
+        let prefix = prefix.borrow();
+        if *prefix == Prefix::Empty && self.is_current(held) {
+            self.adopt(held.vacant_since(view.revision()));
+        }
+        Ok(*prefix != Prefix::Right)
+    }
+
     fn lacks_record(&self) -> bool {
         let current = self.current.load();
         let has_had_one = current.revision > Revision(0);
@@ -262,8 +298,7 @@ impl Keeper {
     /// Does nothing if there is a record by now. The feed brings whichever is written.
     async fn create(&self, mirror: &Mirror) -> Result<(), NotRecorded> {
         let (held, Own { prefix, tenant, .. }) = (self.current(), &self.own);
-        let identity = mirror.history().view().identity;
-        let store = Probed { mirror, identity };
+        let store = Probed::at_window(mirror);
         let stored = Stored::read(&store, prefix, tenant).await?;
         if stored.record.is_some() {
             return Ok(());
@@ -273,6 +308,10 @@ impl Keeper {
             Some(_) => {
                 let write = stored.create(&store, &held.catalog).await?;
                 stored.check_upgrade(&held.catalog)?;
+                let is_claim = prefix != tenant && !stored.is_listed && stored.of_0_5.is_none();
+                if is_claim && self.leave_vacant(mirror, &held).await? {
+                    return Ok(());
+                }
                 write
             }
             None => {
@@ -329,6 +368,13 @@ fn is_lasting(failure: &Status) -> bool {
 struct Probed<'a> {
     mirror: &'a Mirror,
     identity: HistoryId,
+}
+
+impl<'a> Probed<'a> {
+    fn at_window(mirror: &'a Mirror) -> Self {
+        let identity = mirror.history().view().identity;
+        Self { mirror, identity }
+    }
 }
 
 impl ReadKeys for Probed<'_> {

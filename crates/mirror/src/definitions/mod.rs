@@ -42,6 +42,9 @@ enum Standing {
     Recorded,
     /// The prefix has no record, and the mirror's own collections are to be its first.
     Unrecorded,
+    /// The same for another prefix than the tenant's, while neither has an object. It is served as
+    /// empty, and [takes the other's place](Keeper::claim_if_occupied) only with its first object.
+    Vacant,
     /// The record has been deleted. It holds all the same, and is to be put back.
     Deleted,
     /// No read by collection is served, for this reason.
@@ -196,6 +199,16 @@ impl Definitions {
             catalog,
             revision,
             record,
+        }
+    }
+
+    /// The definitions of a second prefix that has been found empty at `revision`, as the first has.
+    fn vacant_since(&self, revision: Revision) -> Self {
+        Self {
+            standing: Standing::Vacant,
+            of_all: Admission::Since(revision),
+            limits: Vec::new(),
+            ..self.clone()
         }
     }
 

@@ -117,47 +117,80 @@ async fn a_mistyped_prefix_writes_nothing() {
     assert!(!pods_expire(&cluster, own, before).await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_first_prefix_to_be_read_in_an_unused_store_needs_no_declaration() {
+/// An empty store, with a cache of the default prefix and a cache or an edge of `/moved/`.
+async fn start_unused(is_edge: bool) -> Cluster {
     let mut cluster = Cluster::start(1, 1).await;
-    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
-    let before = list_revision(&cluster.caches[0]).await;
-    cluster.add_cache(&url, &["--prefix=/moved/"]).start();
+    let (url, arguments) = (cluster.stores[0].url.clone(), ["--prefix=/moved/"]);
+    match is_edge {
+        true => cluster.add_edge(0, &arguments).start(),
+        false => cluster.add_cache(&url, &arguments).start(),
+    }
     cluster.ready().await;
-    let (unused, first) = (&cluster.caches[0], &cluster.caches[1]);
-    // It may be there only for etcd's clients.
-    assert_eq!(store.revision().await, before);
-    let listed = list_revision(first).await;
-    assert!(pods_expire(&cluster, first, before).await);
-    assert!(!pods_expire(&cluster, first, listed).await);
-    unused.reached(listed).await;
-    expect_refusals(unused, listed, "have moved to /moved/").await;
-
-    let refusal = cluster.cli(&["collections", "apply"]).await.failure();
-    assert!(refusal.contains("--tenant /registry/"), "{refusal}");
-    run(&cluster, "tidemark collections apply --tenant /registry/").await;
-    assert_eq!(unused.http().names(PODS).await, ["c"]);
+    cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_mistyped_prefix_that_was_read_first_hides_no_object_and_is_undone_by_one_command() {
-    let mut cluster = Cluster::start(1, 1).await;
-    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
-    cluster.add_cache(&url, &["--prefix=/registy/"]).start();
-    cluster.ready().await;
-    let (own, mistyped) = (&cluster.caches[0], &cluster.caches[1]);
-    let listed = list_revision(mistyped).await;
-    store.put_pod("a", "n1").await;
-    let undo = "tidemark collections move --from /registy/ --to /registry/";
-    expect_refusals(own, listed, undo).await;
-    expect_alert(&cluster, own, "refused", undo).await;
-    assert_eq!(mistyped.http().get(PODS).await.status, 429);
+async fn the_first_prefix_to_get_an_object_needs_no_declaration() {
+    for is_edge in [false, true] {
+        let cluster = start_unused(is_edge).await;
+        let (unused, first) = (&cluster.caches[0], &cluster.caches[1]);
+        let (before, store) = (list_revision(unused).await, cluster.stores[0].etcd());
+        assert_eq!(list_revision(first).await, before);
+        let mut watch = first.http().watch(&watch_path(before, "")).await;
+        assert_eq!(store.revision().await, before, "nothing is written yet");
 
-    run(&cluster, undo).await;
-    assert_eq!(own.http().names(PODS).await, ["a"]);
-    assert!(pods_expire(&cluster, own, listed).await);
-    assert!(!pods_expire(&cluster, own, list_revision(own).await).await);
-    assert_eq!(mistyped.http().get(PODS).await.status, 429);
+        let written = store.put("/moved/pods/default/b", "{}").await;
+        assert_eq!(revision_of(&watch.next_change().await["object"]), written);
+        let listed = list_revision(first).await;
+        assert_eq!(unused.http().get(PODS).await.status, 429);
+        // Until it was retired, the other prefix could give out these revisions too.
+        assert!(pods_expire(&cluster, first, before).await);
+        assert!(pods_expire(&cluster, first, written).await);
+        assert!(!pods_expire(&cluster, first, listed).await);
+        assert_eq!(watch.next_change().await["object"]["metadata"]["name"], "c");
+        unused.reached(listed).await;
+        expect_refusals(unused, listed, "have moved to /moved/").await;
+
+        let refusal = cluster.cli(&["collections", "apply"]).await.failure();
+        assert!(refusal.contains("--tenant /registry/"), "{refusal}");
+        run(&cluster, "tidemark collections apply --tenant /registry/").await;
+        assert_eq!(unused.http().names(PODS).await, ["c"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistyped_prefix_that_was_read_first_hides_no_object_and_stops_no_other_cache() {
+    for is_edge in [false, true] {
+        let cluster = start_unused(is_edge).await;
+        let (own, mistyped) = (&cluster.caches[0], &cluster.caches[1]);
+        let listed = list_revision(mistyped).await;
+        let written = cluster.stores[0].etcd().put_pod("a", "n1").await;
+        assert_eq!(mistyped.http().get(PODS).await.status, 429);
+        assert_eq!(own.http().names(PODS).await, ["a"]);
+        let mut watch = own.http().watch(&watch_path(listed, "")).await;
+        assert_eq!(revision_of(&watch.next_change().await["object"]), written);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_that_was_read_first_but_gets_its_object_second_shows_it_to_nobody() {
+    for is_edge in [false, true] {
+        let cluster = start_unused(is_edge).await;
+        let (own, second) = (&cluster.caches[0], &cluster.caches[1]);
+        let listed = list_revision(second).await;
+        let resume = watch_path(listed, "allowWatchBookmarks=true");
+        let mut watch = second.http().watch(&resume).await;
+        second.pause();
+        assert!(!pods_expire(&cluster, own, listed).await);
+        second.resume();
+        while let Some(event) = watch.try_next().await.unwrap() {
+            let is_harmless = event["type"] == "ERROR" || revision_of(&event["object"]) == listed;
+            assert!(is_harmless, "{event}");
+        }
+        expect_alert(&cluster, second, "refused", MOVE).await;
+        expect_refusals(second, listed, MOVE).await;
+        assert_eq!(own.http().names(PODS).await, ["c"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
