@@ -145,6 +145,7 @@ impl Cache {
             speed,
             connections: self.connections,
             is_ready: true,
+            is_starting_over: false,
         }
     }
 }

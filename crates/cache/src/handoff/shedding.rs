@@ -139,6 +139,7 @@ impl Cache {
                 .is_none_or(|it| it.is_current_within(UNREADY_STALENESS))
                 && !cache.hand_off.is_evacuating()
                 && can_serve(),
+            is_starting_over: cache.mirror.as_ref().is_some_and(|it| !it.has_window()),
         };
         // In a storm, each step would otherwise wait for seconds behind the clients that it is to move.
         let acting = threads::run_apart(async move { self.follow_advice(&steering, load).await });

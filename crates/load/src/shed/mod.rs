@@ -267,7 +267,9 @@ impl Shedder {
         let mut delays = Vec::from_iter(equals.map(|peer| peer.pressure.delay()));
         delays.sort_unstable();
         let (delay, typical) = (load.pressure.delay(), delays[(delays.len() - 1) / 2]);
-        if is_far_later(delay, typical) {
+        // That lag ends by itself, and the cache is unready meanwhile. A rest would only follow it.
+        let excused = load.pressure.feed_lag * u32::from(load.is_starting_over);
+        if is_far_later(delay - excused, typical) {
             Standing::Sick
         } else if is_far_later(typical, delay) {
             Standing::Needed

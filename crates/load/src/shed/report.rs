@@ -53,6 +53,8 @@ pub struct Load {
     pub connections: usize,
     /// Whether it could serve any read, however late.
     pub is_ready: bool,
+    /// Whether it is starting over, so that its feed lags until the new copy is whole.
+    pub is_starting_over: bool,
 }
 
 /// What a cache tells the others behind the same balancer, a few times a second.

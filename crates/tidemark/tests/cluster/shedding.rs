@@ -1,12 +1,15 @@
 //! Caches learn each other's load by way of any upstream, and give clients to one another.
 
 use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 use tonic::Status;
 
@@ -68,17 +71,17 @@ async fn watchers(
     watches.into_iter().map(until_end).collect()
 }
 
+async fn send(cache: &Node, request: &str) -> TcpStream {
+    let address = cache.url.rsplit('/').next().unwrap();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
+}
+
 /// The first line of the answer, which is all that HAProxy reads.
 async fn weight(cache: &Node) -> String {
-    let address = cache.url.rsplit('/').next().unwrap();
-    let (mut socket, mut answer) = (
-        tokio::net::TcpStream::connect(address).await.unwrap(),
-        String::new(),
-    );
-    socket
-        .write_all(b"GET /weight HTTP/1.0\r\n\r\n")
-        .await
-        .unwrap();
+    let mut socket = send(cache, "GET /weight HTTP/1.0\r\n\r\n").await;
+    let mut answer = String::new();
     socket.read_to_string(&mut answer).await.unwrap();
     answer.lines().next().unwrap().to_owned()
 }
@@ -147,4 +150,35 @@ async fn a_starved_cache_says_so_and_gives_its_watchers_away_until_it_is_the_las
     well.kill();
     sick.ready().await;
     assert_eq!(sick.metric("tidemark_cache_weight").await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_takes_longer_to_fill_again_than_its_peer_keeps_its_weight() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let is_held = Arc::new(AtomicBool::new(false));
+    let holds_reads = is_held.clone();
+    let upstream = go_between(&cluster, move |request| {
+        match holds_reads.load(SeqCst) && request.uri().path().ends_with("/Range") {
+            true => refuse(Status::resource_exhausted("")),
+            false => Continue(request),
+        }
+    });
+    cluster.add_cache(&upstream.await, &[]).start();
+    cluster.ready().await;
+    let (slow, mut clients) = (&cluster.caches[1], Vec::new());
+    for cache in cluster.caches.iter().cycle().take(32) {
+        clients.push(send(cache, "GET /version HTTP/1.1\r\nHost: cache\r\n\r\n").await);
+    }
+
+    is_held.store(true, SeqCst);
+    let file = cluster.path().join("collections.toml");
+    std::fs::write(&file, "[[collection]]\nplural = 'secrets'").unwrap();
+    let apply = ["collections", "apply", file.to_str().unwrap()];
+    cluster.cli(&apply).await.success();
+    sleep(Duration::from_secs(9)).await;
+    assert_eq!(slow.metric("tidemark_cache_refills_total").await, 1.0);
+    assert_eq!(weight(slow).await, "HTTP/1.0 200 100%");
+    is_held.store(false, SeqCst);
+    slow.ready().await;
 }
