@@ -84,7 +84,15 @@ At `b5eb22cd` none of 148 runs of the first row collapsed (`MODEL_SEEDS=37`). If
 ## What stays
 
 Evacuation, being cut off, a gateway's loss of kube-apiserver and a shutdown still close connections by their own rules. They mean that the cache has nothing for anybody, and must work when it hears of no peer.
-`--rebalance-period` stays for caches that may not write to etcd. A gateway does not yet count how far its kinds lag behind kube-apiserver.
+We had meant the shedder to replace about ten such rules, and read them all again afterwards. None is about load, so none could go:
+
+| A connection is closed because | Why the shedder cannot do it |
+| --- | --- |
+| The cache has lost its window, its proof, its prefix or its kube-apiservers, or is stopping | That must be at once, for every client, and with no peer. The shedder needs 2 s of evidence, 10 connections and room elsewhere |
+| A relayed answer broke off | The client must not take it for whole |
+| The client stalls, breaks the protocol, lacks a valid certificate or is over its limit | That concerns one client, whom no other cache should get |
+
+`--rebalance-period` alone overlaps with it, and stays for caches that hear of no peer: those that may not write to etcd, or have only the Kubernetes API. A gateway does not yet count how far its kinds lag behind kube-apiserver.
 
 ## The rules in 0.6.0
 
@@ -99,7 +107,8 @@ Evacuation, being cut off, a gateway's loss of kube-apiserver and a shutdown sti
 | Moved clients do not arrive at other caches | The cache pauses, for ever longer. If they seem to have nowhere to go, it takes its full weight back |
 | No other cache is ready and has its full weight | It takes its full weight back |
 
-A cache with fewer than 10 connections never counts as sick. Clients of the etcd port are neither counted nor moved.
+A cache with fewer than 10 connections never counts as sick, and its feed's lag does not count [while it starts over](bugs/refilling_cache_counts_as_sick.md).
+Clients of the etcd port, and [callers that are not authenticated](bugs/strangers_make_cache_shed.md), are neither counted, sampled nor moved.
 
 A cache with no weight at all fails `/readyz`. If nobody asks for `/weight`, so does one that has all the clients that its lowered weight allows.
 

@@ -197,14 +197,13 @@ fn http_routes(
     let own = own.route(TOP_PATH, get(top));
     let reads = gateway.is_none().then(|| cache.http().clone());
     let router = match gateway {
-        Some(gateway) => gateway::routes(gateway, own, steering.clone()),
+        Some(gateway) => gateway::routes(gateway, own, steering),
         None => own,
     };
     HttpRoutes {
         router,
         reads,
         cache,
-        steering,
     }
 }
 
@@ -216,7 +215,6 @@ struct HttpRoutes {
     /// router would take a fifth as long again as a resumed watch does.
     reads: Option<Arc<HttpApi>>,
     cache: Arc<Cache>,
-    steering: Steering,
 }
 
 impl Service for HttpRoutes {
@@ -226,9 +224,10 @@ impl Service for HttpRoutes {
             return Box::pin(std::future::ready(Ok(weight(&self.cache))));
         }
         let is_client = !OWN_PATHS.contains(&path);
-        if is_client && !monitoring::HEALTH_PATHS.contains(&path) {
+        // A gateway counts a client once it knows who that is.
+        if is_client && self.reads.is_some() && !monitoring::HEALTH_PATHS.contains(&path) {
             let peer: &Peer = request.extensions().get().expect("the server adds it");
-            self.steering.count_as_client(&peer.connection);
+            peer.connection.count_as_client();
         }
         let Some(api) = self.reads.as_ref().filter(|_| is_client).cloned() else {
             return self.router.respond(request);

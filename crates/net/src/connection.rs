@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -75,6 +75,8 @@ pub(crate) struct Shared {
     pub is_awaited: AtomicBool,
     /// It is open on a port, and has yet to be counted as a client's.
     pub is_uncounted: AtomicBool,
+    /// The connections among which it is counted.
+    pub port: OnceLock<Weak<Mutex<crate::steering::Open>>>,
     /// See [`Connection::is_moved`].
     pub is_moved: AtomicBool,
     /// See [`Connection::is_proxied`].
@@ -123,6 +125,7 @@ impl Connection {
             wire: Wire::default(),
             is_awaited: AtomicBool::new(false),
             is_uncounted: AtomicBool::new(false),
+            port: OnceLock::new(),
             is_proxied: AtomicBool::new(false),
             is_moved: AtomicBool::new(false),
             drops_backlog: AtomicBool::new(false),

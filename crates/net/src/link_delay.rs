@@ -43,7 +43,8 @@ pub(crate) struct Sampler {
 impl Sampler {
     /// Call after each write.
     pub fn note_write(&mut self, connection: &Connection) {
-        if !connection.is_remote() {
+        // Anybody can leave a handshake unacknowledged.
+        if !connection.is_remote() || connection.shared.is_uncounted.load(Relaxed) {
             return;
         }
         let now_ms = ORIGIN.elapsed().as_millis() as u64;
@@ -96,6 +97,18 @@ fn of_slowest_tenth(mut delays: Vec<Duration>) -> Duration {
     let rank = (delays.len() / 10).max(MIN_LATE_CONNECTIONS);
     let delay = delays.get(rank - 1).copied();
     delay.filter(|it| *it > HELD_BACK).unwrap_or_default()
+}
+
+#[test]
+fn only_the_connections_of_known_clients_are_sampled() {
+    let connection = Connection::new("192.0.2.1:1".parse().ok());
+    let _registered = crate::Steering::default().register(&connection);
+    let mut sampler = Sampler::default();
+    sampler.note_write(&connection);
+    assert_eq!(sampler.next_sample_ms, 0);
+    connection.count_as_client();
+    sampler.note_write(&connection);
+    assert!(sampler.next_sample_ms >= PERIOD_MS);
 }
 
 #[test]

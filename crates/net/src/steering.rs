@@ -1,8 +1,8 @@
 //! Lets a service count the clients of its port, and send some or all of them away.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub struct Steering {
 }
 
 #[derive(Debug, Default)]
-struct Open {
+pub(crate) struct Open {
     connections: Slab<Connection>,
     /// Those that have been counted as clients' and not been moved, by their IDs.
     clients: BTreeMap<u64, Connection>,
@@ -55,21 +55,23 @@ impl Connection {
     pub fn is_moved(&self) -> bool {
         self.shared.is_moved.load(Relaxed)
     }
-}
 
-impl Steering {
-    /// Call for each request, except for health checks and the like.
-    pub fn count_as_client(&self, connection: &Connection) {
-        let is_uncounted = &connection.shared.is_uncounted;
-        if is_uncounted.load(Relaxed) {
-            let mut open = self.open.lock();
+    /// Call for each request of an authenticated caller, except for health checks and the like.
+    /// Strangers must have no say in whether clients are sent away.
+    pub fn count_as_client(&self) {
+        let is_uncounted = &self.shared.is_uncounted;
+        if is_uncounted.load(Relaxed)
+            && let Some(open) = self.shared.port.get().and_then(Weak::upgrade)
+        {
+            let mut open = open.lock();
             if is_uncounted.swap(false, Relaxed) {
-                open.clients
-                    .insert(connection.id(), connection.of_stream(0));
+                open.clients.insert(self.id(), self.of_stream(0));
             }
         }
     }
+}
 
+impl Steering {
     /// How many open connections have been counted as clients', and not been moved.
     pub fn clients(&self) -> usize {
         self.open.lock().clients.len()
@@ -144,6 +146,7 @@ impl Steering {
 
     /// Takes in a connection. [`serve`](crate::serve) does so for those of its listener.
     pub fn register(&self, connection: &Connection) -> Registered {
+        _ = connection.shared.port.set(Arc::downgrade(&self.open));
         connection.shared.is_uncounted.store(true, Relaxed);
         let mut open = self.open.lock();
         connection.advance_to(open.state);
@@ -194,7 +197,7 @@ mod tests {
             (steering.register(&connection), connection)
         };
         let (client, check) = (open(), open());
-        steering.count_as_client(&client.1);
+        client.1.count_as_client();
         steering.refuse_crowd(true);
         assert_eq!(check.1.state(), State::Open);
 

@@ -18,7 +18,7 @@ async fn an_answer_that_lies_in_the_kernel_at_the_close_is_dropped_only_on_a_bad
         let shutdown = CancellationToken::new();
         let stop = shutdown.clone();
         let answer = async move |Extension(peer): Extension<Peer>| {
-            steering.count_as_client(&peer.connection);
+            peer.connection.count_as_client();
             steering.dismiss_newest_client(has_bad_link);
             stop.cancel();
             vec![b'x'; 24_000]

@@ -161,12 +161,11 @@ impl Boot {
                 self.host,
             ));
         }
-        let steering = self.steering.clone();
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
             let (mut request, body) = request.into_parts();
             tidemark_cache::HttpApi::listen_to_edge(&mut request, body);
             let peer: &Peer = request.extensions.get().expect("the server adds it");
-            steering.count_as_client(&peer.connection);
+            peer.connection.count_as_client();
             cache.http().respond(peer, &request).await
         });
         let serving = futures::future::join(

@@ -91,6 +91,7 @@ impl Gateway {
         let caller = self.authorities.credential(peer, &request.headers).await?;
         if let Credential::Certified(user) = &caller {
             visit.user = Some(user.clone());
+            peer.connection.count_as_client();
         }
         let outcome = match visit.read {
             Some(read) if let Some(why) = form::obstacle(request, read) => Outcome::pass_on(why),
@@ -314,6 +315,7 @@ impl Gateway {
         let Some(user) = &visit.user else {
             return Ok(Outcome::pass_on(Why::NotAuthenticated));
         };
+        visit.peer.connection.count_as_client();
         let of_kind = tokio::select! {
             biased;
             found = self.routes.find(read) => found?,

@@ -51,6 +51,9 @@ impl Gateway {
         // is genuine, and so is the account that it names.
         let is_accepted = (response.headers()).contains_key("x-kubernetes-pf-flowschema-uid");
         let claimed = (is_accepted && visit.user.is_none()).then(|| User::claimed_in(headers));
+        if let Some(Some(_)) = claimed {
+            visit.peer.connection.count_as_client();
+        }
         let meter = self.meter(visit, claimed.flatten());
         let length = || headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
         // Only a body that was taken is sure to be as long as it says.

@@ -38,6 +38,23 @@ async fn only_a_known_and_allowed_caller_is_answered_from_memory() {
     );
 }
 
+#[tokio::test]
+async fn only_an_authenticated_caller_counts_among_the_clients() {
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    for (peer, header, expected) in [
+        (world.certified("ann"), ("accept", "*/*"), 1),
+        (uncertified(), ("authorization", "Bearer good"), 1),
+        (uncertified(), ("authorization", "Bearer bad"), 0),
+        (uncertified(), ("accept", "*/*"), 0),
+    ] {
+        let steering = tidemark_net::Steering::default();
+        let _registered = steering.register(&peer.connection);
+        get(&gateway, &peer, PODS, &[header]).await;
+        assert_eq!(steering.clients(), expected, "{header:?}");
+    }
+}
+
 /// Admission webhooks are shown the body of every review.
 #[tokio::test]
 async fn reviews_are_asked_as_the_caller_and_a_token_is_in_no_body() {
