@@ -581,5 +581,13 @@ Its twelve loads ran once on `fc924a3b`, beside a full test run. **None lost a c
 | Load | What was flagged | What the logs show |
 | --- | --- | --- |
 | Restores of etcd, in front of kube-apiserver | One node's informer lacked the store's state 60 s after a restore with a bump, which followed one without | A cache that had started over [held resumes for a minute](bugs/refilled_cache_holds_resumes.md), where it should have answered 410. That is fixed |
-| Overrules | Two etcd watches were cancelled, and one continue token expired, with no need | Not read |
-| Changes of collections | A chained cache was unready 40 s after the faults | Its feed lagged while it filled. The shedder took that for sickness, and gave back its full weight after 51 s |
+| Overrules | Two etcd watches were cancelled, and one continue token expired, with no need | That record was not kept. Such cancellations showed again, and were the check's mistake E below. The token did not, but is judged by the same rule |
+| Changes of collections | A chained cache was unready 40 s after the faults | Its feed lagged while it filled. The shedder took that for sickness, and gave back its full weight after 51 s. [That is fixed](bugs/refilling_cache_counts_as_sick.md) |
+
+The model that made those two fixes then ran the load of overrules seven times, six of them on `3df4bc53`. Five runs passed. It read the flags of the other two as mistakes of the check, which it left unchanged. Nobody else has read them.
+
+| Flag | What the record shows |
+| --- | --- |
+| E. Four needless cancellations, and a 504 for a revision that the store had | Each named a revision of the overrule, while both histories served. The cancellations came from servers of the old history, and so did the 504. The check does not ask which history the server had |
+| F. Two keys were lost when the old history was kept | Each had a deletion that timed out at the member of the discarded history, while that was paused. Its other waiting writes took effect in the kept history after `resolve`, in revisions that the oracle never saw. So did the puts in one of those two transactions. The check allows such a write only 1 s |
+| G. A lease ended early | It expired in the old history. It was renewed 3 s later, just after the overrule had begun, whose state still had it |

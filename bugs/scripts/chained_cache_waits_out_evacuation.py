@@ -1,27 +1,33 @@
-"""Right: seed 4354 of the simulation passes, in which a cache behind an overtaken one must serve within 10 s (docs/testing.md).
+"""Right: a cache whose only upstream has been overtaken by compaction serves again within 2 s of that one.
 
-It needs `cargo`. CONTROL=1: seed 4353.
+The upstream cache is paused while the store restarts, takes writes and is compacted. CONTROL=1 leaves the compaction out.
 """
 
-import os
-import subprocess
+import signal
+import time
 
-from alone import main, need
-
-SEED = "4353" if os.environ.get("CONTROL") == "1" else "4354"
-TEST = "seeds::the_promises_hold_beside_bad_values"
+from etcdrig import *
 
 
-def check(_rig):
-    # With --workspace it takes the programs that the other tests have built.
-    command = ["cargo", "test", "--quiet", "--locked", "--workspace", "--lib", "--", "--exact", TEST]
-    done = subprocess.run(command, env=os.environ | {"SEEDS": SEED}, capture_output=True, text=True, check=False)
-    print(done.stdout, done.stderr)
-    if done.returncode == 0:
-        need("ok. 1 passed" in done.stdout, "the seed did not run")
-        return []
-    need(f"seed {SEED}: not fresh in time" in done.stdout, "it failed in another way")
-    return ["a simulated client is not fresh 10 s after the faults"]
+def check(rig):
+    store = rig.store()
+    Kv(STORE).put("/registry/pods/d/first", pod("first"))
+    upstream = rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
+    rig.spawn(FULL2, "cache", "--upstream", url(SIDE)), rig.ready(FULL2)
+    upstream.send_signal(signal.SIGSTOP)
+    rig.kill(store), rig.store()
+    for _ in range(5):
+        last = Kv(STORE).put("/registry/pods/d/last", pod("last"))
+    need(os.environ.get("CONTROL") == "1" or Kv(STORE).call("KV/Compact", f1=last), "the compaction failed")
+    upstream.send_signal(signal.SIGCONT)
+
+    def served(port):
+        need(until(lambda: names(port) == ["first", "last"], 30), f"the cache at {port} does not recover")
+        return time.monotonic()
+
+    first = served(FULL)
+    delay = served(FULL2) - first
+    return [f"the chained cache served {delay:.1f} s after its upstream"] * (delay > 2)
 
 
 main(check)

@@ -229,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a finished rotation, a cache took the old authority for the successor](finished_rotation_locks_out_all.md)
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)
 - [A slow check of the cache's proxy certificate locked out a front proxy](slow_check_locks_out_front_proxy.md)
+- [Callers without a certificate could make a cache give its clients away](strangers_make_cache_shed.md)
 
 ## Outage or memory
 
@@ -246,7 +247,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A Python watcher that worked steadily was dropped as stalled](steady_python_watcher_is_dropped.md)
 - [Behind a balancer over etcd, a chained cache served no resume](balanced_etcd_strands_chained_cache.md)
 - [A cache whose etcd user was limited to its own prefix could not write its record](limited_user_cannot_claim_prefix.md)
-- [In an empty store, one list under a mistyped prefix stops the right caches](mistyped_prefix_stops_right_caches.md) (**open**)
+- [In an empty store, one list under a mistyped prefix stopped the right caches](mistyped_prefix_stops_right_caches.md)
 - [The reads that waited for a starting cache counted twice](waiting_reads_count_twice.md)
 - [Snapshots from a member of 0.5.0 left a cache refusing reads, with no advice](old_snapshot_strands_cache.md)
 - [Behind a proxy that deals calls out to three caches, a cache does not get ready](dealing_proxy_keeps_cache_unready.md)
@@ -390,6 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a proxy, waiting Lock calls stopped a cache's writes and renewals](lock_waiters_stop_caches_writes.md)
 - [Behind a proxy, one passed-on watch too many silenced its whole stream](watch_beyond_proxy_limit_silences_stream.md)
 - [After starting over in front of etcd, a cache held resumes for a minute](refilled_cache_holds_resumes.md)
+- [A cache that took longer than its peers to start over counted as sick](refilling_cache_counts_as_sick.md)
 
 ## Needless "too old"
 
@@ -440,6 +442,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of kube-apiserver, watches with nothing to read got 410 when other writes overflowed the window](quiet_watch_falls_out_at_gateway.md)
 - [After a restore to before a change of defaults, every second page got 410](restore_before_new_defaults.md)
 - [A watch that resumed just as the collections changed got 410](resume_during_apply_expires.md)
+- [In a quiet store that is not the cache's, watches from new lists get 410 after a write of several keys](quiet_other_store_expires_watches.md) (**open**)
 
 ## Smaller
 

@@ -19,6 +19,7 @@ A cache that compaction has overtaken sends old resumes elsewhere for 3 s. A cac
 
 **Cause.** `EVACUATION_PERIOD` begins anew each time that the window is lost, and applies to a following cache as to any watcher. So the follower learns up to 3 s late that it must start over, though its upstream could already give it a copy.
 
-**Fix.** None. A follower that has tried all its upstreams could start over at once. That was not built, and behind a balancer it could cost relists that the 3 s now save.
+**Fix.** None. A follower that has tried all its upstreams could start over at once. But it cannot tell one cache from a balancer that keeps choosing the emptied one until its health check fails.
+Behind that, the 3 s save it a new copy and its watchers their move. Comparing the two ends' socket addresses would tell, which seemed too much mechanism for 3 s.
 
-**Test.** `bugs/scripts/chained_cache_waits_out_evacuation.py` runs that seed. At 226f3dd4 it passes, but only because other changes altered what it does, so it is marked `sometimes` and its passing proves no fix.
+**Test.** `bugs/scripts/chained_cache_waits_out_evacuation.py`, which is expected to fail. It used to run that seed, which other changes have since made pass.

@@ -11,3 +11,4 @@ The client lists again, as after any compaction.
 **Cause.** The member never sees the compacted events, so `publish_replacement` in `crates/history/src/subscriptions.rs` takes every watch to have missed some.
 
 **Tried and failed.** Nothing was built. Comparing the two states would clear a watch of one key that exists. It cannot clear a range or an absent key, since a key may have been created and deleted in between.
+So that rule would pass the script and leave the bug for every watch of a prefix, which is what Kubernetes uses. Those would need the snapshot to name all keys that were deleted in the compacted revisions.
