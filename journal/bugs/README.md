@@ -225,6 +225,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A writer without the right to secrets could keep a secret from expiring](writer_renews_secrets_lease.md)
 - [A replaced authority stayed trusted if a wrong `--ca` was written again](rewritten_ca_keeps_replaced_authority.md)
 - [A dropped authority stayed trusted if `--ca` kept it in place of its namesake](ca_keeps_other_key_than_apiserver.md)
+- [A malformed certificate was read in part, where Go refuses it](malformed_certificate_read_in_part.md)
 - [A watch outlived kube-apiserver's timeout, and a revoked user got a later secret](watch_outlives_apiservers_timeout.md)
 - [After a finished rotation, a cache took the old authority for the successor](finished_rotation_locks_out_all.md)
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)

@@ -7,8 +7,8 @@ use axum::Extension;
 use axum::routing::get;
 use prometheus_client::registry::Registry;
 use rcgen::{
-    BasicConstraints, CertificateParams, CustomExtension, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair,
+    BasicConstraints, CertificateParams, CustomExtension, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -16,7 +16,9 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, SupportedProtocolVersion};
 use tidemark_net::pki::{Authority, Subject};
-use tidemark_net::{Chain, Io, Listener, Peer, PemFile, SecurityArgs, monitoring, serve};
+use tidemark_net::{
+    Authorities, Chain, Io, Listener, Peer, PemFile, SecurityArgs, monitoring, serve,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
@@ -423,4 +425,61 @@ async fn a_server_with_a_critical_policy_is_trusted_under_its_own_names_and_no_o
             "{error}"
         );
     }
+}
+
+fn is_trusted(root: &CertificateDer, client: Vec<u8>) -> bool {
+    let chain = Chain::new(&[client.into()]).unwrap();
+    let authorities = Authorities::new(std::slice::from_ref(root));
+    authorities.vouch_for(&chain, UnixTime::now()).is_ok()
+}
+
+#[test]
+fn a_listed_certificate_counts_only_with_its_own_signature() {
+    let listed = CertificateParams::default().self_signed(&KeyPair::generate().unwrap());
+    let listed = listed.unwrap().der().clone();
+    let mut copy = listed.to_vec();
+    assert!(is_trusted(&listed, copy.clone()));
+    *copy.last_mut().unwrap() ^= 1;
+    assert!(!is_trusted(&listed, copy));
+}
+
+#[test]
+fn a_malformed_name_constraint_is_not_skipped() {
+    let trusts_with = |tag_of_exclusion: u8| {
+        // It permits the domain x, and excludes y.x.
+        let constraints = [
+            &b"\x30\x10\xa0\x05\x30\x03\x82\x01x\xa1\x07"[..],
+            &[tag_of_exclusion],
+            b"\x05\x82\x03y.x",
+        ]
+        .concat();
+        let mut root = CertificateParams::default();
+        root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        root.custom_extensions = vec![CustomExtension::from_oid_content(
+            &[2, 5, 29, 30],
+            constraints,
+        )];
+        let [root_key, key] = [(); 2].map(|()| KeyPair::generate().unwrap());
+        let listed = root.self_signed(&root_key).unwrap();
+        let client = CertificateParams::default().signed_by(&key, &Issuer::new(root, root_key));
+        is_trusted(listed.der(), client.unwrap().der().to_vec())
+    };
+    assert!(trusts_with(0x30));
+    assert!(!trusts_with(0x04));
+}
+
+#[test]
+fn a_subject_is_not_read_up_to_its_first_malformed_part() {
+    let mut client = CertificateParams::default();
+    (client.distinguished_name).push(DnType::OrganizationName, "group");
+    let client = client.self_signed(&KeyPair::generate().unwrap()).unwrap();
+    let mut der = client.der().to_vec();
+    assert_eq!(
+        tidemark_net::Subject::of(&der).unwrap().organizations,
+        ["group"]
+    );
+    // The set that holds the organization begins 11 bytes before its text.
+    let set = der.windows(5).rposition(|it| it == b"group").unwrap() - 11;
+    assert_eq!(std::mem::replace(&mut der[set], 0x04), 0x31);
+    assert!(tidemark_net::Subject::of(&der).is_err());
 }

@@ -1,4 +1,5 @@
-//! What the verifier needs from one certificate. Whatever Go would not parse is refused here.
+//! What the verifier needs from one certificate. Malformed DER is refused wherever it could change
+//! the verdict. Go also refuses it elsewhere, but only a trusted signer can issue such a certificate.
 
 use std::cell::RefCell;
 use std::collections::HashSet;
@@ -24,7 +25,7 @@ const ML_DSA: &[u8] = &[0x06, 0x09, 0x60, 0x86, 0x48, 0x01, 0x65, 0x03, 0x04, 0x
 #[derive(Debug, Default)]
 pub struct Parsed {
     /// All that the signature covers.
-    pub signed: Vec<u8>,
+    signed: Vec<u8>,
     signature: Vec<u8>,
     signature_algorithm: Vec<u8>,
     pub key: Vec<u8>,
@@ -134,7 +135,9 @@ impl Parsed {
                 return Some(!self.alternative_names.is_empty());
             }
             ParsedExtension::NameConstraints(constraints) => {
-                let constraints = self.constraints.insert(Constraints::read(constraints)?);
+                let constraints = self
+                    .constraints
+                    .insert(Constraints::read(constraints, extension.value)?);
                 return Some(constraints.is_understood);
             }
             ParsedExtension::SubjectKeyIdentifier(_)
@@ -155,6 +158,10 @@ impl Parsed {
         fitting.is_some_and(|algorithm| {
             (algorithm.verify_signature(&issuer.key, &self.signed, &self.signature)).is_ok()
         })
+    }
+
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.signed == other.signed && self.signature == other.signature
     }
 
     /// Whether it names itself as its issuer.

@@ -7,6 +7,7 @@
 
 mod certificate;
 mod hooks;
+mod lists;
 mod names;
 mod path;
 mod policies;

@@ -7,7 +7,11 @@ use std::net::IpAddr;
 use rustls::pki_types::ServerName;
 use x509_parser::extensions::{GeneralName, GeneralSubtree, NameConstraints};
 
+use super::lists::{SEQUENCE, count_items};
 use super::uri::host_and_port;
+
+/// The tags of the two lists of a name constraint.
+const PERMITTED_OR_EXCLUDED: &[u8] = &[0xa0, 0xa1];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Sort {
@@ -175,7 +179,7 @@ impl Name {
 
 impl Constraints {
     /// `None` if they are malformed.
-    pub fn read(extension: &NameConstraints) -> Option<Self> {
+    pub fn read(extension: &NameConstraints, der: &[u8]) -> Option<Self> {
         let [permitted, excluded]: [&[GeneralSubtree]; 2] =
             [&extension.permitted_subtrees, &extension.excluded_subtrees]
                 .map(|subtrees| subtrees.as_deref().unwrap_or_default());
@@ -185,7 +189,8 @@ impl Constraints {
             names.filter(|names| names.iter().all(Name::is_a_sound_constraint))
         });
         let (permitted, excluded) = (permitted?, excluded?);
-        (listed > 0).then(|| Self {
+        let written = count_items(der, &[SEQUENCE, PERMITTED_OR_EXCLUDED, SEQUENCE])?;
+        (listed > 0 && listed == written).then(|| Self {
             is_understood: permitted.len() + excluded.len() == listed,
             permitted,
             excluded,

@@ -43,7 +43,7 @@ pub fn find(
     };
     search.check_by_itself(leaf)?;
     // A certificate that is listed itself needs no signer.
-    match roots.iter().any(|root| root.signed == leaf.signed) {
+    match roots.iter().any(|root| root.is_same_as(leaf)) {
         true => Ok(()),
         false => search.extend(),
     }

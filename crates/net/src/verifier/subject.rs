@@ -5,6 +5,8 @@ use x509_parser::asn1_rs::{Any, Class, Oid, Tag, oid};
 use x509_parser::oid_registry::{OID_X509_COMMON_NAME, OID_X509_ORGANIZATION_NAME};
 use x509_parser::x509::X509Name;
 
+use super::lists::{SEQUENCE, SET, count_items};
+
 /// The attribute that Kubernetes reads a user's UID from.
 const KUBERNETES_UID: Oid = oid!(1.3.6.1.4.1.57683.2);
 
@@ -26,8 +28,10 @@ impl Subject {
         Self::decode(certificate.subject()).ok_or(BadEncoding)
     }
 
-    /// `None` if any attribute is not text.
+    /// `None` if any attribute is malformed, or is not text.
     pub(super) fn decode(name: &X509Name) -> Option<Self> {
+        let written = count_items(name.as_raw(), &[SEQUENCE, SET, SEQUENCE])?;
+        (written == name.iter_attributes().count()).then_some(())?;
         let mut subject = Self::default();
         for attribute in name.iter_attributes() {
             let text = text(attribute.attr_value())?;
