@@ -39,12 +39,21 @@ const METHODS: [&str; 15] = [
     "tidemark.v1.Refill/Scan",
 ];
 
+const HEADERS: [&str; 4] = [
+    "grpc-timeout",
+    "tidemark-flow",
+    "tidemark-hops",
+    "tidemark-position",
+];
+
 #[derive(Debug, arbitrary::Arbitrary)]
 struct Call<'a> {
     method: u8,
     /// Each gets a correct prefix.
     messages: Vec<&'a [u8]>,
     rest: &'a [u8],
+    /// The value of each of [`HEADERS`], if the call has it.
+    headers: [Option<&'a str>; 4],
 }
 
 /// The status, unless the stream stays open, and the messages.
@@ -61,14 +70,21 @@ async fn answer(routes: Router, call: &Call<'_>, frame_bytes: usize) -> Answer {
     let frames: Vec<_> = bytes.chunks(frame_bytes).map(<[u8]>::to_vec).collect();
     let frames = futures::stream::iter(frames.into_iter().map(Ok::<_, Infallible>));
     let method = METHODS[usize::from(call.method) % METHODS.len()];
-    let request = Request::post(format!("/{method}"))
+    let mut request = Request::post(format!("/{method}"))
         .version(Version::HTTP_2)
         .header("content-type", "application/grpc")
         .header("grpc-encoding", "gzip")
         .extension(Peer::detached(Caller::anonymous()))
-        .body(Body::from_stream(frames));
-    let (head, mut body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();
-    assert_eq!(head.status, 200);
+        .body(Body::from_stream(frames))
+        .unwrap();
+    for (name, value) in HEADERS.into_iter().zip(call.headers) {
+        if let Some(Ok(value)) = value.map(HeaderValue::from_str) {
+            request.headers_mut().insert(name, value);
+        }
+    }
+    let has_timeout = request.headers().contains_key("grpc-timeout");
+    let (head, mut body) = routes.oneshot(request).await.unwrap().into_parts();
+    assert!(head.status == 200 || has_timeout && head.status == 400);
 
     let (mut status, mut data) = (head.headers.get("grpc-status").cloned(), Vec::new());
     while status.is_none()

@@ -44,6 +44,7 @@ pub use memory::{
     Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, early_prefixes,
 };
 pub use options::{Authorizer, Options};
+pub use passed_watch::passed_on_in_each_framing;
 pub use past::{Replay, replay};
 pub use showing::{
     Archive, Change, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition,

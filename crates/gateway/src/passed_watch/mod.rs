@@ -262,3 +262,35 @@ fn framing_of(response: &Response<Body>) -> Option<Framing> {
         _ => None,
     }
 }
+
+/// What a client is sent of a `stream` that arrives in chunks. It is public for the fuzz target.
+pub fn passed_on_in_each_framing(
+    stream: &[u8],
+    chunk_bytes: usize,
+    resumes_from: Option<i64>,
+) -> [Vec<u8>; 4] {
+    let watch = PassedWatch {
+        begins_with_state: resumes_from.is_none(),
+        adds_bookmarks: true,
+        may_need_state_check: true,
+        leaves_at: State::Aborted,
+    };
+    [
+        Framing::Lines,
+        Framing::LengthFirst,
+        Framing::Cbor,
+        Framing::WebSocket,
+    ]
+    .map(|framing| {
+        let (mut events, mut sent) = (Events::new(watch, framing), Vec::new());
+        events.recount = resumes_from.map(Recount::new);
+        for chunk in stream.chunks(chunk_bytes) {
+            sent.extend(events.whole_ones(chunk));
+            if events.has_closed || events.expiry.is_some() {
+                break;
+            }
+        }
+        sent.extend(events.expiry.iter().flat_map(|it| it.error(b"too old")));
+        sent
+    })
+}
