@@ -15,3 +15,6 @@ None was chosen by measurement, and the rejected options were not built.
 The refused revoke has a cost. A writer without the right to secrets cannot end a lease early in front of etcd, so a lock that it holds by a session
 lasts until it unlocks or the lease expires. On our store that happens only while the version of a member is unknown: it was added and has not started, or
 it has been down since before all the others restarted.
+
+Two more switches are off so that no server is exposed by accident. Without `--insecure`, a server refuses plain text beyond loopback, since every such caller is an administrator.
+Without `--etcd-listen`, a cache opens no etcd port, which Kubernetes' clients do not need.

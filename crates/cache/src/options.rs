@@ -14,6 +14,9 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: String,
     /// Where to serve etcd v3, if anywhere. Not with --kubeconfig, since RBAC does not apply there
+    // It takes the reads and watches of etcd's clients, and of further caches, off the store. It is off
+    // because it is a second port, which also takes writes, and Kubernetes' clients do not need it.
+    // Turn it on if any reader speaks etcd v3. See journal/safe-defaults.md.
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "edge")]
     pub etcd_listen: Option<String>,
     /// The client URLs that MemberList gives there, such as those of all caches or of their
@@ -41,6 +44,9 @@ pub struct Options {
     pub collections: Option<PathBuf>,
     /// A TOML file of priorities and limits for clients, which is read again each second. Not with
     /// --kubeconfig, where kube-apiserver's FlowSchemas apply
+    // It caps a client even while the cache is idle, which fair sharing does not. It is off because
+    // only the operator knows which clients matter less. Turn it on, even with an empty file, so that
+    // `tidemark limit` works without a restart. See journal/operators-limits.md.
     #[arg(long, value_name = "FILE")]
     pub limits: Option<PathBuf>,
     /// How the cache behaves.

@@ -17,8 +17,9 @@ pub struct Settings {
     #[arg(long, default_value = "/registry/")]
     pub prefix: String,
     /// Set it to --prefix if this cache has other clients than the caches of the store's first prefix
-    // Nothing else tells a second tenant from a change of --prefix, so without it a second prefix is
-    // refused. See journal/definitions-in-the-feed.md.
+    // It lets several fleets share one store. It is off because nothing else tells a second tenant from
+    // a change of --prefix, across which a client could resume and miss changes. Turn it on for a
+    // prefix whose clients have never read another. See journal/definitions-in-the-feed.md.
     #[arg(long, default_value = "/registry/", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub tenant: String,
     /// Serve even while no key lies under --prefix and objects lie elsewhere, as for a new tenant

@@ -26,6 +26,9 @@ pub struct SecurityArgs {
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
     /// Allow plain text beyond loopback, where anyone who can connect is an administrator
+    // It spares the certificates, and the handshakes that are over a third of a restarted cache's work.
+    // It is off because nobody is then authenticated. Turn it on only for a trial or a benchmark on a
+    // private network. See journal/safe-defaults.md, and journal/shared-past.md for that share.
     #[arg(long)]
     pub insecure: bool,
     /// Local address of outgoing connections, for firewalls that go by it

@@ -43,6 +43,8 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     election_timeout: Option<Duration>,
     /// While a commit is under way, gather later writes for up to this long. 2ms saves processor time and syncs, and makes writes a little slower [default: 0s]
+    // It is off by default. `Config::commit_delay` in the consensus crate says why, and when to turn it
+    // on.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     commit_delay: Option<Duration>,
     /// Threads for connections and small requests, used while one, which they share with Raft, is not enough

@@ -229,7 +229,7 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
         range_end,
         min_revision: start.revision.0,
         reads_codes: true,
-        mixes_revisions: std::env::var("X_NOMIX").is_err(),
+        mixes_revisions: true,
     };
     let scan = source.call(|mut client| async move { client.scan(request).await });
     if let Some(mut blocks) = scan.await? {

@@ -26,6 +26,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 #[command(about = None, long_about = None)]
 pub struct FenceArgs {
     /// For a rehearsal: leave the source open to writes. The copy lacks any that come after its last check
+    // It lets a move be tried without ending the source's service. It is off because a forgotten writer
+    // would lose its later writes unnoticed. Turn it on only if the copy will be thrown away. See
+    // journal/bugs/move_misses_later_write.md.
     #[arg(long, help_heading = REQUEST)]
     pub keep_source_writable: bool,
 }
