@@ -36,5 +36,16 @@ What a schema adds to the cost of a write has not been measured.
 ## Limits
 
 `delete --prefix` looks for finalizers and then deletes, so it misses one that is added in between. Comparing the whole range would never
-succeed under load. The formats `email`, `hostname`, `uri` and `uuid` follow the library, which is stricter than Go in corners such as a
-UUID without dashes.
+succeed under load.
+
+We tried 42 values in each of 39 schemas on both servers. That found integers beyond 64 bits, `int32` on a number, embedded resources with
+no kind, and checks of `uri` and `uuid` that were too strict. All are fixed, and 37 of the schemas are a test. These differences remain:
+
+| Case | kube-apiserver 1.37 | Tidemark |
+| --- | --- | --- |
+| A list for a string that has a format | Takes it | Refuses |
+| Null in a nullable enum, and empty `byte` | Refuses | Takes it |
+| Objects under `additionalProperties: true` | Empties them | Keeps them |
+| `hostname` | Its own pattern, which takes `YQ==` | RFC 1123 |
+
+The metadata inside an embedded resource is not checked.

@@ -16,8 +16,7 @@ const SHARED_KEYWORDS: &str = "enum exclusiveMaximum exclusiveMinimum maxItems m
 const OTHER_KEYWORDS: &str = "default description example externalDocs nullable title \
     x-kubernetes-embedded-resource x-kubernetes-int-or-string x-kubernetes-list-map-keys \
     x-kubernetes-list-type x-kubernetes-map-type x-kubernetes-preserve-unknown-fields";
-const CHECKED_FORMATS: &str =
-    "byte cidr date date-time email hostname int32 int64 ipv4 ipv6 uri uuid";
+const CHECKED_FORMATS: &str = "byte cidr date date-time email hostname ipv4 ipv6 uri uuid";
 /// kube-apiserver checks these too. It ignores any further format, such as kube-rs's `uint32`.
 const UNCHECKED_FORMATS: &str = "bsonobjectid creditcard datetime duration hexcolor isbn isbn10 \
     isbn13 k8s-long-name k8s-short-name mac rgbcolor ssn uuid3 uuid4 uuid5";
@@ -51,11 +50,8 @@ fn validator(translated: &Value) -> Result<Validator, String> {
         .with_format("byte", |text| STANDARD.decode(text).is_ok())
         .with_format("cidr", is_cidr)
         .with_format("date", later_format("date"))
-        .with_format("uuid", later_format("uuid"))
-        .with_format("uri", {
-            let is_uri = later_format("uri");
-            move |text| text.starts_with('/') || is_uri(text)
-        })
+        .with_format("uri", is_uri)
+        .with_format("uuid", is_uuid)
         .with_number_format("int32", fits)
         .with_number_format("int64", Number::is_i64);
     let built = options.build(translated);
@@ -68,6 +64,18 @@ fn later_format(name: &str) -> impl Fn(&str) -> bool + use<> {
     let validator = options.build(&json!({"format": name}));
     let validator = validator.expect("it is a valid schema");
     move |text| validator.is_valid(&text.into())
+}
+
+/// Go asks for little more than a scheme or an absolute path.
+fn is_uri(text: &str) -> bool {
+    let (scheme, _) = text.split_once(':').unwrap_or_default();
+    let has_scheme = scheme.starts_with(|it: char| it.is_ascii_alphabetic())
+        && (scheme.chars()).all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it));
+    (has_scheme || text.starts_with('/')) && !text.contains(|it: char| it.is_ascii_control())
+}
+
+fn is_uuid(text: &str) -> bool {
+    matches!(text.len(), 32 | 36) && uuid::Uuid::try_parse(text).is_ok()
 }
 
 fn is_cidr(text: &str) -> bool {
@@ -139,6 +147,19 @@ fn translate(
         true => vec![json!("integer"), json!("string")],
         false => Vec::from_iter(out.remove("type")),
     };
+    if types.contains(&json!("integer")) {
+        let format = if schema["format"] == "int32" {
+            "int32"
+        } else {
+            "int64"
+        };
+        out.entry("format").or_insert(format.into());
+    }
+    if schema["x-kubernetes-embedded-resource"] == true
+        && let Value::Array(all) = out.entry("allOf").or_insert(json!([]))
+    {
+        all.push(json!({"required": ["apiVersion", "kind"]}));
+    }
     if schema["nullable"] == true {
         types.extend((!types.is_empty()).then(|| json!("null")));
         admit_null(&mut out);
