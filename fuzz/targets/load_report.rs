@@ -15,6 +15,7 @@ fn report(bytes: &[u8]) -> Report {
 #[derive(Debug, arbitrary::Arbitrary)]
 struct Period<'a> {
     steps: u8,
+    is_starting_over: bool,
     own: &'a [u8],
     peers: Vec<&'a [u8]>,
 }
@@ -22,7 +23,13 @@ struct Period<'a> {
 libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
     let mut now = Instant::now();
     let mut shedder = Shedder::new(now, 1);
-    for Period { steps, own, peers } in periods {
+    for Period {
+        steps,
+        is_starting_over,
+        own,
+        peers,
+    } in periods
+    {
         let Report {
             pressure,
             weight: utilization,
@@ -37,6 +44,7 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
             speed,
             connections,
             is_ready,
+            is_starting_over,
         };
         let mut peers = Peers {
             as_of: now,
