@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -139,7 +140,7 @@ func beat(t harness.T, nodes []*node) (latencies []time.Duration, took time.Dura
 			lease, err := nodes[owner].Patch(t.Context(), nodeName(owner), types.MergePatchType, patch, meta.PatchOptions{})
 			latencies[i] = time.Since(due)
 			if err != nil || !lease.Spec.RenewTime.Time.Equal(renewed) {
-				return fmt.Errorf("the heartbeat of %v was answered with %v: %w", renewed, lease, err)
+				return cmp.Or(err, fmt.Errorf("the heartbeat of %v was answered with %v", renewed, lease))
 			}
 			nodes[owner].note(lease)
 			return nil
