@@ -1,6 +1,7 @@
 //! The stages of a write over HTTP: parse, authorize, queue, read the body, and [`swap`].
 
 mod anonymous;
+mod contention;
 mod event_lease;
 mod reviews;
 mod rights;
@@ -23,6 +24,7 @@ use tidemark_net::{Peer, Permit, Queue};
 use tokio::time::{Instant, timeout_at};
 
 pub use self::anonymous::AnonymousWrites;
+use self::contention::ContendedKeys;
 use self::event_lease::EventLease;
 use self::reviews::Review;
 use self::rights::WriteRights;
@@ -46,6 +48,7 @@ const TIMEOUT: Duration = Duration::from_secs(34);
 /// What all writes share.
 pub struct Writes {
     memory: Queue,
+    contended: ContendedKeys,
     event_lease: EventLease,
 }
 
@@ -53,6 +56,7 @@ impl Default for Writes {
     fn default() -> Self {
         Self {
             memory: tidemark_etcd::budget(MEMORY_BYTES),
+            contended: ContendedKeys::default(),
             event_lease: EventLease::default(),
         }
     }

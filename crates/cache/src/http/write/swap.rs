@@ -21,6 +21,7 @@ use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::TxnResponse;
 use tonic::Code;
 
+use super::contention::Turn;
 use super::memory_for;
 use super::rights::WriteRights;
 use super::transaction::{Expected, Found, Keys, Version};
@@ -44,6 +45,9 @@ struct Swap<'a> {
     version: Option<Version>,
     /// Whether the store has shown that since the request arrived.
     is_proven: bool,
+    /// Whether another write has replaced such a version first.
+    has_lost_race: bool,
+    turn: Option<Turn>,
     may_have_written: &'a mut bool,
 }
 
@@ -79,6 +83,8 @@ pub async fn run(
         rights: rights.into(),
         version: None,
         is_proven: false,
+        has_lost_race: false,
+        turn: None,
         may_have_written,
     };
     swap.guess().await?;
@@ -156,6 +162,7 @@ impl Swap<'_> {
     }
 
     async fn read(&mut self) -> Result<(), Status> {
+        self.turn = None;
         let answer = self
             .store
             .txn_for(self.call.transfer.meter.flow, self.keys.read())
@@ -166,6 +173,17 @@ impl Swap<'_> {
     /// Puts `value`, or deletes the key. Returns the revision of that, or `None` if it must be decided again.
     async fn send(&mut self, value: Option<Bytes>) -> Result<Option<Revision>, Status> {
         let api = &self.call.api;
+        // Only a write that has been allowed gets here, so nobody can hold up another's object.
+        if self.turn.is_none()
+            && let Some(line) = api
+                .writes
+                .contended
+                .line(&self.keys.object, self.has_lost_race)
+            && let Some(latest) = self.turn.insert(line.lock_owned().await).clone()
+        {
+            (self.version, self.is_proven) = (Some(latest), false);
+            return Ok(None);
+        }
         let expires = value.is_some() && self.change.write.collection.holds_events();
         let lease = match expires {
             // Boxed, because few writes get here and all would pay for its size.
@@ -186,7 +204,9 @@ impl Swap<'_> {
             compares_value: !self.is_proven && self.store.store_kind().is_etcd(),
             record: self.call.definitions.revision,
         };
-        let request = self.keys.swap(expected, value.map(|it| (it, lease)));
+        let request = self
+            .keys
+            .swap(expected, value.clone().map(|it| (it, lease)));
         *self.may_have_written = true;
         let answer = self
             .store
@@ -201,9 +221,20 @@ impl Swap<'_> {
         );
         match answer {
             Ok(answer) if answer.succeeded => {
-                return Ok(Some(Revision(answer.header.unwrap_or_default().revision)));
+                let revision = Revision(answer.header.unwrap_or_default().revision);
+                if let Some(mut turn) = self.turn.take() {
+                    *turn = value.map(|value| Version {
+                        value,
+                        revision,
+                        lease,
+                    });
+                }
+                return Ok(Some(revision));
             }
-            Ok(answer) => self.learn(answer).await?,
+            Ok(answer) => {
+                self.has_lost_race = self.is_proven;
+                self.learn(answer).await?;
+            }
             Err(WriteError::Refused(why)) if expires && Error::LeaseNotFound.is(&why) => {
                 api.writes.event_lease.forget(lease).await
             }

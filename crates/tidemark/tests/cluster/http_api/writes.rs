@@ -86,22 +86,35 @@ async fn each_change_is_one_revision_on_a_cache_on_an_edge_and_on_etcd() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn concurrent_patches_of_one_object_all_take_effect() {
-    let cluster = Cluster::start(1, 2).await;
+async fn concurrent_patches_of_one_object_all_take_effect_and_do_not_flood_the_store() {
+    const PATCHES: usize = 100;
+    let (mut cluster, sent) = (Cluster::start(1, 0).await, Arc::new(AtomicUsize::new(0)));
+    for counter in [sent.clone(), sent.clone()] {
+        start_cache_behind(&mut cluster, &[], move |request| {
+            counter.fetch_add(
+                request.headers().contains_key("tidemark-client").into(),
+                SeqCst,
+            );
+            Continue(request)
+        })
+        .await;
+    }
+    cluster.ready().await;
     let first = cluster.stores[0].etcd().put(MAP_KEY, "{}").await;
     let patch = async |nth: usize| {
-        let http = cluster.caches[nth % 2].http();
-        revision_of(&expect_object(
-            http.write("PATCH", MAP, &setting(&nth.to_string(), ""))
-                .await,
-            200,
-        ))
+        let (http, patch) = (
+            cluster.caches[nth % 2].http(),
+            setting(&nth.to_string(), ""),
+        );
+        revision_of(&expect_object(http.write("PATCH", MAP, &patch).await, 200))
     };
-    let mut revisions = join_all((0..20).map(patch)).await;
+    let mut revisions = join_all((0..PATCHES).map(patch)).await;
     revisions.sort();
-    assert_eq!(revisions, Vec::from_iter(first + 1..=first + 20));
+    assert_eq!(revisions, Vec::from_iter((first + 1..).take(PATCHES)));
     let map = cluster.caches[0].http().json(MAP).await;
-    assert_eq!(map["data"].as_object().unwrap().len(), 20);
+    assert_eq!(map["data"].as_object().unwrap().len(), PATCHES);
+    // Each fails at most twice before it joins a line, and its success fails the heads of two lines.
+    assert!(sent.load(SeqCst) <= 6 * PATCHES, "{sent:?} transactions");
 }
 
 #[tokio::test(flavor = "multi_thread")]
