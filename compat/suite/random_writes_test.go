@@ -88,7 +88,7 @@ func (r *randomWrites) changed(widget object) object {
 	metadata := widget["metadata"].(object)
 	owner := object{"apiVersion": "v1", "kind": "Pod", "name": "p", "uid": "u", "controller": true}
 	for range r.IntN(4) {
-		switch r.IntN(16) {
+		switch r.IntN(18) {
 		case 0, 1, 2, 3, 4:
 			widget[pick(r.requests, "spec", "spec", "status", "status", "other")] = r.contents(2)
 		case 5, 6:
@@ -117,7 +117,13 @@ func (r *randomWrites) changed(widget object) object {
 					}
 				},
 			)()
+		default:
+			widget["limits"] = r.any(nil, object{"most": r.any(1, 2, 0, "3", nil)}, object{"most": 1, "unit": r.any("m", "s", "h", nil)}, object{"most": 2, "least": 1})
 		}
+	}
+	// kube-apiserver prunes no object of another kind, and so would name another of its two mistakes.
+	if widget["kind"] == "Other" {
+		delete(widget, "limits")
 	}
 	return widget
 }

@@ -94,16 +94,20 @@ const withoutManagedFields = `{"apiVersion":"admissionregistration.k8s.io/v1","k
 "mutations":[{"patchType":"JSONPatch","jsonPatch":{"expression":"[JSONPatch{op: 'add', path: '/metadata/managedFields', value: []}, JSONPatch{op: 'remove', path: '/metadata/managedFields'}]"}}]}}
 {"apiVersion":"admissionregistration.k8s.io/v1","kind":"MutatingAdmissionPolicyBinding","metadata":{"name":"untracked"},"spec":{"policyName":"untracked"}}`
 
+// widgetSchema takes anything, except under limits.
+const widgetSchema = `{"type":"object","x-kubernetes-preserve-unknown-fields":true,"properties":{"limits":{"type":"object","required":["most"],` +
+	`"properties":{"most":{"type":"integer","minimum":1},"unit":{"type":"string","enum":["m","s"],"default":"s"}}}}}`
+
 func TestRandomWritesAreAnsweredAsForACustomResource(t *testing.T) {
 	t.Parallel()
-	etcd, collections := endpointsOf(harness.StartEtcd(t, 1)), harness.WriteFile(t, widgetCollection)
+	etcd, collections := endpointsOf(harness.StartEtcd(t, 1)), harness.WriteFile(t, widgetCollection+"schema = '"+widgetSchema+"'")
 	onEtcd := harness.NewCache(t, endpointsOf(harness.StartEtcd(t, 1))...)
 	onEtcd.Argv = append(onEtcd.Argv, "--collections", collections)
 	onEtcd.Launch()
 	ours := harness.Up(t, "--stores", "1", "--edges", "1")
 	harness.MustRun(t, "", harness.TidemarkProgram(), "collections", "apply", collections, "--endpoints", ours.Endpoints()[0])
 	server := harness.Newest.StartAPIServer(t, etcd)
-	definition := strings.Replace(widgetDefinition, `"served"`, `"subresources":{"status":{}},"served"`, 1)
+	definition := strings.NewReplacer(`"served"`, `"subresources":{"status":{}},"served"`, `{"type":"object","x-kubernetes-preserve-unknown-fields":true}`, widgetSchema).Replace(widgetDefinition)
 	harness.MustRun(t, definition+withoutManagedFields, harness.Kubectl(t, server.Kubeconfig, "create", "--validate=false", "-f", "-")...)
 	target := func(name, url string, client *http.Client) *writeTarget {
 		return &writeTarget{name, url, client, map[string]string{}, map[string]string{}}
