@@ -132,4 +132,5 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.5.0 and 0.6.0 cost |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
 | [missed-goals](missed-goals.md) | The speed goals not met, and what to try next |
+| [ultra](ultra.md) | Whether time to fresh stays flat up to 100,000 whole nodes on 24 edges |
 | [many-machines](many-machines.md) | What many machines showed, and the limits at a million agents |

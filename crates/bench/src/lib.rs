@@ -62,8 +62,11 @@ struct RunOptions {
     #[arg(long)]
     list: bool,
     /// Print the Unix time, name and seconds of each phase and fault, for whoever makes the faults under --observe.
-    #[arg(long, requires = "start_at", help_heading = MANY_MACHINES)]
+    #[arg(long, requires = "start", help_heading = MANY_MACHINES)]
     timeline: bool,
+    /// With --timeline: print it when this coordinator starts its run, and exit when the run has been checked.
+    #[arg(long, value_name = "HOST:PORT", requires = "timeline", group = "start", help_heading = MANY_MACHINES)]
+    coordinator: Option<String>,
     /// Print the file that caches started by others need as their --collections.
     #[arg(long, help_heading = MANY_MACHINES)]
     collections: bool,
@@ -151,7 +154,7 @@ struct RunOptions {
     #[arg(long, value_name = "SECONDS", default_value_t = 60.0, help_heading = MANY_MACHINES)]
     wait_for_workers: f64,
     /// Start the first phase at this Unix time, with the workers that have come by then.
-    #[arg(long, value_name = "SECONDS", help_heading = MANY_MACHINES)]
+    #[arg(long, value_name = "SECONDS", group = "start", help_heading = MANY_MACHINES)]
     start_at: Option<f64>,
 }
 
@@ -175,7 +178,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> Result<()> {
             roofline::run(options.run, shutdown).await
         }
         None if options.run.list => list_workloads(),
-        None if options.run.timeline => print_timeline(&options.run),
+        None if options.run.timeline => follow_timeline(&options.run, shutdown).await,
         None if options.run.collections => print_collections(&options.run),
         None if let Some(directory) = &options.run.certificates => {
             write_certificates(&options.run, directory)
@@ -206,9 +209,24 @@ fn write_certificates(options: &RunOptions, directory: &Path) -> Result<()> {
     certificates::write_all(directory, &cluster, workload.tls)
 }
 
-fn print_timeline(options: &RunOptions) -> Result<()> {
+async fn follow_timeline(options: &RunOptions, shutdown: CancellationToken) -> Result<()> {
     let workload = workload::load(&options.workload, &options.set, options.scale)?;
-    let mut start = options.start_at.context("--timeline needs --start-at")?;
+    let Some(coordinator) = options.coordinator.as_deref().map(link::JoinOptions::new) else {
+        let start = options.start_at.context("--timeline needs --start-at")?;
+        return print_timeline(&workload, start);
+    };
+    let follow = async {
+        let (mut inbox, _outbox) = link::join(&coordinator, link::Purpose::StartTime).await?;
+        let start = inbox.receive().await.context("the run did not start")?;
+        print_timeline(&workload, start)?;
+        // The coordinator ends a run by closing the link.
+        _ = inbox.frame().await;
+        Ok(())
+    };
+    shutdown.run_until_cancelled(follow).await.unwrap_or(Ok(()))
+}
+
+fn print_timeline(workload: &workload::Workload, mut start: f64) -> Result<()> {
     let mut waited = None;
     for phase in &workload.phases {
         if waited.is_none() {

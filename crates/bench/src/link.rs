@@ -24,10 +24,11 @@ use crate::usage::Usage;
 use crate::workload::{Class, WriteMix};
 use crate::writer::{Pace, Records};
 
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker or a writer that has not reported for this long is gone.
 pub const SILENCE: Duration = Duration::from_secs(30);
+const PATIENCE_SECONDS: u64 = 300;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A report holds a tenth of a second of observations, unless the link was stalled.
 const MAX_FRAME: usize = 256 << 20;
@@ -41,10 +42,18 @@ pub struct Hello {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Purpose {
-    Control { bulk: bool },
-    Reports { worker: u32 },
+    Control {
+        bulk: bool,
+    },
+    Reports {
+        worker: u32,
+    },
     WriterControl,
-    WriterReports { writer: u32 },
+    WriterReports {
+        writer: u32,
+    },
+    /// Is sent the Unix time at which the first phase starts, and is closed when the run is over.
+    StartTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +81,7 @@ pub struct Setup {
     pub worker: u32,
     pub catalog: Catalog,
     pub endpoints: Endpoints,
+    pub asks_for_weights: bool,
 }
 
 /// The agents, or the writes, whose number leaves `position` when divided by `of`.
@@ -85,7 +95,8 @@ impl Share {
     pub const WHOLE: Self = Self { position: 0, of: 1 };
 }
 
-/// In its frame, the readers' records follow, which nobody decodes until the run is over.
+/// In its frame, the readers' records follow, which nobody decodes until the run is over. They are
+/// compressed, because 100,000 nodes get three million events a second, most of them alike.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub at: Micros,
@@ -96,12 +107,24 @@ pub struct Report {
 }
 
 impl Report {
+    pub fn encode(&self, encoded_records: &[u8]) -> Result<Vec<u8>> {
+        let mut frame = postcard::to_stdvec(self)?;
+        frame.extend(zstd::bulk::compress(encoded_records, 1)?);
+        Ok(frame)
+    }
+
+    pub fn decode_without_records(frame: &[u8]) -> Result<Self> {
+        Ok(postcard::from_bytes(frame)?)
+    }
+
     pub fn decode(frame: &[u8]) -> Result<(Self, impl Iterator<Item = Result<Record>>)> {
-        let (report, mut rest) = postcard::take_from_bytes(frame)?;
+        let (report, compressed) = postcard::take_from_bytes(frame)?;
+        let (all, mut taken) = (zstd::decode_all(compressed)?, 0);
         let records = std::iter::from_fn(move || {
-            let encoded = Some(std::mem::take(&mut rest)).filter(|bytes| !bytes.is_empty())?;
+            let start = std::mem::replace(&mut taken, all.len());
+            let encoded = Some(&all[start..]).filter(|bytes| !bytes.is_empty())?;
             let decoded = postcard::take_from_bytes(encoded).map(|(record, later)| {
-                rest = later;
+                taken -= later.len();
                 record
             });
             Some(decoded.map_err(Into::into))
@@ -166,8 +189,18 @@ pub struct JoinOptions {
     #[arg(long, value_name = "FILE")]
     pub credentials: Option<PathBuf>,
     /// How many seconds to keep trying to reach the coordinator.
-    #[arg(long, default_value_t = 300)]
+    #[arg(long, default_value_t = PATIENCE_SECONDS)]
     patience: u64,
+}
+
+impl JoinOptions {
+    pub fn new(coordinator: &str) -> Self {
+        Self {
+            coordinator: coordinator.into(),
+            credentials: None,
+            patience: PATIENCE_SECONDS,
+        }
+    }
 }
 
 pub async fn join(options: &JoinOptions, purpose: Purpose) -> Result<(Inbox, Outbox)> {

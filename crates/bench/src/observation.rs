@@ -47,6 +47,8 @@ pub enum Observation {
     Received(u64),
     /// A connection was made, with its TLS handshake if it has one. It need not have been kept.
     Connected,
+    /// The reader's client now uses this one of the caches that serve HTTP clients.
+    OnServer(u16),
     /// How long an attempt waited for the coordinator's acknowledged revision.
     WaitedForFloor(Micros),
     /// A stalled reader saw the server reset its connection, this long into the stall.
@@ -143,4 +145,19 @@ pub enum Interruption {
     Failed(String),
     /// The server sent something that no correct server would.
     Malformed(String),
+}
+
+impl Interruption {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Unreachable => "unreachable",
+            Self::NoHandshake => "no handshake",
+            Self::Broken => "broken",
+            Self::Closed => "closed",
+            Self::Refused(_) => "refused",
+            Self::TooOld => "too old",
+            Self::Failed(_) => "failed",
+            Self::Malformed(_) => "malformed",
+        }
+    }
 }

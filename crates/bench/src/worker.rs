@@ -110,9 +110,7 @@ async fn report(lanes: Arc<[Lane]>, mut outbox: Outbox) -> Result<()> {
             report.milestones.append(&mut recorded.milestones);
             records.append(&mut recorded.records);
         }
-        let mut frame = postcard::to_stdvec(&report)?;
-        frame.append(&mut records);
-        outbox.send_frame(frame).await?;
+        outbox.send_frame(report.encode(&records)?).await?;
     }
 }
 

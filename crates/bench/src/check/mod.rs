@@ -6,9 +6,10 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use serde::Serialize;
 
 use crate::clock::Micros;
@@ -111,7 +112,7 @@ impl Checker {
         let model = Model::new(catalog, ledger.history(&mut verdict));
         Self {
             model: Arc::new(model),
-            streams: HashMap::new(),
+            streams: HashMap::default(),
             verdict,
         }
     }
@@ -120,7 +121,7 @@ impl Checker {
     pub fn sibling(&self) -> Self {
         Self {
             model: self.model.clone(),
-            streams: HashMap::new(),
+            streams: HashMap::default(),
             verdict: Verdict::default(),
         }
     }

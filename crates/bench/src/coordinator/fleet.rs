@@ -1,13 +1,14 @@
 //! The coordinator's end of the links to its workers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use super::writers::Writers;
@@ -49,6 +50,8 @@ pub struct Fleet {
     /// By class. Some follower of such a class is always being born, so no phase waits for that.
     comes_and_goes: Vec<bool>,
     state: Mutex<State>,
+    /// The Unix time at which the first phase starts.
+    pub start_time: SetOnce<f64>,
     over: CancellationToken,
 }
 
@@ -71,6 +74,7 @@ impl Fleet {
                 .map(|class| class.lifetime_seconds > 0.0)
                 .collect(),
             state: Mutex::default(),
+            start_time: SetOnce::new(),
             over: over.clone(),
         });
         let accepting = fleet.clone();
@@ -86,7 +90,8 @@ impl Fleet {
     }
 
     async fn serve(self: Arc<Self>, stream: TcpStream) -> Result<()> {
-        let (mut inbox, outbox) = link::open(stream)?;
+        let address = stream.peer_addr()?.ip();
+        let (mut inbox, mut outbox) = link::open(stream)?;
         let hello: Hello = tokio::time::timeout(SILENCE, inbox.receive()).await??;
         ensure!(
             hello.version == link::VERSION,
@@ -103,7 +108,17 @@ impl Fleet {
             Purpose::WriterReports { writer } => {
                 return self.until_over(self.writers.collect(writer, inbox)).await;
             }
+            Purpose::StartTime => {
+                let tell = async {
+                    outbox.send(self.start_time.wait().await).await?;
+                    inbox.frame().await.map(drop)
+                };
+                return self.until_over(tell).await;
+            }
         };
+        if commands.is_some() && !address.is_loopback() {
+            eprintln!("worker-{number} is on {address}");
+        }
         let lost = self
             .state
             .lock()
@@ -145,7 +160,7 @@ impl Fleet {
             bulk,
             outbox,
             lost: self.over.child_token(),
-            waiting: HashMap::new(),
+            waiting: HashMap::default(),
         });
         Ok((number, commands))
     }
@@ -177,7 +192,7 @@ impl Fleet {
             let frame = tokio::time::timeout(SILENCE, inbox.frame())
                 .await
                 .context("it fell silent")??;
-            let milestones = Report::decode(&frame)?.0.milestones;
+            let milestones = Report::decode_without_records(&frame)?.milestones;
             // Copied, or each would pin the whole buffer that it was read into.
             let frame = Bytes::copy_from_slice(&frame);
             let mut state = self.state.lock();

@@ -75,7 +75,10 @@ fn in_parallel<T: Sync>(
 
 /// Goes through the reports that have come in. Says whether a follower got any further.
 fn examine(fleet: &Fleet, judges: &mut [Judge]) -> Result<bool> {
-    let progressed = in_parallel(judges, &fleet.take_reports(), |judge, worker, frame| {
+    let mut reports = fleet.take_reports();
+    // One worker's readers then stay in the processor's cache.
+    reports.sort_by_key(|(worker, _)| *worker);
+    let progressed = in_parallel(judges, &reports, |judge, worker, frame| {
         judge.examine(worker, frame)
     })?;
     let lost = fleet.lost();

@@ -205,6 +205,8 @@ impl Run<'_> {
         let setup = Setup {
             worker: 0,
             catalog: self.books().catalog.clone(),
+            asks_for_weights: self.workload.balancer_asks_for_weights
+                && endpoints.balancers.is_empty(),
             endpoints,
         };
         let classes: Vec<_> = self.workload.phases[0].readers.values().cloned().collect();

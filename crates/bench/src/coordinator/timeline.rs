@@ -19,6 +19,7 @@ impl Run<'_> {
         // Phases of fixed length keep to one schedule, which an operator's faults can rely on.
         let late = (self.options.start_at).map_or(0.0, |start| clock::unix_seconds() - start);
         let mut due = began - clock::micros(late);
+        fleet.start_time.set(clock::unix_seconds() - late)?;
         for phase in &self.workload.phases {
             let (start, start_unix) = (clock::now(), clock::unix_seconds());
             eprintln!(

@@ -44,6 +44,10 @@ impl Context {
         let balanced = async |urls| anyhow::Ok(Balancer::new(Target::resolve_all(urls).await?));
         let real_balancers = Target::resolve_all(&setup.endpoints.balancers).await?;
         let files = credentials.map(Credentials::read).transpose()?;
+        let http = balanced(&setup.endpoints.http).await?;
+        if setup.asks_for_weights {
+            http.keep_asking_for_weights();
+        }
         Ok(Self {
             catalog: setup.catalog,
             floors,
@@ -51,7 +55,7 @@ impl Context {
             go_dialer: Dialer::like(Dialing::Go, credentials)?,
             authority: files.and_then(|files| Some(Authority::open(&files.ca?))),
             stores: balanced(&setup.endpoints.stores).await?,
-            http: balanced(&setup.endpoints.http).await?,
+            http,
             etcd: balanced(&setup.endpoints.etcd).await?,
             real_balancers: real_balancers.into_iter().map(Balancer::real).collect(),
             ways: Mutex::default(),

@@ -164,7 +164,7 @@ impl Reader {
     ) -> Outcome<(Revision, Option<Watch>)> {
         let floor = self.connect_and_learn_floor().await?.0;
         let demand = Demand::AtLeast(floor);
-        let mut watch = match self.class.initial {
+        let mut watch = match self.current_class().initial {
             Initial::None => return Ok((floor, None)),
             Initial::Stream => self.source.stream(&self.context.catalog, selector).await?,
             Initial::List => None,

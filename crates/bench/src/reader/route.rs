@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::clock::{self, Micros};
 use crate::dial::Target;
@@ -15,6 +18,10 @@ const TRIES_PER_ATTEMPT: usize = 4;
 /// would at a balancer. A fleet's futile tries would otherwise fill the network between test
 /// machines, and each that is lost there costs its client a second.
 const OUTAGE_DIAL_INTERVAL: Micros = 2500;
+/// As in `deploy/haproxy.cfg`.
+const WEIGHT_INTERVAL: Duration = Duration::from_millis(250);
+const WEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
+const FULL_WEIGHT: usize = 100;
 
 /// What all of a worker's clients know of one set of servers.
 pub struct Balancer {
@@ -22,6 +29,8 @@ pub struct Balancer {
     targets: Vec<Arc<Target>>,
     /// For each server, whether the last try failed.
     refusing: Vec<AtomicBool>,
+    /// For each server, from 1 to [`FULL_WEIGHT`].
+    weights: Vec<AtomicUsize>,
     /// `None` where the one target is a real balancer, which is to get every try.
     next_dial_in_outage: Option<AtomicI64>,
 }
@@ -30,6 +39,7 @@ impl Balancer {
     pub fn new(targets: Vec<Target>) -> Arc<Self> {
         Arc::new(Self {
             refusing: targets.iter().map(|_| AtomicBool::new(false)).collect(),
+            weights: targets.iter().map(|_| FULL_WEIGHT.into()).collect(),
             targets: targets.into_iter().map(Arc::new).collect(),
             next_dial_in_outage: Some(AtomicI64::new(0)),
         })
@@ -39,8 +49,31 @@ impl Balancer {
         Arc::new(Self {
             targets: vec![Arc::new(target)],
             refusing: vec![AtomicBool::new(false)],
+            weights: vec![FULL_WEIGHT.into()],
             next_dial_in_outage: None,
         })
+    }
+
+    /// For as long as the process runs.
+    pub fn keep_asking_for_weights(self: &Arc<Self>) {
+        for server in 0..self.targets.len() {
+            let balancer = self.clone();
+            tokio::spawn(async move {
+                loop {
+                    let asking = ask_for_weight(&balancer.targets[server]);
+                    if let Ok(weight) = tokio::time::timeout(WEIGHT_TIMEOUT, asking).await {
+                        // A server that is down will start with its full weight.
+                        balancer.weights[server].store(weight.unwrap_or(FULL_WEIGHT), Relaxed);
+                    }
+                    tokio::time::sleep(WEIGHT_INTERVAL).await;
+                }
+            });
+        }
+    }
+
+    /// Its clients, counting the next one, for each unit of its weight.
+    fn load_of(&self, server: usize) -> usize {
+        Arc::strong_count(&self.targets[server]) * FULL_WEIGHT / self.weights[server].load(Relaxed)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -53,6 +86,17 @@ impl Balancer {
             || (self.next_dial_in_outage.as_ref())
                 .is_none_or(|next| next.fetch_update(Relaxed, Relaxed, take_turn).is_ok())
     }
+}
+
+async fn ask_for_weight(target: &Target) -> Option<usize> {
+    let (mut stream, mut line) = (target.connect(None).await.ok()?, String::new());
+    stream
+        .write_all(b"GET /weight HTTP/1.0\r\n\r\n")
+        .await
+        .ok()?;
+    BufReader::new(stream).read_line(&mut line).await.ok()?;
+    let percent = (line.split_whitespace()).find_map(|word| word.strip_suffix('%'))?;
+    Some(percent.parse::<usize>().ok()?.clamp(1, FULL_WEIGHT))
 }
 
 /// One client's choice among the servers.
@@ -97,16 +141,17 @@ impl Route {
         let chosen = (0..count)
             .map(|offset| (self.client as usize + offset) % count)
             .filter(|server| attempt.0.len() < TRIES_PER_ATTEMPT && !attempt.0.contains(server))
-            .min_by_key(|&server| {
-                (
-                    self.visited[server],
-                    Arc::strong_count(&self.servers.targets[server]),
-                )
-            })?;
+            .min_by_key(|&server| (self.visited[server], self.servers.load_of(server)))?;
         attempt.0.push(chosen);
         self.visited[chosen] = true;
         self.place = Some(self.servers.targets[chosen].clone());
         self.place.clone()
+    }
+
+    /// The last server tried, unless a real balancer hides it.
+    pub fn cache_tried(&self, Attempt(tried): &Attempt) -> Option<u16> {
+        self.servers.next_dial_in_outage.as_ref()?;
+        tried.last().map(|&server| server as u16)
     }
 
     /// The last server tried did not take the connection.
@@ -172,6 +217,17 @@ mod tests {
             clients.iter().all(|each| (90..=110).contains(each)),
             "{clients:?}"
         );
+    }
+
+    #[tokio::test]
+    async fn servers_get_clients_in_proportion_to_their_weights() {
+        let mut routes = fleet(3, 222).await;
+        routes[0].servers.weights[0].store(25, Relaxed);
+        let mut clients = [0; 3];
+        for route in &mut routes {
+            clients[connect(route, |_| true).unwrap()] += 1;
+        }
+        assert_eq!(clients, [24, 99, 99]);
     }
 
     #[tokio::test]

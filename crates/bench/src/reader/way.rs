@@ -104,6 +104,9 @@ impl Way {
                 _ = stream.shutdown().await;
                 return Ok(shared);
             }
+            if let Some(server) = self.route.lock().cache_tried(&attempt) {
+                log.record(Observation::OnServer(server));
+            }
             self.route.lock().accepted(attempt);
             let sender = Box::pin(self.speak_http(&target, stream, class)).await;
             let sender = sender.map_err(|_| Interruption::Unreachable)?;

@@ -1,7 +1,10 @@
 //! Sorts observations into phases and classes, and takes the figures from them.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
+use foldhash::HashMap;
+
+use super::delays::{self, Delays, Place};
 use super::figures::{Spans, Unit};
 use super::follower::{Follower, Spell};
 use super::restart::{Counts, Restart, Step};
@@ -11,7 +14,7 @@ use crate::check::{Origin, Verdict};
 use crate::clock::{self, Micros, SECOND};
 use crate::link::Report;
 use crate::observation::{Interruption, Observation, ReaderId, Record};
-use crate::workload::{Class, Phase, Workload};
+use crate::workload::{Class, Phase, Protocol, Workload};
 use crate::writer::Books;
 
 /// A follower that is fresh only this long after the writes stopped did not manage it under load.
@@ -20,6 +23,8 @@ const GRACE: Micros = 5 * SECOND;
 const HANDOVER: Micros = SECOND;
 /// A read that its phase's end cut short is endless if it had already waited this long.
 const ABANDONED_COUNTS_AFTER: Micros = 2 * SECOND;
+/// An event that takes longer is listed with its server.
+const LATE: Micros = 2 * SECOND;
 const ERRORS_KEPT: usize = 10;
 
 #[derive(Clone, Default)]
@@ -32,6 +37,7 @@ struct PhaseTally {
     /// When the first cache started in this phase.
     restarted: Option<Micros>,
     since_restart: Counts,
+    delays: Delays,
 }
 
 impl PhaseTally {
@@ -81,6 +87,14 @@ pub struct Measurer<'a> {
     tallies: Vec<PhaseTally>,
     /// Each with its worker, and the time of its last observation.
     followers: HashMap<ReaderId, (Follower, u32, Micros)>,
+    /// By class: the first class that shares its connections, and the watches of each client.
+    sharing: Vec<(u16, u32)>,
+    /// The server that each connection is on. See [`Self::connection_of`].
+    servers: HashMap<ReaderId, u16>,
+    /// How each follower's latest spell began, and on which server.
+    breaks: HashMap<ReaderId, (&'static str, Option<u16>)>,
+    /// When each follower's latest resume was accepted.
+    resumed: HashMap<ReaderId, Micros>,
     workers: BTreeMap<u32, Consumption>,
     /// The first few different errors that servers reported.
     errors: Vec<String>,
@@ -102,13 +116,25 @@ impl<'a> Measurer<'a> {
             ..Default::default()
         };
         let tallies = played.iter().map(tally).collect();
+        let classes = || workload.phases[0].readers.values();
+        let sharing = (0..).zip(classes()).map(|(own, class)| {
+            let shares = |it: &Class| it.protocol == Protocol::Http2 && it.program == class.program;
+            match classes().position(shares).filter(|_| shares(class)) {
+                Some(first) => (first as u16, class.watches),
+                None => (own, 1),
+            }
+        });
         Self {
             workload,
             played,
             cache_starts,
             must_be_fresh,
             tallies,
-            followers: HashMap::new(),
+            followers: HashMap::default(),
+            sharing: sharing.collect(),
+            servers: HashMap::default(),
+            breaks: HashMap::default(),
+            resumed: HashMap::default(),
             workers: BTreeMap::new(),
             errors: Vec::new(),
         }
@@ -120,6 +146,7 @@ impl<'a> Measurer<'a> {
             ours.timer_lateness.merge(&theirs.timer_lateness);
             ours.floor_wait.merge(&theirs.floor_wait);
             ours.since_restart.merge(&theirs.since_restart);
+            ours.delays.merge(&theirs.delays);
             for (node, took) in theirs.nodes {
                 ours.node_took(node, took);
             }
@@ -128,6 +155,7 @@ impl<'a> Measurer<'a> {
             }
         }
         self.followers.extend(other.followers);
+        self.breaks.extend(other.breaks);
         self.workers.extend(other.workers);
         other.errors.iter().for_each(|error| self.note_error(error));
     }
@@ -153,6 +181,22 @@ impl<'a> Measurer<'a> {
     pub fn forget_workers(&mut self, lost: &HashSet<u32>) {
         self.followers
             .retain(|_, (_, worker, _)| !lost.contains(worker));
+    }
+
+    /// The same for all readers that share a connection.
+    fn connection_of(&self, reader: ReaderId) -> ReaderId {
+        let (class, watches) = self.sharing[usize::from(reader.class)];
+        let index = reader.index / watches;
+        ReaderId { class, index }
+    }
+
+    fn server_of(&self, reader: ReaderId) -> Option<u16> {
+        self.servers.get(&self.connection_of(reader)).copied()
+    }
+
+    /// An event that was written before its reader's watch was open has only waited for that.
+    fn is_late(&self, reader: ReaderId, sent: Micros, arrived: Micros) -> bool {
+        arrived - sent > LATE && self.resumed.get(&reader).is_none_or(|at| *at <= sent)
     }
 
     /// `None` once the last phase is over.
@@ -191,8 +235,11 @@ impl<'a> Measurer<'a> {
             ref observation,
         } = *record;
         let current_since = self.follow(worker, record, current_until);
-        if let Observation::Interrupted(Interruption::Failed(error)) = observation {
-            self.note_error(error);
+        match observation {
+            Observation::Interrupted(Interruption::Failed(error)) => self.note_error(error),
+            Observation::Watching { .. } => _ = self.resumed.insert(reader, at),
+            Observation::OnServer(it) => _ = self.servers.insert(self.connection_of(reader), *it),
+            _ => {}
         }
         // A change from before the follower had its copy, or lost its last watch, is late by nature
         // and is kept apart. One that arrives late counts against the phase it was written in.
@@ -200,12 +247,21 @@ impl<'a> Measurer<'a> {
         if let Some(Origin {
             sent, committable, ..
         }) = origin
+            && let late_on = self
+                .is_late(reader, sent, at)
+                .then(|| self.server_of(reader))
             && let Some(phase) = self.phase_at(sent)
         {
             let tally = &mut phase.classes[usize::from(reader.class)];
             if current_since.is_some_and(|since| sent >= since) {
                 tally.delivery.record(at - sent);
                 tally.event_lag.record(at - committable);
+                if let Some(server) = late_on {
+                    let kind = delays::Kind::LateEvent;
+                    for place in [Place::Server(server), Place::Worker(worker)] {
+                        (phase.delays).note(kind, place, reader.class, sent, at - sent);
+                    }
+                }
             } else if is_follower {
                 tally.backlog.record(at - sent);
             }
@@ -243,6 +299,7 @@ impl<'a> Measurer<'a> {
         if !self.must_be_fresh(record.reader) {
             return None;
         }
+        let mut begins_spell = false;
         let (over, since) = match record.observation {
             Observation::Started(_) => (
                 self.followers
@@ -257,6 +314,7 @@ impl<'a> Measurer<'a> {
                 let last_heard = std::mem::replace(heard, record.at.min(current_until));
                 let over =
                     follower.observe(record.at, last_heard, &record.observation, current_until);
+                begins_spell = matches!(follower, Follower::Waiting(it) if it.began == record.at);
                 (
                     over,
                     if let Follower::Current(since) = follower {
@@ -268,6 +326,10 @@ impl<'a> Measurer<'a> {
             }
         };
         over.inspect(|spell| self.count(record.reader, *spell));
+        if let (true, Observation::Interrupted(how)) = (begins_spell, &record.observation) {
+            let server = self.server_of(record.reader);
+            self.breaks.insert(record.reader, (how.name(), server));
+        }
         since
     }
 
@@ -315,7 +377,13 @@ impl<'a> Measurer<'a> {
                 }
             }
         }
+        let lost = self.breaks.get(&reader).copied().filter(|_| is_lost);
         if let (false, Some(phase)) = (spell.first, self.phase_at(spell.began)) {
+            if let Some((how, server)) = lost {
+                let took = ended.map_or(Micros::MAX, |ended| ended - spell.began);
+                let kind = delays::Kind::LostWatch(how);
+                (phase.delays).note(kind, Place::Server(server), reader.class, spell.began, took);
+            }
             let tally = &mut phase.classes[class];
             tally
                 .interruption
@@ -336,6 +404,11 @@ impl<'a> Measurer<'a> {
             .map(|(number, used)| Process::new(format!("worker-{number}"), Sort::Simulator, used))
             .collect();
         let all_processes: Vec<_> = processes.iter().chain(&workers).collect();
+        let has_edges = processes.iter().any(|it| it.sort == Sort::Edge);
+        let serving = if has_edges { Sort::Edge } else { Sort::Cache };
+        let servers = processes.iter().filter(|it| it.sort == serving);
+        let servers = Vec::from_iter(servers.map(|it| it.name.clone()));
+        let classes = Vec::from_iter(self.workload.phases[0].readers.keys());
         let phases = self
             .workload
             .phases
@@ -402,6 +475,7 @@ impl<'a> Measurer<'a> {
                     seconds,
                     groups,
                     restart,
+                    delays: tally.delays.describe(played.start, &servers, &classes),
                 }
             });
         let mut run = Figures::default();

@@ -1,6 +1,7 @@
 //! What a run measured, as a table and as JSON.
 
 mod consumption;
+mod delays;
 mod figures;
 mod follower;
 mod measure;
@@ -23,6 +24,7 @@ const SLOWEST_WRITE_P99_MS: f64 = 1000.0;
 const NAME_WIDTH: usize = 14;
 const CELL_WIDTH: usize = 33;
 const CELLS_PER_ROW: usize = 3;
+const DELAYS_PRINTED: usize = 8;
 
 /// When a phase ran, and what its faults measured.
 #[derive(Clone)]
@@ -43,6 +45,8 @@ pub struct PhaseOutcome {
     groups: Vec<(String, Figures)>,
     #[serde(skip_serializing_if = "Option::is_none")]
     restart: Option<restart::Restart>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    delays: Vec<delays::Delay>,
 }
 
 fn as_map<S: Serializer>(groups: &[(String, Figures)], serializer: S) -> Result<S::Ok, S::Error> {
@@ -182,6 +186,8 @@ impl Display for Outcome {
                 .groups
                 .iter()
                 .try_for_each(|(name, figures)| rows(f, name, figures))?;
+            let mut delays = phase.delays.iter().take(DELAYS_PRINTED);
+            delays.try_for_each(|delay| writeln!(f, "  {delay}"))?;
         }
         writeln!(f)?;
         rows(f, "run", &self.run)?;

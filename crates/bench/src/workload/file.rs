@@ -57,6 +57,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "real-nodes",
     "real-nodes-timed",
     "ultra",
+    "ultra-faults",
 ];
 
 const DEFAULTS: &str = include_str!("../../workloads/defaults.toml");
@@ -261,6 +262,7 @@ fn validate(workload: &Workload) -> Result<()> {
             count,
             rate,
             retry,
+            initial,
             after_break,
             lifetime_seconds,
             ..
@@ -270,11 +272,12 @@ fn validate(workload: &Workload) -> Result<()> {
                 count,
                 rate,
                 retry,
+                initial,
                 after_break,
                 lifetime_seconds,
                 ..class.clone()
             } == *first,
-            "readers.{name}: a phase can change only count, rate, retry, after_break and lifetime_seconds"
+            "readers.{name}: a phase can change only count, rate, retry, initial, after_break and lifetime_seconds"
         );
     }
     Ok(())

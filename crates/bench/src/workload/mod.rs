@@ -32,6 +32,10 @@ pub struct Workload {
     pub tls: Keys,
     /// Keeps the caches down while loading, for a peer that ingests slowly.
     pub load_without_caches: bool,
+    /// Whether the simulated balancer goes by the caches' weights, as the shipped one does.
+    // Without it, two sick caches get each other's clients, since they have the fewest connections.
+    // It is off so that older workloads stay comparable. Turn it on for many caches. See journal/ultra.md.
+    pub balancer_asks_for_weights: bool,
     /// How long readers get, once writes stop, to receive the last of them.
     pub drain_seconds: f64,
     pub collections: BTreeMap<String, CollectionSpec>,

@@ -228,6 +228,28 @@ fn a_node_is_fresh_when_its_slowest_watch_is_wherever_that_was_measured() {
     one.merge(other);
     assert_eq!(
         one.tallies[0].nodes,
-        HashMap::from([(0, 3 * SECOND), (1, 5 * SECOND)])
+        HashMap::from_iter([(0, 3 * SECOND), (1, 5 * SECOND)])
+    );
+}
+
+#[test]
+fn a_lost_watch_is_listed_with_the_server_that_it_was_on_and_how_it_ended() {
+    let workload = crate::workload::load("tidewater", &[], 1.0).unwrap();
+    let story = [
+        (13, Observation::OnServer(1)),
+        (13, synced()),
+        (15, Observation::Interrupted(Interruption::TooOld)),
+        (16, Observation::OnServer(0)),
+        (16, Observation::Interrupted(Interruption::Refused(None))),
+        (18, synced()),
+    ];
+    let servers = ["edge-1".into(), "edge-2".into()];
+    let delays = tally(&workload, &[&story, &story]).delays;
+    let delays = delays.describe(10 * SECOND, &servers, &[&"agents".into()]);
+    assert_eq!(
+        Vec::from_iter(delays.iter().map(ToString::to_string)),
+        [
+            "2 lost watches (too old) on edge-2, from 5.0 to 5.0 s. The longest took 3.0 s, in agents"
+        ]
     );
 }
