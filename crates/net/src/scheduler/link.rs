@@ -27,6 +27,16 @@ const FUTILE_CUTS: u32 = 50;
 const PROMPT_SAMPLES: u32 = 8;
 /// An address that was on time among late ones is not paced for this many steps, or until it is late.
 const EXEMPT_STEPS: u32 = 1000;
+/// After deep cuts, the rate grows by this factor in each step, up to this part of [`Link::proven`].
+const RECOVERY: f64 = 1.5;
+const RECOVERED: f64 = 0.7;
+/// The part of [`Link::proven`] that is still believed each time that a queue forms.
+const TRUST: f64 = 0.85;
+/// A full link carries about as much as when it was last full. Below this part of that, it has stalled.
+const STALLED: f64 = 0.75;
+/// Acknowledgements may be as late as the last stall made them, up to this. That halves in each period.
+const LONGEST_STALL: Duration = Duration::from_millis(64);
+const STALL_HALVING_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Link {
     /// The addresses that are not paced, each with the steps that it has left.
@@ -39,6 +49,12 @@ pub struct Link {
     peak: f64,
     /// The mean rate of the last few steps.
     usual: f64,
+    /// The highest [`Link::usual`] that was carried on time. A host that stands still for a moment looks
+    /// like a link that has lost nearly all its speed, and only trying again tells them apart.
+    proven: f64,
+    /// What the link carries when it is full, as far as the queues since the last stall show.
+    capacity: f64,
+    stall: Duration,
     /// While acknowledgements are late.
     queueing: Option<Queueing>,
     /// How often the rate was raised since it was last cut.
@@ -81,6 +97,9 @@ impl Default for Link {
             prompt_samples: 0,
             peak: 0.0,
             usual: 0.0,
+            proven: 0.0,
+            capacity: 0.0,
+            stall: Duration::ZERO,
             queueing: None,
             raises: 40,
             steps_since_cut: 0,
@@ -96,7 +115,7 @@ impl Link {
 
     /// How much longer than its shortest round trip an acknowledgement may take, and be on time.
     pub fn tolerance(&self) -> Duration {
-        self.tolerance
+        self.tolerance.max(self.stall)
     }
 
     pub fn paces(&self, address: IpAddr) -> bool {
@@ -153,6 +172,8 @@ impl Link {
             *steps > 0
         });
         let used = step.sent_bytes.max(0.0) / step.elapsed.as_secs_f64();
+        let halvings = step.elapsed.div_duration_f64(STALL_HALVING_PERIOD);
+        self.stall = self.stall.mul_f64((-halvings).exp2());
         self.peak = (0.9 * self.peak).max(used);
         self.usual += 0.25 * (used - self.usual);
         if let Some(queueing) = &mut self.queueing {
@@ -166,14 +187,28 @@ impl Link {
             }
             self.cut();
         } else if let Some(ended) = self.queueing.take() {
-            // The link was busy throughout, and its queue is as long as before. So it carried what was sent.
-            self.rate = self
-                .rate
-                .max(0.95 * ended.sent_bytes / ended.elapsed.as_secs_f64());
+            self.learn_from(&ended);
+        } else if step.has_held_back && self.rate < RECOVERED * self.proven {
+            self.rate = (RECOVERY * self.rate).min(RECOVERED * self.proven);
         } else {
+            self.proven = self.proven.max(self.usual);
             // A rate that only bursts reach has not been tried, and would flood the link later.
             self.raise(step.has_held_back && self.usual > 0.6 * self.rate);
         }
+    }
+
+    fn learn_from(&mut self, ended: &Queueing) {
+        // The link was busy throughout, and its queue is as long as before. So it carried what was sent.
+        let carried = ended.sent_bytes / ended.elapsed.as_secs_f64();
+        self.rate = self.rate.max(0.95 * carried);
+        self.proven *= TRUST;
+        // A host whose processors are taken away does that many times a second. Sending less
+        // shortens none of those stalls, and cutting for each would leave the link nearly idle.
+        if carried < STALLED * self.capacity {
+            self.stall = LONGEST_STALL.min(ended.elapsed + self.tolerance());
+            self.capacity = carried;
+        }
+        self.capacity = self.capacity.max(carried);
     }
 
     fn exempt_the_timely(&mut self, witnesses: &[Witness]) {

@@ -33,13 +33,26 @@ fn saturate(
     connections: u64,
     noise: impl Fn(u64) -> Duration,
 ) -> Vec<(Duration, f64)> {
+    saturate_with_stalls(link, capacity, connections, noise, |_| false)
+}
+
+fn saturate_with_stalls(
+    link: &mut Link,
+    capacity: f64,
+    connections: u64,
+    noise: impl Fn(u64) -> Duration,
+    is_stalled: impl Fn(u64) -> bool,
+) -> Vec<(Duration, f64)> {
     let (mut queued, mut samples) = (0.0, VecDeque::new());
     let mut promptness = VecDeque::new();
     let step = |now: u64| {
         let sent = link.rate() / 1000.0;
-        let carried = (capacity / 1000.0).min(queued + sent);
+        let carried = (capacity / 1000.0 * f64::from(!is_stalled(now))).min(queued + sent);
         queued = queued + sent - carried;
         let (delay, tolerance) = (Duration::from_secs_f64(queued / capacity), link.tolerance());
+        let mut running = (now..).filter(|later| !is_stalled(*later));
+        let drained = running.nth(delay.as_millis() as usize).unwrap();
+        let delay = delay.max(Duration::from_millis(drained - now));
         samples.push_back((
             now + tolerance.as_millis() as u64,
             delay + noise(now) > tolerance,
@@ -86,6 +99,18 @@ fn lateness_that_the_cache_does_not_cause_does_not_stop_it() {
     let first = link.rate();
     saturate(&mut link, 650e6, 3, |_| Duration::from_secs(1));
     assert!(link.rate() >= first, "three slow clients are no full link");
+}
+
+#[test]
+fn a_host_that_stands_still_half_the_time_still_uses_the_other_half() {
+    for period in [40, 100] {
+        let mut link = Link::default();
+        saturate(&mut link, 500e6, 1000, |_| Duration::ZERO);
+        let is_stalled = |now| now % period < period / 2;
+        let run = saturate_with_stalls(&mut link, 500e6, 1000, |_| Duration::ZERO, is_stalled);
+        let used = share_used(&run, 250e6);
+        assert!(used > 0.6, "{period}: {used}");
+    }
 }
 
 #[test]
