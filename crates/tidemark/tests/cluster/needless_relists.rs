@@ -172,7 +172,13 @@ async fn a_resume_that_waits_while_the_cache_starts_over_is_not_too_old() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_chunk_of_a_backlog_ends_where_a_watch_can_resume() {
-    check_chunks_of_a_backlog(&Cluster::start(1, 1).await).await;
+    check_chunks_of_a_backlog(&Cluster::start(1, 1).await, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_compressed_block_of_a_backlog_ends_where_a_watch_can_resume() {
+    let cluster = Cluster::builder().cache_args(&["--gzip", "always"]);
+    check_chunks_of_a_backlog(&cluster.start().await, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -180,25 +186,28 @@ async fn an_edge_passes_the_chunks_of_a_backlog_on_whole() {
     let mut cluster = Cluster::start(1, 1).await;
     cluster.add_edge(1, &["--slice-bytes=1MiB"]).start();
     cluster.ready().await;
-    check_chunks_of_a_backlog(&cluster).await;
+    check_chunks_of_a_backlog(&cluster, false).await;
     let passed_on = cluster.caches[1].metric("tidemark_cache_passed_on_reads_total");
     assert_eq!(passed_on.await, 2.0);
 }
 
 /// Resumes on the last of the caches.
-async fn check_chunks_of_a_backlog(cluster: &Cluster) {
+async fn check_chunks_of_a_backlog(cluster: &Cluster, is_gzipped: bool) {
     let (store, cache) = (cluster.stores[0].etcd(), cluster.caches.last().unwrap());
     let (start, mut split, mut last) = (store.put_pod("first", "n1").await, Vec::new(), 0);
-    for nth in 0..40 {
+    for nth in 0..if is_gzipped { 200 } else { 40 } {
         let pods = ["a", "b", "c"].map(|name| padded(&format!("{name}{nth}"), "n1", 5000));
         split.push(store.put_all(pods).await);
-        last = store.put_pod("single", "n1").await;
+        last = store
+            .put_all([padded("single", "n1", if is_gzipped { 40_000 } else { 0 })])
+            .await;
     }
     cache.http().names(PODS).await;
     let address = cache.url.trim_start_matches("http://");
     let mut socket = BufReader::new(tokio::net::TcpStream::connect(address).await.unwrap());
     let query = format!("watch=true&allowWatchBookmarks=true&resourceVersion={start}");
-    let request = format!("GET {PODS}{query} HTTP/1.1\r\nHost: a\r\n\r\n");
+    let headers = "Host: a\r\nUser-Agent: Go-http-client/1.1\r\nAccept-Encoding: gzip";
+    let request = format!("GET {PODS}{query} HTTP/1.1\r\n{headers}\r\n\r\n");
     socket.write_all(request.as_bytes()).await.unwrap();
     let line = async |socket: &mut BufReader<_>| {
         let mut line = String::new();
@@ -208,10 +217,19 @@ async fn check_chunks_of_a_backlog(cluster: &Cluster) {
     };
     while !line(&mut socket).await.is_empty() {}
     let (mut body, mut ends) = (Vec::new(), Vec::new());
+    let mut inflated = flate2::write::GzDecoder::new(Vec::new());
     while ends.last().is_none_or(|&end| end < last) {
         let mut chunk = vec![0; usize::from_str_radix(&line(&mut socket).await, 16).unwrap()];
         socket.read_exact(&mut chunk).await.unwrap();
         line(&mut socket).await;
+        if is_gzipped {
+            std::io::Write::write_all(&mut inflated, &chunk).unwrap();
+            std::io::Write::flush(&mut inflated).unwrap();
+            chunk = std::mem::take(inflated.get_mut());
+        }
+        if chunk.is_empty() {
+            continue;
+        }
         body.extend(chunk);
         assert_eq!(body.last(), Some(&b'\n'), "a chunk ends inside an event");
         let event = body.rsplit(|&byte| byte == b'\n').nth(1).unwrap();

@@ -42,7 +42,7 @@ use super::transfers::Transfer;
 /// Four times as far as deflate can refer back. Longer blocks compress little better, and more of
 /// them are changed by writes.
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
-const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
+pub const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
 /// A block is compressed again, thoroughly, once this many have asked for it. That costs less than
 /// sending it to them did, and saves up to a tenth of its bytes for all later readers.
 const READERS_FOR_THOROUGH: usize = 128;

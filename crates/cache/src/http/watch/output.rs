@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::change::Change;
 use crate::http::Call;
-use crate::http::blocks::{self, Block, FutureBlock, Part, ends_block};
+use crate::http::blocks::{self, Block, FutureBlock, MAX_BLOCK_BYTES, Part, ends_block};
 use crate::http::encoding::Piece;
 use crate::http::objects::{CHUNK_BYTES, Framing, stored};
 
@@ -44,6 +44,9 @@ struct SharedEvent {
     /// The same since the end of the last run, where all watchers of these events cut a block.
     run_bytes: usize,
     ends_run: bool,
+    /// Whether its revision has other events. A stream waits for the link between two blocks, so none
+    /// should end here: if the cache died meanwhile, the client would have to list again.
+    is_split: bool,
 }
 
 struct Load {
@@ -185,7 +188,7 @@ impl Output {
         shared: &'a [SharedEvent],
         mut previous: Option<&'a SharedEvent>,
     ) -> (Vec<Unsent>, usize) {
-        let (mut unsent, mut copied) = (Vec::new(), 0);
+        let (mut unsent, mut copied, mut joined_bytes) = (Vec::new(), 0, 0);
         for run in shared.split_inclusive(|event| event.ends_run) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
             let begins_run = previous.is_some_and(|previous| previous.ends_run);
@@ -197,13 +200,20 @@ impl Output {
                     copied = place;
                 }
                 let adjacent = previous.filter(|previous| previous.place == place);
+                let may_join =
+                    joined_bytes < CHUNK_BYTES / 2 || previous.is_some_and(|it| it.is_split);
                 previous = events.last();
                 match (events, unsent.last_mut()) {
-                    ([only], Some(Unsent::Ready(Piece::Events(blocks)))) if only.is_small() => {
-                        blocks.push(self.block_of_small(adjacent, only));
+                    ([only], Some(Unsent::Ready(Piece::Events(blocks))))
+                        if only.is_small() && may_join =>
+                    {
+                        let block = self.block_of_small(adjacent, only);
+                        joined_bytes += block.bytes.len();
+                        blocks.push(block);
                     }
                     ([only], _) if only.is_small() => {
                         let blocks = vec![self.block_of_small(adjacent, only)];
+                        joined_bytes = blocks[0].bytes.len();
                         unsent.push(Unsent::Ready(Piece::Events(blocks)));
                     }
                     _ => {
@@ -261,6 +271,13 @@ impl Output {
         let framing = Framing::Change(change.kind, change.revision);
         // A table's ages depend on the time, so its events cannot be shared.
         if (length > CHUNK_BYTES || self.is_busy()) && !self.renderer.format().is_table() {
+            let sibling = (self.shared.last_mut())
+                .filter(|it| matches!(it.framing, Framing::Change(_, at) if at == change.revision));
+            let is_split = sibling.is_some();
+            if let Some(sibling) = sibling {
+                sibling.is_split = true;
+                sibling.ends_run = sibling.run_bytes >= MAX_BLOCK_BYTES;
+            }
             let last = self.shared.last();
             let run_bytes = last
                 .filter(|last| !last.ends_run)
@@ -272,7 +289,9 @@ impl Output {
                 framing,
                 total_bytes: last.map_or(0, |last| last.total_bytes) + length,
                 run_bytes,
-                ends_run: ends_block((record, framing), run_bytes),
+                is_split,
+                ends_run: (!is_split || run_bytes >= MAX_BLOCK_BYTES)
+                    && ends_block((record, framing), run_bytes),
             });
         } else {
             self.bytes.reserve(length + 256);
