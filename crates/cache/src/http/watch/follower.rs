@@ -1,7 +1,7 @@
 //! Reads one watcher's events from the window, and knows whether it could resume from where it is.
 
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
 use tidemark_history::{Flow, Revision};
 use tidemark_kube::{Expiry, Status};
@@ -86,13 +86,6 @@ impl Follower {
     /// Ready when there may be events to read.
     pub fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
         self.cursor.poll_ready(cx)
-    }
-
-    /// Where it stands, if there are events to read and its client could resume from before them.
-    pub fn before_unread(&self) -> Option<Revision> {
-        let has_events = self.poll_ready(&mut Context::from_waker(Waker::noop()));
-        let can_resume = matches!(self.position(), Position::Resumable | Position::PastSplit);
-        (has_events.is_ready() && can_resume).then(|| self.cursor.position())
     }
 
     /// See [`Watch::is_dropped`].

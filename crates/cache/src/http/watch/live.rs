@@ -158,7 +158,7 @@ impl Watcher {
     /// `None` if the watch has failed, and has written its error.
     fn read(&mut self, through: Revision) -> Option<Input> {
         self.follow_audience();
-        match self.follower.read(self.limit_if_leaving(through)) {
+        match self.follower.read(through) {
             // It gets all that there is first, since no watch of a deleted kind can resume.
             Ok(progress) if self.is_withdrawn && progress.is_idle() => Some(Input::Withdrawn),
             Ok(progress) => Some(Input::Read(progress)),
@@ -187,16 +187,6 @@ impl Watcher {
                 None
             }
         }
-    }
-
-    /// A crowd's watcher leaves without the events that would have to wait for the link. If that is
-    /// full, it would otherwise still be there when its connection is cut off.
-    fn limit_if_leaving(&self, through: Revision) -> Revision {
-        let is_leaving = self.has_heard != State::Open && !self.is_withdrawn;
-        if is_leaving && self.crowd.is_some() && !self.call().transfer.connection.has_crowd_turn() {
-            return through.min(self.follower.before_unread().unwrap_or(through));
-        }
-        through
     }
 
     /// Joins or leaves a crowd, as the number of its topic's watchers changes.
