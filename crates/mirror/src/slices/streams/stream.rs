@@ -319,7 +319,9 @@ impl SliceStream {
     /// It bounds what a mirror's clients can cost the store, and still keeps the link busy.
     fn max_asks(&self) -> usize {
         match self.route {
-            Route::Feed => 512,
+            // A restarted edge asks for 50,000, and a round trip takes up to 0.1 s while its link is full.
+            // Each is up to two joins, and they have to fit one request.
+            Route::Feed => MAX_JOINS / 2,
             Route::Lane => 64,
             // Only the lanes to one member go on meanwhile, with one slice each.
             Route::WideLane if self.do_nodes_wait() => {
