@@ -120,7 +120,10 @@ impl<N> Snapshot<N> {
 
     /// Where the keys of `range` stand in [`Snapshot::records`]. Its length counts them.
     pub fn positions(&self, range: &KeyRange) -> Range<usize> {
-        let start = self.find(&range.start).0;
+        let (start, first) = self.find(&range.start);
+        if range.single_key().is_some() {
+            return start..start + usize::from(first.is_some());
+        }
         let end = range
             .end
             .as_ref()

@@ -95,7 +95,10 @@ impl<I: Indexes> Cut<I> {
             } => {
                 let (past, quiet_from) =
                     past_in(&view, keys, self.after, floor, forgotten, known_from, room)?;
-                let positions = view.head.positions(keys);
+                let positions = match self.wants_state {
+                    true => view.head.positions(keys),
+                    false => 0..0,
+                };
                 ((positions, view.head.records().clone()), past, quiet_from)
             }
             Found::Owner(_, past, quiet_from) | Found::Shard(_, _, past, quiet_from)
