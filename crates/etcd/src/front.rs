@@ -17,6 +17,7 @@ use crate::acknowledged::Acknowledged;
 use crate::backend::{Authority, Backend};
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
+use crate::slices::JoinStorm;
 use crate::upstream::Upstream;
 
 /// The memory for large requests that are being received or served.
@@ -83,6 +84,7 @@ pub struct Front<B> {
     pub scans: Queue,
     pub slice_streams: Queue,
     pub slice_budget: Queue,
+    pub join_storm: JoinStorm,
     pub health_watches: Queue,
     pub range_streams: Queue,
     pub unsent_calls: Queue,
@@ -122,6 +124,7 @@ impl<B: Backend> Front<B> {
             scans: budget(SCANS),
             slice_streams: budget(SLICE_STREAMS),
             slice_budget: budget(SLICE_BUDGET_BYTES),
+            join_storm: JoinStorm::default(),
             health_watches: budget(HEALTH_WATCHES),
             range_streams: budget(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: budget(UNSENT_BUDGET_BYTES),

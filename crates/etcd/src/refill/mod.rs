@@ -22,6 +22,7 @@ use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
+use crate::slices::JoinStorm;
 use crate::{access, bulk};
 pub use changes::changes;
 use frames::Run;
@@ -101,9 +102,9 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     };
     call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-    let frames = frames.join();
+    let (front, frames) = (call.front.clone(), frames.join());
     threads::pool().spawn(async move {
-        let sending = scan.send(&mut writer, &frames);
+        let sending = scan.send(&mut writer, &frames, &front.join_storm);
         let outcome = bulk::within_lifetime(sending).await;
         writer.finish(outcome).await;
         drop(slot);
@@ -138,8 +139,14 @@ struct Scan<N> {
 }
 
 impl<N> Scan<N> {
-    async fn send(mut self, writer: &mut ResponseWriter, frames: &Frames) -> Result<(), Status> {
+    async fn send(
+        mut self,
+        writer: &mut ResponseWriter,
+        frames: &Frames,
+        storm: &JoinStorm,
+    ) -> Result<(), Status> {
         loop {
+            storm.give_way().await;
             let (run, frame) = self.next_block(frames).await;
             send_block(writer, run.header, run.revision, run.count, frame).await?;
             match run.next_key {

@@ -5,6 +5,7 @@
 //! messages. All of them run on the threads for heavy work.
 
 mod older;
+mod storm;
 mod stream;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tidemark_slices::source::Source;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::timeout;
 
+pub use self::storm::JoinStorm;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;

@@ -304,6 +304,7 @@ impl<B: Backend> Stream<B> {
             cuts.push(cut.map_err(|why| (id, why)));
         }
         drop(held);
+        slices.front.join_storm.note_turn(cuts.len());
         // The lock has passed to the next stream, which the runtime will run on this very thread.
         // Without this, all streams would wait while this one compresses.
         tokio::task::yield_now().await;
