@@ -62,6 +62,7 @@ pub fn encode(post: Post) -> LoadReport {
         capacity: report.capacity as u32,
         weight_per_million: (report.weight * MILLION) as u32,
         speed_per_million: (report.speed * MILLION) as u32,
+        waiting_watches: report.waiting_watches as u32,
         is_ready: report.is_ready,
     }
 }
@@ -85,6 +86,7 @@ pub fn decode(sent: LoadReport) -> Post {
             capacity: sent.capacity as usize,
             weight: part(sent.weight_per_million),
             speed: part(sent.speed_per_million),
+            waiting_watches: sent.waiting_watches as usize,
             is_ready: sent.is_ready,
         },
     }

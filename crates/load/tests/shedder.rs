@@ -143,6 +143,7 @@ impl Cache {
             },
             utilization: done / processor,
             speed,
+            waiting_watches: 0,
             connections: self.connections,
             is_ready: true,
             is_starting_over: false,
@@ -495,4 +496,56 @@ fn a_cache_that_hears_nothing_new_of_its_peers_takes_its_trouble_for_everybodys(
             assert_eq!((advice.report.weight, advice.sickness), (1.0, None));
         }
     }
+}
+
+/// The steps until caches that serve so many a step have got through 8,000 waiting watches each, and
+/// how many of those were moved.
+fn relist(speeds: &[usize]) -> (u32, usize) {
+    let (start, mut moved) = (Instant::now(), 0);
+    let mut shedders = Vec::from_iter((0..speeds.len()).map(|id| Shedder::new(start, id as u64)));
+    let (mut waiting, mut past) = (vec![8000; speeds.len()], Vec::<Vec<Advice>>::new());
+    let mut random = SmallRng::seed_from_u64(1);
+    while waiting.iter().any(|it| *it > 0) {
+        let now = start + STEP * past.len() as u32;
+        let heard = (past.len().checked_sub(REPORT_STEPS)).map_or(&[][..], |then| &past[then]);
+        let mut advices = Vec::new();
+        for (own, shedder) in shedders.iter_mut().enumerate() {
+            waiting[own] -= speeds[own].min(waiting[own]);
+            let load = Load {
+                pressure: Pressure::default(),
+                utilization: 0.8,
+                speed: 1.0,
+                connections: CLIENTS,
+                waiting_watches: waiting[own],
+                is_ready: true,
+                is_starting_over: false,
+            };
+            let reports = heard
+                .iter()
+                .map(|it| it.report)
+                .filter(|it| it.id != own as u64);
+            let (as_of, reports) = (now, reports.collect());
+            let advice = shedder.step(now, &load, &Peers { as_of, reports });
+            for _ in 0..advice.waiting_to_move {
+                let next = heard.choose_weighted(&mut random, |it| it.weight_for_balancer);
+                waiting[next.unwrap().report.id as usize] += 1;
+                waiting[own] -= 1;
+            }
+            moved += advice.waiting_to_move;
+            advices.push(advice);
+        }
+        past.push(advices);
+    }
+    (past.len() as u32, moved)
+}
+
+#[test]
+fn caches_of_unequal_speed_finish_a_relist_together() {
+    assert_eq!(relist(&[20; 6]), (400, 0));
+    // Together they need 400 steps, and the slowest alone 1,600.
+    let (steps, moved) = relist(&[5, 15, 20, 20, 30, 30]);
+    assert!(
+        steps < 500 && moved < 16_000,
+        "{steps} steps, {moved} moved"
+    );
 }

@@ -80,9 +80,15 @@ impl Steering {
     /// Asks the client that has been here longest to resume elsewhere.
     pub fn move_oldest_client(&self) -> Option<Connection> {
         let (_, connection) = self.open.lock().clients.pop_first()?;
+        self.move_client(&connection);
+        Some(connection)
+    }
+
+    /// Asks this client to resume elsewhere.
+    pub fn move_client(&self, connection: &Connection) {
+        self.open.lock().clients.remove(&connection.id());
         connection.shared.is_moved.store(true, Relaxed);
         connection.close_gracefully();
-        Some(connection)
     }
 
     /// Ends all streams of the client that came last, which is the likeliest to be waiting still.

@@ -134,6 +134,7 @@ impl Cache {
             },
             utilization: utilization.since_last_call(),
             speed: speed.get(),
+            waiting_watches: cache.http().scheduler.joining_watches(),
             connections,
             is_ready: (cache.mirror.as_ref())
                 .is_none_or(|it| it.is_current_within(UNREADY_STALENESS))
@@ -178,6 +179,10 @@ impl Cache {
                     ),
                     false => _ = steering.move_oldest_client(),
                 }
+            }
+            for connection in self.http().scheduler.last_joining(advice.waiting_to_move) {
+                steering.move_client(&connection);
+                shedding.moved.inc();
             }
             steering.refuse_crowd(advice.is_outpaced);
             // A clean end would wait behind bytes that this link may need a minute for.

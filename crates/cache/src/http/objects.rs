@@ -72,7 +72,12 @@ async fn wait_for_seat(
         scheduler
             .memory(class)
             .admit(transfer.meter.flow, seats_for(object_bytes), bytes);
+    let is_joining = class == Class::Shared
+        && matches!(call.read.verb, tidemark_kube::Verb::Watch { .. })
+        && transfer.meter.flow.priority != tidemark_net::Priority::LOW;
+    let joining = is_joining.then(|| scheduler.joining(&transfer.connection));
     let admitted = call.hold(admitted.map(Ok::<_, Infallible>)).await;
+    drop(joining);
     transfer.meter.waited(arrived.elapsed());
     let permit = admitted?.map_err(|RetryAfter(pause)| {
         let why = "the cache is sending too many answers of this size";

@@ -106,6 +106,7 @@ mod tests {
             id,
             pressure: Pressure::default(),
             connections: 0,
+            waiting_watches: 0,
             speed: 1.0,
             capacity: 0,
             weight: 1.0,

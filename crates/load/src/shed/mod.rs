@@ -7,6 +7,7 @@
 
 mod board;
 mod moves;
+mod queue;
 mod report;
 mod storm;
 mod weight;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 pub use board::{Board, Post, Side};
 use moves::{Moves, Urgency, Wish};
+use queue::Queue;
 use report::{Capacity, NOTICEABLE_DELAY};
 pub use report::{Cause, Load, Pressure, Report};
 use storm::Storm;
@@ -34,6 +36,8 @@ const MOST_OF: f64 = 0.8;
 const CHANCE: f64 = 20.0;
 /// The part of its weight that a cache shows the balancer while a peer lacks clients.
 const GIVING_WAY: f64 = 1.0 / 8.0;
+/// The same while it passes its queue on. One idle peer has to outweigh dozens that do so.
+const PASSING_ON: f64 = 0.01;
 /// Clients are moved to even out the load only while the peers' reports are this recent.
 const RECENT: Duration = Duration::from_secs(2);
 
@@ -57,7 +61,9 @@ pub struct Advice {
     pub wants_clients: bool,
     /// How many connections to end cleanly, so that their clients resume elsewhere.
     pub connections_to_move: usize,
-    /// Whether those clients are served badly here, and do not only even out the load.
+    /// How many more to end, of those whose [watches wait](Load::waiting_watches) and are last in line.
+    pub waiting_to_move: usize,
+    /// Whether the former are served badly here, and do not only even out the load.
     pub is_urgent: bool,
     /// Whether a crowd has just arrived that its peers would serve far sooner. Even those who have
     /// made no request yet should go.
@@ -71,6 +77,7 @@ pub struct Shedder {
     id: u64,
     capacity: Capacity,
     storm: Storm,
+    queue: Queue,
     weight: Weight,
     moves: Moves,
     sickness: Option<Cause>,
@@ -109,6 +116,7 @@ impl Shedder {
             id,
             capacity: Capacity::default(),
             storm: Storm::default(),
+            queue: Queue::default(),
             weight: Weight::default(),
             moves: Moves::new(now),
             sickness: None,
@@ -164,6 +172,7 @@ impl Shedder {
             lacks_clients(peer.connections, share_of(peer.weight, weight) - chance)
                 && peer.is_ready
                 && !peer.pressure.is_late()
+                && peer.waiting_watches == 0
                 && now - heard.as_of < RECENT
         };
         // A peer that is still on trial is no measure of sickness, but may be the only place to go.
@@ -196,7 +205,13 @@ impl Shedder {
         let connections_to_move = self.moves.step(now, elapsed, &wish, heard);
         let is_shedding = peers.iter().any(|it| it.weight < 1.0);
         let capacity = self.capacity.step(now, elapsed, load, is_shedding);
-        let weight_for_balancer = if lacks_clients(load.connections, wish.share as f64) {
+        let waiting_to_move = match now - heard.as_of < RECENT {
+            true => self.queue.step(now, elapsed, load.waiting_watches, &peers),
+            false => 0,
+        };
+        let weight_for_balancer = if waiting_to_move > 0 {
+            weight * PASSING_ON
+        } else if lacks_clients(load.connections, wish.share as f64) {
             1.0
         } else if lacking.is_empty() || self.capacity.is_filling(load) {
             weight
@@ -209,6 +224,7 @@ impl Shedder {
                 id: self.id,
                 pressure: load.pressure,
                 connections: load.connections - connections_to_move,
+                waiting_watches: load.waiting_watches,
                 speed: load.speed,
                 capacity,
                 weight,
@@ -216,6 +232,7 @@ impl Shedder {
             },
             wants_clients: weight == 1.0 || load.connections < wish.share,
             connections_to_move,
+            waiting_to_move,
             is_urgent: urgency == Urgency::AtOnce,
             is_outpaced,
             sickness: self.sickness,
@@ -269,7 +286,7 @@ impl Shedder {
         let (delay, typical) = (load.pressure.delay(), delays[(delays.len() - 1) / 2]);
         // That lag ends by itself, and the cache is unready meanwhile. A rest would only follow it.
         let excused = load.pressure.feed_lag * u32::from(load.is_starting_over);
-        if is_far_later(delay - excused, typical) {
+        if is_far_later(delay - excused, typical) && !self.queue.is_being_passed_on(now) {
             Standing::Sick
         } else if is_far_later(typical, delay) {
             Standing::Needed

@@ -51,6 +51,8 @@ pub struct Load {
     pub speed: f64,
     /// Those of its clients, without any that it has begun to close.
     pub connections: usize,
+    /// The watches that wait for their copy of a collection that many clients read alike.
+    pub waiting_watches: usize,
     /// Whether it could serve any read, however late.
     pub is_ready: bool,
     /// Whether it is starting over, so that its feed lags until the new copy is whole.
@@ -66,6 +68,8 @@ pub struct Report {
     pub pressure: Pressure,
     /// See [`Load::connections`].
     pub connections: usize,
+    /// See [`Load::waiting_watches`].
+    pub waiting_watches: usize,
     /// See [`Load::speed`].
     pub speed: f64,
     /// How many connections it could serve in time.
@@ -109,7 +113,14 @@ impl Report {
         let differs = |factor: f64, of: fn(&Self) -> f64| {
             of(self).max(of(earlier)) > factor * of(self).min(of(earlier))
         };
-        let flags = |it: &Self| (it.is_ready, it.weight == 1.0, it.pressure.is_late());
+        let flags = |it: &Self| {
+            (
+                it.is_ready,
+                it.weight == 1.0,
+                it.pressure.is_late(),
+                it.waiting_watches > 0,
+            )
+        };
         flags(self) != flags(earlier)
             || differs(1.1, |it| it.weight)
             || differs(1.5, |it| it.speed)

@@ -284,9 +284,11 @@ impl Wake for CrowdWaker {
         let (now, mut mailbox) = (Instant::now(), connection.shared.mailbox.lock());
         let flow = &mut mailbox.flow;
         let moment = match flow.beat {
-            Some(last) if now < last + QUIET => {
-                scheduler.beat(connection.phase() & BUNCHES, *period, now)
-            }
+            Some(last) if now < last + QUIET => scheduler.beat(
+                connection.phase() & BUNCHES,
+                scheduler.period_of_crowd(*period),
+                now,
+            ),
             _ => now,
         };
         if flow.awaits_beat && flow.beat <= Some(moment) {

@@ -10,6 +10,7 @@
 mod busy;
 mod class;
 mod flow;
+mod joining;
 mod link;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,8 @@ use tokio_util::task::AbortOnDropHandle;
 use self::busy::Congestion;
 pub use self::class::Class;
 pub(crate) use self::flow::Flow;
+pub use self::joining::Joining;
+use self::joining::JoiningQueue;
 use self::link::{Link, Witness};
 use self::turns::{Cores, Spent, Turn, Turns};
 use crate::wire::Sent;
@@ -48,6 +51,7 @@ pub struct Scheduler {
     cores: usize,
     memory: [Queue; Class::ALL.len()],
     congestion: Congestion,
+    joining: JoiningQueue,
     /// How many [`Urgent`]s there are.
     urgent: AtomicUsize,
     state: Mutex<State>,
@@ -89,6 +93,7 @@ impl Scheduler {
             cores: threads.saturating_sub(1).max(2),
             memory: Class::ALL.map(Class::memory),
             congestion: Congestion::default(),
+            joining: JoiningQueue::default(),
             urgent: AtomicUsize::new(0),
             state: Mutex::new(State {
                 turns: Turns::default(),

@@ -1,0 +1,59 @@
+//! Passes the end of a cache's queue of waiting watches on to the peers that have finished theirs.
+//!
+//! A relist gives each cache the same work, and healthy machines differ twofold in speed. The slowest
+//! would set the fleet's time. A client that has been sent nothing yet loses nothing by moving.
+
+use std::time::{Duration, Instant};
+
+use super::Report;
+
+/// A shorter queue is gone before its clients could be served elsewhere.
+const SHORTEST_QUEUE: usize = 32;
+/// Until then, a peer without a queue may only have started later.
+const LEAST_AGE: Duration = Duration::from_secs(3);
+/// About what an idle peer serves in a second. Its report shows when it has been given too many.
+const CONNECTIONS_PER_PEER: f64 = 200.0;
+/// A cache uses no more peers than this, since a balancer may bring all those clients back.
+const MOST_PEERS: f64 = 4.0;
+/// The copies that have begun take a few seconds more than the queue.
+const AFTERMATH: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Queue {
+    since: Option<Instant>,
+    last_passed_on: Option<Instant>,
+}
+
+impl Queue {
+    /// If so, the cache is later than its peers only for the copies that it has begun. Sending those
+    /// clients away would begin them again.
+    pub fn is_being_passed_on(&self, now: Instant) -> bool {
+        self.last_passed_on.is_some_and(|at| now - at < AFTERMATH)
+    }
+
+    /// How many of the connections that wait should go now.
+    pub fn step(
+        &mut self,
+        now: Instant,
+        elapsed: Duration,
+        waiting: usize,
+        peers: &[Report],
+    ) -> usize {
+        self.since = (waiting >= SHORTEST_QUEUE).then(|| self.since.unwrap_or(now));
+        if self.since.is_none_or(|since| now - since < LEAST_AGE) {
+            return 0;
+        }
+        let has_room = |peer: &&Report| {
+            peer.is_ready
+                && peer.weight == 1.0
+                && peer.waiting_watches == 0
+                && !peer.pressure.is_late()
+        };
+        let idle = peers.iter().filter(has_room).count();
+        self.last_passed_on = (idle > 0).then_some(now).or(self.last_passed_on);
+        // The longest queues give most.
+        let all = waiting + peers.iter().map(|it| it.waiting_watches).sum::<usize>();
+        let peers = MOST_PEERS.min((idle * waiting) as f64 / all as f64);
+        waiting.min((peers * CONNECTIONS_PER_PEER * elapsed.as_secs_f64().min(1.0)).ceil() as usize)
+    }
+}
