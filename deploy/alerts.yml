@@ -97,7 +97,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} holds values that it cannot serve, and fails their readers"}
       - alert: TidemarkSlowBarrier
-        expr: histogram_quantile(0.99, rate(tidemark_cache_barrier_wait_seconds_bucket[5m])) > 0.25
+        # With only the Kubernetes API, the usual waits reach the bucket that ends at 4 s.
+        expr: >
+          histogram_quantile(0.99, rate(tidemark_cache_barrier_wait_seconds_bucket[5m])) > 0.25
+          unless histogram_quantile(0.99, rate(tidemark_cache_barrier_wait_seconds_bucket[5m])) < 4.1 * tidemark_cache_api_only
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Consistent reads on {{ $labels.instance }} wait over 250 ms"}

@@ -261,3 +261,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: useless, way: passed-on}
             exp_annotations: {summary: kube-apiserver answers most of the lists and watches of useless}
+
+  - name: SlowBarrier allows a cache with only the Kubernetes API its wait for a bookmark
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_cache_api_only{instance="full"}', values: "0x20"}
+      - {series: 'tidemark_cache_barrier_wait_seconds_bucket{instance="full", le="1"}', values: "0+60x20"}
+      - {series: 'tidemark_cache_barrier_wait_seconds_bucket{instance="full", le="+Inf"}', values: "0+60x20"}
+      - {series: 'tidemark_cache_api_only{instance="managed"}', values: "1x20"}
+      - {series: 'tidemark_cache_barrier_wait_seconds_bucket{instance="managed", le="1"}', values: "0+60x20"}
+      - {series: 'tidemark_cache_barrier_wait_seconds_bucket{instance="managed", le="+Inf"}', values: "0+60x20"}
+    alert_rule_test:
+      - alertname: TidemarkSlowBarrier
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: full}
+            exp_annotations: {summary: Consistent reads on full wait over 250 ms}

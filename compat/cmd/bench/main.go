@@ -29,9 +29,9 @@ func main() {
 		work(os.Args[2])
 		return
 	}
-	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes}
+	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes, "managed": managed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: compat/bench informers|nodes [flags]   (-h after either lists its flags), or compat/bench worker HOST:PORT")
+		log.Fatal("usage: compat/bench informers|nodes|managed [flags]   (-h after any lists its flags), or compat/bench worker HOST:PORT")
 	}
 	var figures table
 	commands[os.Args[1]](os.Args[2:], &figures)

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::advance::Advancer;
-use crate::gateway::ShownKinds;
+use crate::gateway::{ReflectedKinds, ShownKinds};
 use crate::handoff::{HandOff, Shedding};
 use crate::http::{FullCaches, Store};
 use crate::{HttpApi, Report, Settings};
@@ -21,6 +21,8 @@ use crate::{HttpApi, Report, Settings};
 pub struct Cache {
     /// The same as `store`, if the cache reads the store itself.
     pub(crate) mirror: Option<Arc<Mirror>>,
+    /// The same as `store` otherwise.
+    pub(crate) reflected_kinds: Option<Arc<ReflectedKinds>>,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) hand_off: Arc<HandOff>,
     /// What it tells a balancer.
@@ -68,17 +70,39 @@ impl Cache {
         let cache = Self::around(
             settings,
             mirror.clone(),
-            Some(mirror),
+            (Some(mirror), None),
             full_caches,
             random.random(),
         );
         Ok((cache.clone(), cache.keep_up(following)))
     }
 
+    /// Makes a cache that has only the Kubernetes API, and the future that runs its tasks. A gateway fills it.
+    pub(crate) fn without_store(
+        settings: Settings,
+        catalog: Catalog,
+        dialer: &Dialer,
+        seed: u64,
+    ) -> anyhow::Result<(
+        Arc<Self>,
+        impl Future<Output = anyhow::Error> + Send + use<>,
+    )> {
+        let kinds = Arc::new(ReflectedKinds::new(&settings.mirror, catalog));
+        let full_caches = FullCaches::new(&[], dialer, seed)?;
+        let cache = Self::around(
+            settings,
+            kinds.clone(),
+            (None, Some(kinds)),
+            full_caches,
+            seed,
+        );
+        Ok((cache.clone(), cache.keep_up(std::future::pending())))
+    }
+
     fn around(
         settings: Settings,
         store: Arc<dyn Store>,
-        mirror: Option<Arc<Mirror>>,
+        (mirror, reflected_kinds): (Option<Arc<Mirror>>, Option<Arc<ReflectedKinds>>),
         full_caches: FullCaches,
         seed: u64,
     ) -> Arc<Self> {
@@ -94,6 +118,7 @@ impl Cache {
         );
         Arc::new(Self {
             mirror,
+            reflected_kinds,
             store,
             hand_off,
             shedding,

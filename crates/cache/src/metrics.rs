@@ -202,6 +202,11 @@ impl Collector for Exporter {
                 &gauge(now.waiting_reads),
             ),
             (
+                "api_only",
+                "1 if the cache has only the Kubernetes API, so that reads wait longer at the barrier.",
+                &gauge(self.0.mirror.is_none().into()),
+            ),
+            (
                 "barrier_wait_seconds",
                 "Time that reads spent at the barrier.",
                 &mirror.barrier_wait,

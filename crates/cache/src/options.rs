@@ -73,10 +73,26 @@ pub struct Options {
 }
 
 impl Options {
+    /// With no `--upstream`, a cache has only the Kubernetes API.
+    pub(crate) fn choose_mode(&mut self) -> anyhow::Result<()> {
+        self.gateway.is_api_only = self.settings.mirror.upstream.is_empty();
+        let has_api = self.gateway.kubeconfig.is_some()
+            || std::env::var_os("KUBERNETES_SERVICE_HOST").is_some();
+        anyhow::ensure!(
+            has_api || !self.gateway.is_api_only,
+            "--upstream is required, except with --kubeconfig or in a pod"
+        );
+        anyhow::ensure!(
+            self.collections.is_none() || !self.gateway.is_api_only,
+            "--collections needs --upstream"
+        );
+        Ok(())
+    }
+
     /// kube-apiserver puts a slash before its `--etcd-prefix`, so a cache in front of it does too.
     pub(crate) fn complete_prefix(&mut self) {
         let prefix = &mut self.settings.mirror.prefix;
-        if self.gateway.kubeconfig.is_some() && !prefix.is_empty() && !prefix.starts_with('/') {
+        if self.gateway.is_on() && !prefix.is_empty() && !prefix.starts_with('/') {
             prefix.insert(0, '/');
         }
     }

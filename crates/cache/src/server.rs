@@ -7,6 +7,7 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
+use futures::FutureExt;
 use futures::future::{join, try_join};
 use http::request::Parts;
 use hyper::ext::ReasonPhrase;
@@ -40,14 +41,15 @@ const OWN_PATHS: [&str; 6] = [
 
 /// Runs one cache until `told_to_stop`.
 pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
+    options.choose_mode()?;
     options.complete_prefix();
     let shutdown = CancellationToken::new();
     anyhow::ensure!(
-        !options.settings.mirror.edge || options.gateway.kubeconfig.is_none(),
+        !options.settings.mirror.edge || !options.gateway.is_on(),
         "--edge cannot be used with --kubeconfig: only a full cache stands in front of kube-apiserver"
     );
     anyhow::ensure!(
-        options.etcd_listen.is_none() || options.gateway.kubeconfig.is_none(),
+        options.etcd_listen.is_none() || !options.gateway.is_on(),
         "--etcd-listen cannot be used with --kubeconfig, because that port would go round RBAC and the audit log: serve etcd's clients from another cache"
     );
     anyhow::ensure!(
@@ -58,14 +60,14 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     security.deny(&options.denied)?;
     let catalog = read_catalog(&options)?;
     anyhow::ensure!(
-        options.limits.is_none() || options.gateway.kubeconfig.is_none(),
+        options.limits.is_none() || !options.gateway.is_on(),
         "--limits cannot be used with --kubeconfig, because kube-apiserver's FlowSchemas apply there: `tidemark limit --flow-schema` prints one"
     );
     let clients = Clients::new(options.limits.clone())?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let mut listener = security.bind(options.listen.as_str())?;
     listener.balancers = options.proxy_protocol_from.clone();
-    if options.gateway.kubeconfig.is_some() {
+    if options.gateway.is_on() {
         listener = listener.open_to_all();
         listener.limits = &Limits::KUBE_APISERVER;
     }
@@ -85,15 +87,20 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     };
     let mut settings = options.settings.clone();
     // A gateway checks for each kind that kube-apiserver's objects lie under the prefix.
-    settings.mirror.allow_empty_prefix |= options.gateway.kubeconfig.is_some();
+    settings.mirror.allow_empty_prefix |= options.gateway.is_on();
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
     // Strangers may reach the port, or the store would not take a local program's own writes.
     let is_guarded = options.security.insecure || options.upstream_cert.is_some();
     if is_guarded && settings.anonymous_writes == AnonymousWrites::Local {
         settings.anonymous_writes = AnonymousWrites::Never;
     }
-    settings.is_gateway = options.gateway.kubeconfig.is_some();
-    let (cache, upkeep) = Cache::new(settings, catalog, dialers, rand::random())?;
+    settings.is_gateway = options.gateway.is_on();
+    let (cache, upkeep) = match options.gateway.is_api_only {
+        true => Cache::without_store(settings, catalog, &dialers.caches, rand::random())
+            .map(|(cache, upkeep)| (cache, upkeep.left_future())),
+        false => Cache::new(settings, catalog, dialers, rand::random())
+            .map(|(cache, upkeep)| (cache, upkeep.right_future())),
+    }?;
     let gateway = gateway::start(&options, &security, &cache, clients.clone())?;
     let oversight = Oversight::new(&options, clients.clone(), gateway.clone())?;
     _ = cache.http().policy.set(oversight.clone());
@@ -257,7 +264,7 @@ fn weight(cache: &Cache) -> Response {
 
 fn read_catalog(options: &Options) -> anyhow::Result<Catalog> {
     let root = options.root();
-    if options.gateway.kubeconfig.is_some() {
+    if options.gateway.is_on() {
         return Ok(gateway::catalog(root)?);
     }
     let Some(path) = &options.collections else {

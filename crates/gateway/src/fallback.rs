@@ -92,7 +92,7 @@ pub fn takes_cached_state(request: &Parts, verb: Verb) -> bool {
 }
 
 /// Whether the store has come as far as `revision`.
-async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Refusal> {
+pub async fn has_reached(memory: &dyn Memory, revision: i64) -> Result<bool, Refusal> {
     if revision <= memory.state().map_or(0, |state| state.position().revision) {
         return Ok(true);
     }
@@ -114,8 +114,8 @@ pub async fn store_revision(memory: &dyn Memory) -> Option<i64> {
 
 /// The request to pass on in place of a streamed list that names a revision. From memory its state
 /// would be as new as the store, and kube-apiserver does that only if no revision is named.
-pub async fn as_consistent_read(
-    memory: &dyn Memory,
+pub async fn as_consistent_read<F: Future<Output = Result<bool, Refusal>>>(
+    has_reached: impl FnOnce(i64) -> F,
     request: &Parts,
     verb: Verb,
 ) -> Result<Option<Parts>, Refusal> {
@@ -123,7 +123,7 @@ pub async fn as_consistent_read(
     let Some(named) = named.filter(|named| is_streamed_list(request, verb) && *named >= 0) else {
         return Ok(None);
     };
-    if !has_reached(memory, named).await? {
+    if !has_reached(named).await? {
         return Ok(None);
     }
     let options = form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http::Response;
 use http::request::Parts;
 use tidemark_kube::Expiry;
@@ -13,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::apiservers::JSON;
 use crate::kinds::{self, PROTOBUF};
+use crate::reflection::Reflection;
 use crate::rights;
 use crate::showing::{Ending, Recording, Supply};
 
@@ -112,6 +114,12 @@ pub trait Memory: Send + Sync + 'static {
     /// Keeps a history of `kind` from what `supply` shows, and answers the kind's reads from it,
     /// until the future ends or is dropped.
     async fn follow(&self, kind: &Kind, supply: Supply) -> Ending;
+
+    /// The same for a cache that has only the Kubernetes API. The kind can be read once this returns.
+    /// When the future ends or is dropped, its watchers get 410.
+    fn reflect(&self, _kind: &Kind, _reflection: Reflection) -> BoxFuture<'static, Ending> {
+        Box::pin(async { Ending::Unsupported("the cache follows the store".into()) })
+    }
 
     /// For a kind that is no longer served, so that its watches cannot resume. Waits a little for its
     /// history to hold every write acknowledged before this call, or else ends those watches with 410.

@@ -3,20 +3,35 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// Without `--kubeconfig`, a cache stands on its own.
+/// With `--upstream` and no `--kubeconfig`, a cache stands on its own.
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(id = "gateway")]
 #[command(next_help_heading = "In front of kube-apiserver", about = None, long_about = None)]
 pub struct Options {
-    /// Where kube-apiserver is, and who the cache itself is there
-    #[arg(long, value_name = "FILE", requires_all = ["proxy_client_cert", "proxy_client_key"])]
+    /// Where kube-apiserver is, and who the cache itself is there. Without --upstream, the cache uses
+    /// only the Kubernetes API [default in a pod with no --upstream: its service account]
+    #[arg(long, value_name = "FILE")]
     pub kubeconfig: Option<PathBuf>,
+    /// Whether the cache has only the Kubernetes API, and neither etcd nor a front proxy's certificate.
+    #[arg(skip)]
+    pub is_api_only: bool,
+    /// With no --upstream, serve secrets from memory too, if the cache may list and watch them
+    // It spares kube-apiserver the lists of all secrets. It is off because the cache's pod would then hold
+    // every secret of the cluster. Turn it on if many clients list them all. See journal/api-only.md.
+    #[arg(long, conflicts_with = "upstream")]
+    pub cache_secrets: bool,
+    /// How long a review that accepts a token or allows a read is used again, up to 5s. A revoked
+    /// permission then goes on working for that long
+    // It spares a client that polls both reviews of nearly every read. It is off because revoking a permission should take effect at once. Turn it on for clients
+    // that poll with small lists. See journal/api-only.md.
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = a_few_seconds, conflicts_with = "upstream")]
+    pub keep_reviews: Duration,
     /// A certificate from kube-apiserver's --requestheader-client-ca-file, with which the cache
     /// speaks for callers that have certificates
-    #[arg(long, value_name = "FILE", requires = "kubeconfig")]
+    #[arg(long, value_name = "FILE", requires_all = ["kubeconfig", "upstream"])]
     pub proxy_client_cert: Option<PathBuf>,
     /// The key of that certificate
-    #[arg(long, value_name = "FILE", requires = "kubeconfig")]
+    #[arg(long, value_name = "FILE", requires_all = ["kubeconfig", "upstream"])]
     pub proxy_client_key: Option<PathBuf>,
     /// The kube-apiservers to spread over [default: the kubeconfig's server]
     #[arg(
@@ -37,7 +52,7 @@ pub struct Options {
         value_name = "MODE,..",
         value_delimiter = ',',
         ignore_case = true,
-        requires = "kubeconfig"
+        requires_all = ["kubeconfig", "upstream"]
     )]
     pub authorization_mode: Vec<Authorizer>,
     /// The front proxies that may stand before the cache, besides one with the name in
@@ -49,7 +64,7 @@ pub struct Options {
         long,
         value_name = "NAME,..",
         value_delimiter = ',',
-        requires = "kubeconfig"
+        requires_all = ["kubeconfig", "upstream"]
     )]
     pub requestheader_allowed_names: Vec<String>,
     /// Where to append an audit event for each request that the cache answers itself; - is
@@ -62,6 +77,19 @@ pub struct Options {
     /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration, requires = "kubeconfig")]
     pub shutdown_delay_duration: Duration,
+}
+
+fn a_few_seconds(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(duration <= Duration::from_secs(5), "the limit is 5s");
+    Ok(duration)
+}
+
+impl Options {
+    /// Whether the cache stands in front of kube-apiserver.
+    pub fn is_on(&self) -> bool {
+        self.kubeconfig.is_some() || self.is_api_only
+    }
 }
 
 /// An authorizer of kube-apiserver whose rules the cache can apply itself.

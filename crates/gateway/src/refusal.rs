@@ -13,6 +13,8 @@ use tidemark_kube::Expiry;
 pub enum Refusal {
     /// The caller's certificate is not to be trusted, and there is no token to fall back on.
     Unauthorized,
+    /// The caller has only a certificate, which a cache with only the Kubernetes API cannot pass on.
+    NeedsToken,
     /// The caller may not see the cache's own metrics and status.
     Forbidden,
     /// The list was begun by a cache, and cannot go on as it began.
@@ -55,6 +57,7 @@ impl std::error::Error for Refusal {}
 impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::NeedsToken => formatter.write_str("a cache with no --upstream takes only tokens: use a client certificate at kube-apiserver itself"),
             Self::Unreachable(why) => write!(formatter, "cannot reach kube-apiserver: {why}"),
             Self::NoReview(why) => {
                 write!(formatter, "kube-apiserver cannot review the request: {why}")
@@ -99,7 +102,9 @@ impl From<Refusal> for Response<Body> {
             | Refusal::NoReview(_)
             | Refusal::AuthoritiesChanged
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
-            Refusal::Unauthorized => (StatusCode::UNAUTHORIZED, "Unauthorized"),
+            Refusal::Unauthorized | Refusal::NeedsToken => {
+                (StatusCode::UNAUTHORIZED, "Unauthorized")
+            }
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),
             Refusal::ContinueExpired | Refusal::Expired(_) => (StatusCode::GONE, "Expired"),
             Refusal::OutcomeUnknown(_) => (StatusCode::BAD_GATEWAY, "InternalError"),

@@ -73,7 +73,8 @@ impl ResumePoints {
 
     /// For a watch that resumes from a revision which may hold several of its events.
     pub fn resume_of(self: &Arc<Self>, &Visit { request, watch, .. }: &Visit) -> Option<Resume> {
-        watch.filter(|watch| !watch.begins_with_state)?;
+        // A cache that writes nothing could not get its client past a revision that fails the count.
+        watch.filter(|watch| !watch.begins_with_state && !self.servers.is_api_only())?;
         let revision = option(request, "resourceVersion").filter(|it| !it.starts_with('+'))?;
         // Nothing is written at revision 1, and a watch from 0 would begin with the state.
         let revision = revision.parse().ok().filter(|revision| *revision > 1)?;

@@ -15,6 +15,8 @@ pub enum Why {
     Origin,
     /// Its whole kind goes there.
     Kind,
+    /// It reads one object, which costs kube-apiserver less than the reviews would.
+    OneObject,
     NotAuthenticated,
     NotAllowed,
     /// The cache does not understand an option, a format or a stored value.
@@ -34,6 +36,7 @@ impl Why {
             Self::Format => "format",
             Self::Origin => "origin",
             Self::Kind => "kind",
+            Self::OneObject => "one object",
             Self::NotAuthenticated => "not authenticated",
             Self::NotAllowed => "not allowed",
             Self::NotSupported => "not supported",
@@ -57,7 +60,7 @@ impl Why {
             Self::NotAllowed | Self::NotSupported => true,
             Self::NoReview | Self::Late | Self::NotListedYet | Self::EtcdIsDown => true,
             Self::NotAPlainRead | Self::Table | Self::Format | Self::Origin => false,
-            Self::Kind | Self::NotAuthenticated => false,
+            Self::Kind | Self::OneObject | Self::NotAuthenticated => false,
         }
     }
 }

@@ -92,6 +92,11 @@ pub enum Replayed {
 
 /// kube-apiserver's recent changes of one kind.
 pub trait WatchCache: Send + Sync {
+    /// Where a watch must start for the revision after `revision` to come whole.
+    fn start_for(&self, revision: i64) -> i64 {
+        revision - 1
+    }
+
     /// What changed after `after`, asked for once the watch cache has `reached` a revision, if one is
     /// given. It ends after a few seconds, or at any failure.
     fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed>;

@@ -12,7 +12,7 @@ use crate::timing::duration_of;
 use crate::upstream::Upstream;
 
 /// A cache's condition, as `/tidemark/status` gives it.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 #[allow(missing_docs)] // Each is described as the metric of the same name.
 pub struct Report {
     /// See [`Mirror::is_filled`].

@@ -10,8 +10,8 @@ use tidemark_net::parse_endpoint;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "mirror")]
 pub struct Settings {
-    /// The members of the store or of etcd, or other caches' etcd ports
-    #[arg(long, value_name = "URL", required = true, value_delimiter = ',', value_parser = parse_endpoint)]
+    /// The members of the store or of etcd, or other caches' etcd ports. Required, except with --kubeconfig or in a pod
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = parse_endpoint)]
     pub upstream: Vec<String>,
     /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
     #[arg(long, default_value = "/registry/")]

@@ -12,7 +12,7 @@ use tidemark_gateway::{
     Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State,
     Supply, early_prefixes, is_long_running,
 };
-use tidemark_history::{KeyRange, Revision, Topic};
+use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
 use tidemark_kube::{
     Catalog, CatalogError, Collection, Continue, Definition, Expiry, Request, Status,
 };
@@ -42,7 +42,7 @@ fn built_in(root: &str) -> impl Iterator<Item = Definition> {
         .cloned()
 }
 
-fn catalog_of(
+pub(super) fn catalog_of(
     root: &str,
     kinds: impl Iterator<Item = Definition>,
 ) -> Result<Catalog, CatalogError> {
@@ -58,7 +58,7 @@ pub fn catalog(root: &str) -> Result<Catalog, CatalogError> {
     catalog_of(root, built_in(root))
 }
 
-fn definition_of(kind: &Kind) -> Definition {
+pub(super) fn definition_of(kind: &Kind) -> Definition {
     let custom = || Definition {
         prefix: Some(kind.prefix.clone()),
         selectable: kind.selectable.clone(),
@@ -80,7 +80,7 @@ fn selectable_fields(definition: &Definition) -> Vec<String> {
 
 /// kube-apiserver has protobuf for two built-in kinds that the cache reads only as JSON:
 /// definitions and APIServices.
-fn lacks_first_choice(collection: &Collection, request: &Parts) -> bool {
+pub(super) fn lacks_first_choice(collection: &Collection, request: &Parts) -> bool {
     let is_built_in = || Definition::built_in(&collection.group, &collection.plural).is_some();
     let accept = request.headers.get(ACCEPT).and_then(|it| it.to_str().ok());
     let first = accept.and_then(|accept| accept.split(',').next());
@@ -92,6 +92,43 @@ fn lacks_first_choice(collection: &Collection, request: &Parts) -> bool {
 fn is_list_of_one_namespace(request: &Parts) -> bool {
     let mut segments = request.uri.path().rsplit('/');
     segments.nth(2) == Some("namespaces") && !is_long_running(request)
+}
+
+pub(super) fn kinds_in(catalog: &Catalog, root: &str) -> Vec<Kind> {
+    let kinds = catalog.collections().iter().map(|collection| Kind {
+        group: collection.group.clone(),
+        version: collection.version.clone(),
+        kind: collection.kind.clone(),
+        plural: collection.plural.clone(),
+        namespaced: collection.namespaced,
+        prefix: collection.prefix[root.len()..].to_owned(),
+        selectable: Definition::built_in(&collection.group, &collection.plural)
+            .map(selectable_fields)
+            .unwrap_or_default(),
+        has_protobuf: collection.has_protobuf(),
+    });
+    kinds.collect()
+}
+
+/// See [`Memory::expiry_event`].
+pub(super) fn expiry_event(content_type: &str, message: String) -> Bytes {
+    let status = Status::expired(Expiry::SplitRevision, message);
+    let (_, event) = error_event::encode(&status, content_type, false);
+    event.into()
+}
+
+/// See [`Memory::own_token`]. `identity` is that of the present history.
+pub(super) fn own_token(token: &str, identity: HistoryId, root: &str) -> Option<OwnToken> {
+    let token = Continue::decode(token).ok()?;
+    let is_current = token.identity == identity;
+    let key = token
+        .next_key
+        .strip_prefix(root.as_bytes())
+        .filter(|_| is_current);
+    Some(OwnToken {
+        revision: token.revision.0,
+        next_key: key.and_then(|key| String::from_utf8(key.to_vec()).ok()),
+    })
 }
 
 pub struct GatewayMemory {
@@ -110,20 +147,7 @@ impl GatewayMemory {
     /// `window` bounds the past that is kept of each kind.
     pub fn new(cache: Arc<Cache>, mirror: Arc<Mirror>, root: &str, window: Settings) -> Self {
         let root = format!("{}/", root.trim_end_matches('/'));
-        let catalog = mirror.catalog();
-        let built_in = catalog.collections().iter().map(|collection| Kind {
-            group: collection.group.clone(),
-            version: collection.version.clone(),
-            kind: collection.kind.clone(),
-            plural: collection.plural.clone(),
-            namespaced: collection.namespaced,
-            prefix: collection.prefix[root.len()..].to_owned(),
-            selectable: Definition::built_in(&collection.group, &collection.plural)
-                .map(selectable_fields)
-                .unwrap_or_default(),
-            has_protobuf: collection.has_protobuf(),
-        });
-        let built_in = Vec::from_iter(built_in);
+        let built_in = kinds_in(&mirror.catalog(), &root);
         // The stored services show whether theirs is a form that a restart of kube-apiserver can change.
         let services = built_in.iter().filter(|it| it.resource() == "services");
         let prefixes = early_prefixes().chain(services.map(|it| it.prefix.clone()));
@@ -302,22 +326,11 @@ impl Memory for GatewayMemory {
     }
 
     fn expiry_event(&self, content_type: &str, message: String) -> Bytes {
-        let status = Status::expired(Expiry::SplitRevision, message);
-        let (_, event) = error_event::encode(&status, content_type, false);
-        event.into()
+        expiry_event(content_type, message)
     }
 
     fn own_token(&self, token: &str) -> Option<OwnToken> {
-        let (token, mirror) = (Continue::decode(token).ok()?, &self.mirror);
-        let is_current = token.identity == mirror.history().view().identity;
-        let key = token
-            .next_key
-            .strip_prefix(self.root.as_bytes())
-            .filter(|_| is_current);
-        Some(OwnToken {
-            revision: token.revision.0,
-            next_key: key.and_then(|key| String::from_utf8(key.to_vec()).ok()),
-        })
+        own_token(token, self.mirror.history().view().identity, &self.root)
     }
 }
 

@@ -4,6 +4,7 @@ mod ages;
 mod defaults;
 mod memory;
 mod outages;
+mod reflected;
 mod shown;
 
 use std::sync::Arc;
@@ -15,12 +16,14 @@ use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use http::{Extensions, StatusCode};
 use tidemark_clients::Clients;
-use tidemark_gateway::{Gateway, holding, is_long_running};
+use tidemark_gateway::{Gateway, Memory, holding, is_long_running};
 use tidemark_net::{Peer, Security, Steering};
 
 use self::memory::GatewayMemory;
 pub use self::memory::catalog;
 pub use self::outages::follow_outages;
+use self::reflected::ApiOnlyMemory;
+pub use self::reflected::ReflectedKinds;
 pub use self::shown::ShownKinds;
 use crate::{Cache, Options};
 
@@ -31,23 +34,28 @@ pub fn start(
     cache: &Arc<Cache>,
     clients: Arc<Clients>,
 ) -> anyhow::Result<Option<Arc<Gateway>>> {
-    if options.gateway.kubeconfig.is_none() {
+    if !options.gateway.is_on() {
         return Ok(None);
     }
     let authorities = options
         .security
         .ca
         .as_deref()
-        .context("--kubeconfig needs --ca, --cert and --key")?;
-    let memory = Arc::new(GatewayMemory::new(
-        cache.clone(),
-        cache
-            .mirror
-            .clone()
-            .context("--kubeconfig needs --upstream")?,
-        options.root(),
-        options.settings.mirror.clone(),
-    ));
+        .context("--kubeconfig, or a pod's service account, needs --ca, --cert and --key")?;
+    let settings = options.settings.mirror.clone();
+    let memory: Arc<dyn Memory> = match (cache.mirror.clone(), cache.reflected_kinds.clone()) {
+        (Some(mirror), _) => Arc::new(GatewayMemory::new(
+            cache.clone(),
+            mirror,
+            options.root(),
+            settings,
+        )),
+        (None, kinds) => Arc::new(ApiOnlyMemory {
+            http: cache.http().clone(),
+            kinds: kinds.expect("a cache has one or the other"),
+            settings,
+        }),
+    };
     Gateway::start(&options.gateway, security, authorities, memory, clients).map(Some)
 }
 

@@ -137,6 +137,13 @@ impl ClientAuthorities {
         peer: &Peer,
         headers: &HeaderMap,
     ) -> Result<Credential, Refusal> {
+        if self.servers.is_api_only() {
+            // Only a front proxy can speak for the holder of a certificate.
+            return match Credential::of(&Certificate::Absent, headers)? {
+                Credential::Anonymous if peer.certificate.is_some() => Err(Refusal::NeedsToken),
+                credential => Ok(credential),
+            };
+        }
         let by_file = self.judge_by_file(peer);
         let may_be_a_proxy = || {
             headers
@@ -225,7 +232,8 @@ impl ClientAuthorities {
     }
 
     fn own_chain(&self) -> Option<Arc<Chain>> {
-        let own = PemFile::read(&self.servers.files.proxy_cert).and_then(|it| it.certificates());
+        let [certificate, _] = self.servers.files.proxy.as_ref()?;
+        let own = PemFile::read(certificate).and_then(|it| it.certificates());
         Chain::new(&own.unwrap_or_default())
     }
 
@@ -296,6 +304,9 @@ impl ClientAuthorities {
     }
 
     pub async fn keep_reading(&self) {
+        if self.servers.is_api_only() {
+            return;
+        }
         let (mut probes, mut logged) = (Probes::default(), None);
         loop {
             // A server that is known to be up is asked first, and one that hangs would delay a start.

@@ -31,26 +31,30 @@ pub enum Lane {
 }
 
 pub struct Files {
-    pub kubeconfig: PathBuf,
-    pub proxy_cert: PathBuf,
-    pub proxy_key: PathBuf,
+    /// `None` stands for the service account of the pod that we run in.
+    pub kubeconfig: Option<PathBuf>,
+    /// The front proxy's certificate and key. A cache with only the Kubernetes API has none.
+    pub proxy: Option<[PathBuf; 2]>,
 }
 
 /// What the files held when they were read.
 #[derive(PartialEq, Eq)]
 pub struct Contents {
     pub kubeconfig: Kubeconfig,
-    proxy: [PemFile; 2],
+    proxy: Option<[PemFile; 2]>,
 }
 
 impl Files {
     pub fn read(&self) -> anyhow::Result<Contents> {
         Ok(Contents {
-            kubeconfig: Kubeconfig::read(&self.kubeconfig)?,
-            proxy: [
-                PemFile::read(&self.proxy_cert)?,
-                PemFile::read(&self.proxy_key)?,
-            ],
+            kubeconfig: (self.kubeconfig.as_deref())
+                .map_or_else(Kubeconfig::of_pod, Kubeconfig::read)?,
+            proxy: match &self.proxy {
+                Some([certificate, key]) => {
+                    Some([PemFile::read(certificate)?, PemFile::read(key)?])
+                }
+                None => None,
+            },
         })
     }
 }
@@ -75,10 +79,11 @@ impl Credentials {
             own_headers.insert(AUTHORIZATION, bearer);
         } else if own.is_none() {
             // The front proxy can be anybody already, and kubeadm renews its certificate.
-            own = Some(&contents.proxy);
+            let proxy = contents.proxy.as_ref();
+            own = Some(proxy.context("with no --upstream, --kubeconfig needs a user with a token or a client certificate")?);
             own_headers.extend([AS_FRONT_PROXY]);
         }
-        let front_proxy = client_config(&authorities, Some(&contents.proxy))
+        let front_proxy = client_config(&authorities, contents.proxy.as_ref())
             .context("cannot use --proxy-client-cert with --proxy-client-key")?;
         let configs = [
             client_config(&authorities, own)?,
@@ -86,12 +91,18 @@ impl Credentials {
             client_config(&authorities, None)?,
         ];
         kubeconfig.report_expiry();
-        contents.proxy[0].report_expiry();
+        if let Some([certificate, _]) = &contents.proxy {
+            certificate.report_expiry();
+        }
         Ok(Self {
             own_headers,
             configs,
             contents,
         })
+    }
+
+    pub fn is_api_only(&self) -> bool {
+        self.contents.proxy.is_none()
     }
 
     pub fn tls(&self, lane: Lane, protocol: &[u8]) -> ClientConfig {

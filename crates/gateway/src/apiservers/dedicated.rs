@@ -29,11 +29,11 @@ impl<'a> Dedicated<'a> {
         let mut connection = Self {
             sender: server.dial_unshared(Lane::Own, &credentials).await?,
             process: Process::default(),
-            credentials,
+            credentials: credentials.clone(),
             server,
         };
-        let answer = connection.ask(Process::QUERY).await?;
-        connection.process = Process::of(&answer)?;
+        let answer = connection.ask(Process::query(&credentials)).await?;
+        connection.process = Process::of(&credentials, &answer)?;
         Ok(connection)
     }
 

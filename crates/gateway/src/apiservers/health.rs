@@ -38,20 +38,24 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
             .store(transport_security.map(Into::into));
         let version: Value = version.json()?;
         ensure!(readiness.status.is_success(), "its /readyz fails");
-        // A server that emulates an earlier release applies that release's defaults.
-        let parts = ["gitVersion", "emulationMajor", "emulationMinor"];
-        let [release, major, minor] = parts.map(|part| version[part].as_str().unwrap_or_default());
-        ensure!(!release.is_empty(), "its /version names no release");
-        let is_itself = minor.is_empty() || release.starts_with(&format!("v{major}.{minor}"));
-        Ok(match is_itself {
-            true => release.to_owned(),
-            false => format!("{release}-as-{major}.{minor}"),
-        })
+        release_in(&version)
+    };
+    let is_api_only = server.credentials.load().is_api_only();
+    let dialing = async {
+        match is_api_only {
+            true => Ok(()),
+            false => server.connection(Lane::FrontProxy).await.map(drop),
+        }
     };
     let (version, front_proxy) = tokio::join!(
         timeout(CHECK_TIMEOUT, asking),
-        timeout(CHECK_TIMEOUT, server.connection(Lane::FrontProxy))
+        timeout(CHECK_TIMEOUT, dialing)
     );
+    // Its address is a balancer's, and no kind depends on one process. The next dial may find a better one.
+    if is_api_only && !matches!(version, Ok(Ok(_))) {
+        server.retire_own_connections();
+        server.retire_callers_connections();
+    }
     let is_refused = matches!(front_proxy, Ok(Err(_)));
     let version = version.context("it does not answer").flatten();
     let front_proxy = front_proxy.context("it does not answer").flatten();
@@ -79,6 +83,19 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
         },
         reach,
     )
+}
+
+/// The release that a `/version` names.
+pub(super) fn release_in(version: &Value) -> anyhow::Result<String> {
+    // A server that emulates an earlier release applies that release's defaults.
+    let parts = ["gitVersion", "emulationMajor", "emulationMinor"];
+    let [release, major, minor] = parts.map(|part| version[part].as_str().unwrap_or_default());
+    ensure!(!release.is_empty(), "its /version names no release");
+    let is_itself = minor.is_empty() || release.starts_with(&format!("v{major}.{minor}"));
+    Ok(match is_itself {
+        true => release.to_owned(),
+        false => format!("{release}-as-{major}.{minor}"),
+    })
 }
 
 /// Flow control exempts this path, so a server that is only busy still answers.

@@ -12,6 +12,7 @@ use serde_saphyr::DuplicateKeyPolicy;
 use tidemark_net::PemFile;
 
 const CLIENT_CERTIFICATE: &str = "client-certificate";
+const SERVICE_ACCOUNT: &str = "/var/run/secrets/kubernetes.io/serviceaccount";
 
 /// Where kube-apiserver is and who we are there, with every file that it names read.
 #[derive(PartialEq, Eq)]
@@ -30,6 +31,29 @@ impl Kubeconfig {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let parse = || Self::parse(&std::fs::read(path)?, path);
         parse().with_context(|| format!("cannot use --kubeconfig {}", path.display()))
+    }
+
+    /// What the kubelet gives a pod. It renews the token in its file.
+    pub fn of_pod() -> anyhow::Result<Self> {
+        let variable = |name| std::env::var(name).ok().filter(|it| !it.is_empty());
+        let (host, port) = (variable("KUBERNETES_SERVICE_HOST")
+            .zip(variable("KUBERNETES_SERVICE_PORT")))
+        .context("outside a pod, --upstream or --kubeconfig is required")?;
+        let file = |name| Path::new(SERVICE_ACCOUNT).join(name);
+        let token = std::fs::read_to_string(file("token")).with_context(|| {
+            format!("with no --upstream or --kubeconfig, the cache needs its pod's token in {SERVICE_ACCOUNT}")
+        })?;
+        Ok(Self {
+            path: SERVICE_ACCOUNT.into(),
+            server: match host.contains(':') {
+                true => format!("https://[{host}]:{port}"),
+                false => format!("https://{host}:{port}"),
+            },
+            server_name: None,
+            authority: PemFile::read(&file("ca.crt"))?,
+            certificate: None,
+            token: Some(token.trim().into()),
+        })
     }
 
     fn parse(bytes: &[u8], path: &Path) -> anyhow::Result<Self> {

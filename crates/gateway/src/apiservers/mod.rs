@@ -14,6 +14,7 @@ mod pinned;
 mod probes;
 mod process;
 mod server;
+mod spread;
 mod standing;
 mod unknown_headers;
 
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use futures::future::join_all;
 use http::HeaderValue;
@@ -41,7 +42,9 @@ pub use self::health::Reach;
 pub use self::named_authorities::{NamedAuthorities, Subjects};
 pub use self::pinned::Pinned;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
+pub use self::spread::{SPREAD, Spread};
 use crate::Options;
+use crate::kinds::Wire;
 use crate::refusal::Refusal;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,12 +85,18 @@ pub struct ApiServers {
 impl ApiServers {
     pub fn new(options: &Options, security: &Security) -> anyhow::Result<Self> {
         let required = |path: &Option<_>, flag| {
-            Option::clone(path).with_context(|| format!("{flag} is missing"))
+            Option::clone(path)
+                .with_context(|| format!("--kubeconfig with --upstream needs {flag}"))
         };
         let files = Files {
-            kubeconfig: required(&options.kubeconfig, "--kubeconfig")?,
-            proxy_cert: required(&options.proxy_client_cert, "--proxy-client-cert")?,
-            proxy_key: required(&options.proxy_client_key, "--proxy-client-key")?,
+            kubeconfig: options.kubeconfig.clone(),
+            proxy: match options.is_api_only {
+                true => None,
+                false => Some([
+                    required(&options.proxy_client_cert, "--proxy-client-cert")?,
+                    required(&options.proxy_client_key, "--proxy-client-key")?,
+                ]),
+            },
         };
         let credentials = Credentials::new(files.read()?)?;
         let mut urls = options.apiservers.clone();
@@ -131,6 +140,32 @@ impl ApiServers {
         let first = self.turn.fetch_add(1, Relaxed) % ready.len().max(1);
         ready.rotate_left(first);
         ready.into_iter().chain(unready)
+    }
+
+    /// The first of those.
+    pub fn next(&self) -> &Server {
+        self.in_turn().next().expect("there is at least one server")
+    }
+
+    fn position_of(&self, server: &Server) -> usize {
+        let position = self.all().position(|it| std::ptr::eq(it, server));
+        position.expect("it is one of them")
+    }
+
+    /// See [`Options::is_api_only`].
+    pub fn is_api_only(&self) -> bool {
+        self.files.proxy.is_none()
+    }
+
+    /// Returns at the first change after `revision` to the objects at `path`, or when the watch fails.
+    pub async fn next_change(&self, path: &str, revision: &str) -> anyhow::Result<()> {
+        if revision.is_empty() {
+            return std::future::pending().await;
+        }
+        let watch = format!("{path}?watch=true&resourceVersion={revision}");
+        let (response, _connection) = self.next().open_stream(Query::get(&watch, JSON)).await?;
+        ensure!(response.status().is_success(), response.status());
+        Wire::new(response).event().await.map(drop)
     }
 
     /// Whether every server failed its last check.

@@ -31,15 +31,29 @@ impl Pinned {
     /// Whichever process answers at `server`, which is one of `servers`.
     pub async fn to(servers: &Arc<ApiServers>, server: &Server) -> anyhow::Result<Self> {
         let process = server.connection(Lane::Own).await?.process.clone();
-        let position = servers
-            .servers
-            .iter()
-            .position(|it| std::ptr::eq(it, server));
         Ok(Self {
             servers: servers.clone(),
-            position: position.expect("it is one of them"),
+            position: servers.position_of(server),
             process: process.expect("our own connections name their process"),
         })
+    }
+
+    /// The process that `connection` leads to.
+    pub fn like(servers: &Arc<ApiServers>, connection: &Dedicated) -> Self {
+        Self {
+            servers: servers.clone(),
+            position: servers.position_of(connection.server),
+            process: connection.process.clone(),
+        }
+    }
+
+    /// These two are for a cache with only the Kubernetes API: see [`Process`].
+    pub fn is_same_release(&self, other: &Self) -> bool {
+        self.process == other.process
+    }
+
+    pub fn minor_release(&self) -> Option<u32> {
+        self.process.minor_release()
     }
 
     pub fn server(&self) -> &Server {

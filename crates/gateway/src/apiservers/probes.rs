@@ -78,7 +78,7 @@ impl Probes {
             let is_probe = name.starts_with(PROBE_PREFIX) && name.ends_with(".crt");
             is_probe.then(|| (entry.path(), entry.path().with_extension("key")))
         });
-        let files = files.chain([(own.proxy_cert.clone(), own.proxy_key.clone())]);
+        let files = files.chain(own.proxy.clone().map(Into::into));
         let mut earlier = std::mem::take(&mut self.0);
         self.0.extend(files.filter_map(|(certificate, key)| {
             // A renewal replaces the two files one after the other.

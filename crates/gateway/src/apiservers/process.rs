@@ -2,17 +2,35 @@
 
 use anyhow::{Context, ensure};
 
-use super::server::{Answer, Query};
+use super::credentials::Credentials;
+use super::health::release_in;
+use super::server::{Answer, JSON, Query};
 
 /// One run of one kube-apiserver, named by the time of its start. Its flags and defaults are fixed.
+///
+/// A managed cluster does not show that time. So to a cache with only the Kubernetes API, all runs of
+/// one release are one process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Process(String);
 
 impl Process {
-    /// Unlike `/metrics`, this page is a few kilobytes long.
-    pub(super) const QUERY: Query<'static> = Query::get("/metrics/slis", "text/plain");
+    pub(super) fn query(credentials: &Credentials) -> Query<'static> {
+        match credentials.is_api_only() {
+            true => Query::get("/version", JSON),
+            // Unlike `/metrics`, this page is a few kilobytes long.
+            false => Query::get("/metrics/slis", "text/plain"),
+        }
+    }
 
-    pub(super) fn of(answer: &Answer) -> anyhow::Result<Self> {
+    /// The 34 of v1.34.3, if it is named by its release.
+    pub(super) fn minor_release(&self) -> Option<u32> {
+        self.0.strip_prefix('v')?.split('.').nth(1)?.parse().ok()
+    }
+
+    pub(super) fn of(credentials: &Credentials, answer: &Answer) -> anyhow::Result<Self> {
+        if credentials.is_api_only() {
+            return release_in(&answer.json()?).map(Self);
+        }
         ensure!(
             answer.status.is_success(),
             "cannot get /metrics/slis, which deploy/kubernetes/rights.yaml allows: {}",

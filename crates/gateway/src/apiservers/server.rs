@@ -111,7 +111,7 @@ pub struct Connection {
 
 impl Connection {
     /// `credentials` are the newest, and kube-apiserver checks their expiry at every request.
-    fn takes_requests(&self, credentials: &Arc<Credentials>) -> bool {
+    pub(super) fn takes_requests(&self, credentials: &Arc<Credentials>) -> bool {
         // Go queues a request while its handlers are busy, even one that has been cancelled. With
         // four times its limit of streams in that queue, it closes the connection on everybody.
         let is_at_risk = self.abandoned.load(Relaxed) > 2 * self.max_streams.load(Relaxed);
@@ -378,6 +378,10 @@ impl Server {
         self.reached.lock().iter().position(|it| it == process)
     }
 
+    pub(super) fn retire_own_connections(&self) {
+        self.pools[Lane::Own as usize].connections.lock().clear();
+    }
+
     /// Has callers' next requests dial anew, since a balancer no longer leads where it did.
     pub fn retire_callers_connections(&self) {
         for lane in [Lane::FrontProxy, Lane::Bare] {
@@ -420,8 +424,11 @@ impl Server {
         };
         let process = match lane {
             Lane::Own => {
-                let request = self.own_request(&Process::QUERY, &credentials)?;
-                Some(Process::of(&exchange(&sender, request).await?)?)
+                let request = self.own_request(&Process::query(&credentials), &credentials)?;
+                Some(Process::of(
+                    &credentials,
+                    &exchange(&sender, request).await?,
+                )?)
             }
             Lane::FrontProxy | Lane::Bare => None,
         };

@@ -11,7 +11,6 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -25,7 +24,6 @@ use self::objects::{Cap, Distinguisher, FlowSchema, Metadata, Object, PriorityLe
 use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::Attributes;
 use crate::caller::User;
-use crate::kinds::Wire;
 use crate::refusal::Refusal;
 
 const SCHEMAS: &str = "/apis/flowcontrol.apiserver.k8s.io/v1/flowschemas";
@@ -164,8 +162,8 @@ impl FlowControl {
                     self.note(self.configure(schemas.items, &levels.items, capacity));
                     let change = async {
                         tokio::select! {
-                            _ = next_change(&servers, SCHEMAS, &schemas.metadata) => {}
-                            _ = next_change(&servers, LEVELS, &levels.metadata) => {}
+                            _ = servers.next_change(SCHEMAS, &schemas.metadata.resource_version) => {}
+                            _ = servers.next_change(LEVELS, &levels.metadata.resource_version) => {}
                         }
                     };
                     _ = tokio::join!(timeout(MAX_AGE, change), sleep(PAUSE_BETWEEN_READINGS));
@@ -235,17 +233,4 @@ async fn list<Spec: DeserializeOwned>(
         }),
         _ => answer.json(),
     }
-}
-
-/// Returns at the first change after `list`, or when the watch fails.
-async fn next_change(servers: &ApiServers, path: &str, list: &Metadata) -> anyhow::Result<()> {
-    let revision = &list.resource_version;
-    if revision.is_empty() {
-        return std::future::pending().await;
-    }
-    let watch = format!("{path}?watch=true&resourceVersion={revision}");
-    let server = servers.in_turn().next().context("there is no server")?;
-    let (response, _connection) = server.open_stream(Query::get(&watch, JSON)).await?;
-    ensure!(response.status().is_success(), response.status());
-    Wire::new(response).event().await.map(drop)
 }

@@ -17,15 +17,16 @@ use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::observed;
 use crate::caller::Credential;
 use crate::fallback::{
-    URGENT_PATIENCE, as_consistent_read, is_streamed_list, is_urgent, takes_cached_state,
-    wait_for_return,
+    URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent,
+    takes_cached_state, wait_for_return,
 };
 use crate::form;
 use crate::forward::Errand;
-use crate::kinds::{Route, Way};
+use crate::kinds::{Route, Way, current_revision};
 use crate::memory::{KindFailing, OwnToken};
 use crate::named_revision::require_trusted_revision;
 use crate::pages::with_their_token;
+use crate::reflection::NotProven;
 use crate::refusal::Refusal;
 use crate::route::{Finding, Next, Why, route};
 use crate::visit::Visit;
@@ -154,7 +155,8 @@ impl Gateway {
             false => self.continued(visit)?,
         };
         if rewritten.is_none() && why.stands_in_for_memory() {
-            rewritten = as_consistent_read(&*self.memory, request, verb).await?;
+            rewritten =
+                as_consistent_read(|it| self.has_reached(visit.read, it), request, verb).await?;
         }
         // A read that memory is too slow for must not wait for the store after all.
         if turn.is_none() {
@@ -210,6 +212,20 @@ impl Gateway {
         Ok(response.map(|body| observed(body, count)))
     }
 
+    /// Whether the store of a read's kind has come as far as `revision`.
+    async fn has_reached(&self, read: Option<&Attributes>, revision: i64) -> Result<bool, Refusal> {
+        let kind = read.and_then(|read| self.routes.kind_of(read));
+        let Some(kind) = kind.filter(|_| self.servers.is_api_only()) else {
+            return has_reached(&*self.memory, revision).await;
+        };
+        match Box::pin(current_revision(&self.servers, &kind)).await {
+            Ok(current) => Ok(revision <= current),
+            Err(why) => Err(Refusal::RetryLater(format!(
+                "the current revision is not known: {why}"
+            ))),
+        }
+    }
+
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.
     fn can_return(&self, read: Attributes) -> impl Fn() -> bool + use<> {
         let (memory, rights, routes) = (
@@ -217,9 +233,10 @@ impl Gateway {
             self.rights.clone(),
             self.routes.clone(),
         );
+        let is_api_only = self.servers.is_api_only();
         move || {
             !rights.reviews.are_failing()
-                && memory.state().is_some()
+                && (is_api_only || memory.state().is_some())
                 && matches!(routes.find_now(&read), None | Some(Route::Memory { .. }))
         }
     }
@@ -311,6 +328,9 @@ impl Gateway {
         if let Some(Route::PassOn { until }) = self.routes.find_now(read) {
             return Ok(Outcome::pass_on_kind(until));
         }
+        if self.servers.is_api_only() && !read.name.is_empty() {
+            return Ok(Outcome::pass_on(Why::OneObject));
+        }
         visit.user = self.rights.authenticate(caller).await?;
         let Some(user) = &visit.user else {
             return Ok(Outcome::pass_on(Why::NotAuthenticated));
@@ -327,7 +347,8 @@ impl Gateway {
             Route::PassOn { until } => return Ok(Outcome::pass_on_kind(until)),
             Route::Unlisted => return divert(Finding::KindIsUnlisted).await,
             Route::Undecided => {
-                let has_current_copy = self.memory.state().is_some_and(|it| it.is_whole());
+                let has_current_copy = self.servers.is_api_only()
+                    || self.memory.state().is_some_and(|it| it.is_whole());
                 return divert(Finding::KindIsUndecided { has_current_copy }).await;
             }
         };
@@ -371,6 +392,9 @@ impl Gateway {
         }
         if response.extensions().get::<KindFailing>().is_some() {
             return Err(Refusal::KindChanged);
+        }
+        if response.extensions().get::<NotProven>().is_some() {
+            return self.divert(caller, read, Next::FallBack(Why::Late)).await;
         }
         match route(read, Finding::Answer(response.status())) {
             Next::Client => {}

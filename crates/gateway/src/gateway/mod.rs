@@ -19,7 +19,7 @@ use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport};
+use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport, Spread};
 use crate::attributes::{Attributes, Verb, option};
 use crate::audit::AuditLog;
 use crate::caller::Credential;
@@ -27,7 +27,7 @@ use crate::fallback::Fallback;
 use crate::flow_control::FlowControl;
 use crate::form;
 use crate::forward::Cancellations;
-use crate::kinds::{KindReport, Routes};
+use crate::kinds::{ApiOnly, KindReport, Routes};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::passed_watch::PassedWatch;
@@ -103,14 +103,7 @@ impl Gateway {
             metrics.audit_events_lost.clone(),
         )?;
         let routes = Arc::new(Routes::new(memory.clone()));
-        let authorizers = options.authorization_mode.clone();
-        let rights = Rights::new(
-            authorizers,
-            &servers,
-            memory.clone(),
-            routes.clone(),
-            &metrics,
-        );
+        let rights = Rights::new(options, &servers, memory.clone(), routes.clone(), &metrics);
         let mut upkeep = JoinSet::new();
         let proxy_names = options.requestheader_allowed_names.clone();
         let authorities =
@@ -120,10 +113,18 @@ impl Gateway {
         upkeep.spawn(async move {
             tokio::join!(checked.keep_checking(), followed.keep_reading());
         });
+        let api_only = options.is_api_only.then(|| {
+            let spread = Arc::new(Spread::new(servers.clone()));
+            upkeep.spawn(tidemark_net::threads::run_apart(
+                spread.clone().keep_dialing(),
+            ));
+            Arc::new(ApiOnly::new(spread, options.cache_secrets))
+        });
         upkeep.spawn(crate::kinds::follow(
             servers.clone(),
             memory.clone(),
             routes.clone(),
+            api_only,
         ));
         let watch_timeouts = Arc::<WatchTimeouts>::default();
         upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));

@@ -59,17 +59,19 @@ impl Definitions {
                 .get(*name)
                 .is_none_or(|(known, _)| *known != listed[*name])
         };
+        // A list of one name, since the cache may have no right to get.
         let fetch = async |name: String| {
             let answer = servers
-                .ask(Query::get(&format!("{PATH}/{name}"), JSON))
+                .ask(Query::get(
+                    &format!("{PATH}?fieldSelector=metadata.name%3D{name}"),
+                    JSON,
+                ))
                 .await?;
-            // One that is gone, or nested too deeply to read, must not hold up all the others.
-            if answer.status == StatusCode::NOT_FOUND {
-                return Ok((name, (0, Vec::new())));
-            }
             ensure!(answer.status.is_success(), "{}", answer.complaint());
-            let definition: Value = answer.json().unwrap_or_default();
-            anyhow::Ok((name, (revision(&definition), plans(&definition))))
+            // One that is gone, or nested too deeply to read, must not hold up all the others.
+            let list: Value = answer.json().unwrap_or_default();
+            let definition = &list["items"][0];
+            anyhow::Ok((name, (revision(definition), plans(definition))))
         };
         let fetches = Vec::from_iter(listed.keys().filter(is_new).cloned().map(fetch));
         let fetches = futures::stream::iter(fetches).buffer_unordered(FETCHED_AT_ONCE);

@@ -105,7 +105,7 @@ pub async fn locate(
 }
 
 /// Tries each field, since discovery does not tell which ones a release knows.
-async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>, Failure> {
+pub async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>, Failure> {
     // With a namespace and a name, kube-apiserver looks up one key and scans nothing.
     let list = kind.list_path(kind.namespaced.then_some("default"));
     let try_field = async |field: &String| {

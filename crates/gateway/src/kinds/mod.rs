@@ -2,7 +2,7 @@
 //!
 //! The built-in kinds, the definitions of custom ones and the APIServices give a [`Plan`] for each
 //! kind. One with no obstacle gets a [`Supplier`], which feeds it to the cache from its first read
-//! on, and sets its way in [`Routes`].
+//! on, and sets its way in [`Routes`]. With only the Kubernetes API, a [`Reflector`] does that.
 
 mod archive;
 mod defaults;
@@ -12,6 +12,7 @@ mod json;
 mod listing;
 mod location;
 mod reason;
+mod reflector;
 mod routes;
 mod schema;
 mod supplier;
@@ -34,6 +35,8 @@ use self::defaults::KnownDefaults;
 use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
 use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
 use self::reason::Reason;
+use self::reflector::Reflector;
+pub use self::reflector::{ApiOnly, current_revision};
 pub use self::routes::{KindReport, Route, Routes, Way};
 use self::supplier::{Since, Supplier};
 pub use self::wire::{Event, PROTOBUF, Wire, parse_event};
@@ -74,11 +77,17 @@ struct Shared {
     memory: SharedMemory,
     routes: Arc<Routes>,
     defaults: KnownDefaults,
+    api_only: Option<Arc<ApiOnly>>,
 }
 
 impl Shared {
     /// Returns once the store shows a definition or an APIService that has changed after `since`.
     async fn kinds_changed(&self, mut since: Option<Position>) {
+        if let Some(api_only) = &self.api_only {
+            return api_only
+                .survey_is_due(&self.servers, self.routes.all_surveyed.load(SeqCst))
+                .await;
+        }
         loop {
             sleep(POLL_INTERVAL).await;
             let Some(state) = self.memory.state() else {
@@ -97,13 +106,19 @@ impl Shared {
 }
 
 /// Keeps `routes` true for good.
-pub async fn follow(servers: Arc<ApiServers>, memory: SharedMemory, routes: Arc<Routes>) {
+pub async fn follow(
+    servers: Arc<ApiServers>,
+    memory: SharedMemory,
+    routes: Arc<Routes>,
+    api_only: Option<Arc<ApiOnly>>,
+) {
     let surveyor = Surveyor {
         shared: Arc::new(Shared {
             servers,
             memory,
             routes,
             defaults: KnownDefaults::default(),
+            api_only,
         }),
         definitions: Definitions::default(),
         running: BTreeMap::new(),
@@ -163,7 +178,10 @@ impl Surveyor {
             ..
         } = &*shared;
         // The lists below are consistent, so they reflect all that was written up to here.
-        let revision = memory.store_revision().await?;
+        let revision = match &shared.api_only {
+            Some(api_only) => api_only.revision_of_definitions(servers).await?,
+            None => memory.store_revision().await?,
+        };
         let foreign = foreign_services(servers).await?;
         let with_owner = |mut plan: Plan| {
             let name = service_name(&plan.kind.group, &plan.kind.version);
@@ -172,6 +190,8 @@ impl Surveyor {
                     plan.obstacle = Some(Reason::Aggregated)
                 }
                 Some(_) => {}
+                // Whoever serves the group, such a cache gets what its clients would.
+                None if shared.api_only.is_some() => {}
                 None => {
                     plan.obstacle = Some(Reason::Unlistable("it may not list APIServices".into()))
                 }
@@ -185,6 +205,7 @@ impl Surveyor {
         };
         let built_in = memory.built_in_kinds().into_iter().map(|kind| {
             let obstacle = (kind.resource() == "events").then_some(Reason::Expiring);
+            let obstacle = obstacle.or_else(|| shared.api_only.as_ref()?.obstacle_to(&kind));
             with_owner(plain(kind, obstacle))
         });
         let built_in = BTreeMap::from_iter(built_in);
@@ -279,6 +300,12 @@ impl Surveyor {
             AbortOnDropHandle::new(tokio::spawn(async move {
                 if has_new_plan {
                     sleep(DEFINITION_SETTLING).await;
+                }
+                if let Some(api_only) = supplier.shared.api_only.clone() {
+                    let defined_at = (!is_redefined).then_some(defined_at);
+                    return Reflector::in_place_of(supplier, api_only, defined_at)
+                        .run()
+                        .await;
                 }
                 // kube-apiserver's watches under the old definition went on for a moment after it was replaced.
                 if is_redefined {

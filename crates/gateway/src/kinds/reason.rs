@@ -27,6 +27,10 @@ pub enum Reason {
     Unsupported(String),
     /// kube-apiserver does not let the cache list or watch it.
     Unlistable(String),
+    /// A cache with only the Kubernetes API may not list or watch it, which is the operator's choice.
+    NotPermitted,
+    /// Such a cache holds no secrets unless it is told to.
+    Secret,
     /// The store will not record the defaults with which kube-apiserver shows it.
     Unrecorded(String),
 }
@@ -60,6 +64,8 @@ impl Reason {
             Self::Elsewhere => "elsewhere",
             Self::Unsupported(_) => "unsupported",
             Self::Unlistable(_) => "unlistable",
+            Self::NotPermitted => "not-permitted",
+            Self::Secret => "secret",
             Self::Unrecorded(_) => "unrecorded",
         }
     }
@@ -80,6 +86,8 @@ impl fmt::Display for Reason {
             Self::Aggregated => "an APIService hands it to another server",
             Self::Expiring => "its objects expire, and kube-apiserver keeps no cache of them",
             Self::Elsewhere => "kube-apiserver keeps it in another etcd, or under another --prefix",
+            Self::NotPermitted => "the cache may not list and watch it",
+            Self::Secret => "secrets are served only with --cache-secrets",
             Self::Unsupported(why) => return write!(out, "the cache cannot serve it: {why}"),
             Self::Unrecorded(why) => {
                 return write!(

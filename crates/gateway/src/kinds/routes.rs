@@ -310,6 +310,17 @@ impl Routes {
         found.or_else(|| definition().flatten().map(|_| true))
     }
 
+    /// Enough of a read's kind to name its lists.
+    pub fn kind_of(&self, read: &Attributes) -> Option<Kind> {
+        Some(Kind {
+            group: read.group.clone(),
+            version: read.version.clone(),
+            plural: read.plural.clone(),
+            namespaced: self.entry(&read.kind())?.borrow().namespaced,
+            ..Kind::default()
+        })
+    }
+
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {
         self.entries.read().get(name).cloned()
     }

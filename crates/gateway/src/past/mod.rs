@@ -128,7 +128,9 @@ impl Reader {
         let (mut replay, mut whole, mut progressed) = (Replay::empty(after), after, Instant::now());
         loop {
             let began = whole;
-            let mut watch = self.archive.replay(began - 1, Some(through + 1));
+            let mut watch = self
+                .archive
+                .replay(self.archive.start_for(began), Some(through + 1));
             while let Some(replayed) = watch.next().await {
                 match replayed {
                     Replayed::TooOld => return Err(Unread::Forgotten),

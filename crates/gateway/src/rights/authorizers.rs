@@ -174,6 +174,10 @@ impl Authorizers {
 
     /// Reads the flags of each kube-apiserver, and again whenever it may have restarted.
     pub async fn keep_reading(self: Arc<Self>) {
+        // With no copy of the store there are no local rules, whatever the flags say.
+        if self.servers.is_api_only() {
+            return;
+        }
         let each = self
             .servers
             .all()

@@ -28,7 +28,7 @@ use self::authorizers::Authorizers;
 use self::rbac::Bindings;
 use self::reviews::Reviews;
 pub use self::service_accounts::BoundObject;
-use crate::Authorizer;
+use crate::Options;
 use crate::apiservers::ApiServers;
 use crate::attributes::Attributes;
 use crate::caller::{Credential, User};
@@ -76,16 +76,19 @@ pub struct Rights {
 
 impl Rights {
     pub fn new(
-        declared: Vec<Authorizer>,
+        options: &Options,
         servers: &Arc<ApiServers>,
         memory: SharedMemory,
         routes: Arc<Routes>,
         metrics: &Metrics,
     ) -> Self {
-        let authorizers = Arc::new(Authorizers::new(&declared, servers.clone()));
+        let authorizers = Arc::new(Authorizers::new(
+            &options.authorization_mode,
+            servers.clone(),
+        ));
         let reading = tokio::spawn(authorizers.clone().keep_reading());
         Self {
-            reviews: Reviews::new(servers, metrics),
+            reviews: Reviews::new(servers, metrics, options.keep_reviews),
             authorizers,
             _reading_flags: AbortOnDropHandle::new(reading),
             bindings: RwLock::default(),

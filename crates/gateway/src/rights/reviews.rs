@@ -3,9 +3,10 @@
 //! Both are asked as the caller, about itself. So no token lies in a body, where admission webhooks
 //! would see it, and each review counts against the caller's own priority level.
 //!
-//! No answer is kept, since kube-apiserver may begin to refuse at any moment. That goes for tokens
+//! By default no answer is kept, since kube-apiserver may begin to refuse at any moment. That goes for tokens
 //! too: it remembers a good one for ten seconds itself, and does not say how many of them are left.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,11 +14,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use http::{Method, StatusCode};
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde_json::{Value, json};
 use tidemark_net::{Permit, Queue, QueueLimits};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::apiservers::{Answer, ApiServers, JSON, Query};
 use crate::attributes::Attributes;
@@ -47,18 +49,18 @@ pub struct Reviews {
 }
 
 impl Reviews {
-    pub fn new(servers: &Arc<ApiServers>, metrics: &Metrics) -> Self {
+    pub fn new(servers: &Arc<ApiServers>, metrics: &Metrics, keep: Duration) -> Self {
         let tokens = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
         let access = "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews";
         let (of_tokens, of_access) = (metrics.reviews("token"), metrics.reviews("access"));
-        let tokens = Reviewer::new(servers, tokens, of_tokens.clone(), read_holder);
+        let tokens = Reviewer::new(servers, tokens, of_tokens.clone(), keep, read_holder);
         Self {
-            token_checks: Reviewer::new(servers, "/version", of_tokens, |answer| {
+            token_checks: Reviewer::new(servers, "/version", of_tokens, keep, |answer| {
                 Ok(answer.status.is_success())
             }),
             access: Reviewer {
                 is_failing: tokens.is_failing.clone(),
-                ..Reviewer::new(servers, access, of_access, read_decision)
+                ..Reviewer::new(servers, access, of_access, keep, read_decision)
             },
             tokens,
         }
@@ -128,24 +130,60 @@ fn read_holder(answer: &Answer) -> anyhow::Result<Option<Arc<User>>> {
     Ok((!user.is_anonymous()).then(|| user.into()))
 }
 
+/// The caller and the whole review, so that no attribute can be left out of a key.
+type Question = (Credential, Option<String>);
+
+/// The answers to questions that were asked in the present period. All are forgotten when it ends.
+struct Kept<T> {
+    period: Duration,
+    since_and_answers: Mutex<(Instant, HashMap<Question, T>)>,
+}
+
+impl<T: Clone + Default + PartialEq> Kept<T> {
+    fn new(period: Duration) -> Self {
+        let since_and_answers = Mutex::new((Instant::now(), HashMap::new()));
+        Self {
+            period,
+            since_and_answers,
+        }
+    }
+
+    fn get(&self, question: &Question) -> Option<T> {
+        let (since, answers) = &mut *self.since_and_answers.lock();
+        if since.elapsed() >= self.period {
+            (*since, *answers) = (Instant::now(), HashMap::new());
+        }
+        answers.get(question).cloned()
+    }
+
+    /// A no is never kept, or anybody could fill the memory.
+    fn keep(&self, question: Question, asked: Instant, answer: &T) {
+        let (since, answers) = &mut *self.since_and_answers.lock();
+        if (*since..*since + self.period).contains(&asked) && *answer != T::default() {
+            answers.insert(question, answer.clone());
+        }
+    }
+}
+
 /// One sort of review, whose answer is a `T`. A caller who gets 401 has the default `T`, a no.
 struct Reviewer<T> {
     servers: Arc<ApiServers>,
     path: &'static str,
     read: fn(&Answer) -> anyhow::Result<T>,
-    /// By the caller and the whole review, so that no attribute can be left out of the key.
-    rounds: Rounds<(Credential, Option<String>), Result<T, String>>,
+    rounds: Rounds<Question, Result<T, String>>,
+    kept: Kept<T>,
     in_flight: Queue,
     sent: Counter,
     /// Whether the latest review has failed, or was late.
     is_failing: Arc<AtomicBool>,
 }
 
-impl<T: Clone + Default + Send + 'static> Reviewer<T> {
+impl<T: Clone + Default + PartialEq + Send + 'static> Reviewer<T> {
     fn new(
         servers: &Arc<ApiServers>,
         path: &'static str,
         sent: Counter,
+        keep: Duration,
         read: fn(&Answer) -> anyhow::Result<T>,
     ) -> Self {
         Self {
@@ -153,13 +191,14 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
             path,
             read,
             rounds: Rounds::default(),
+            kept: Kept::new(keep),
             in_flight: Queue::new(IN_FLIGHT, PATIENCE..PATIENCE),
             sent,
             is_failing: Arc::default(),
         }
     }
 
-    /// The answer to a review that is sent after this call. A failure is never taken for an answer.
+    /// The answer to a review that is sent after this call, unless one is kept. A failure is never taken for an answer.
     async fn review(
         &self,
         caller: &Credential,
@@ -167,6 +206,10 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
         review: Option<Value>,
     ) -> Result<T, Refusal> {
         let question = (caller.clone(), review.as_ref().map(Value::to_string));
+        if let Some(answer) = self.kept.get(&question) {
+            return Ok(answer);
+        }
+        let asked = Instant::now();
         let turn = async {
             self.in_flight
                 .admit_while_moving(caller.flow(), 1)
@@ -177,8 +220,9 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
             let answer = self.ask(caller.clone(), is_known, review, turn).await;
             answer.map_err(|why| format!("{why:#}"))
         };
-        match timeout(MAX_WAIT, self.rounds.share(question, turn, ask)).await {
-            Ok(answer) => answer.map_err(Refusal::NoReview),
+        match timeout(MAX_WAIT, self.rounds.share(question.clone(), turn, ask)).await {
+            Ok(answer) => (answer.map_err(Refusal::NoReview))
+                .inspect(|it| self.kept.keep(question, asked, it)),
             // kube-apiserver does answer, and to pass the read on would only add to its load.
             Err(_) => Err(Refusal::RetryLater(
                 "too many reads wait for their reviews".into(),
@@ -222,5 +266,23 @@ impl<T: Clone + Default + Send + 'static> Reviewer<T> {
             drop(turn);
         });
         told.await?
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_yes_is_kept_for_at_most_the_period_from_when_it_was_asked_for() {
+    let (question, second) = ((Credential::Anonymous, None), Duration::from_secs(1));
+    for (period, answer, expected) in [
+        (second, true, Some(true)),
+        (second, false, None),
+        (Duration::ZERO, true, None),
+    ] {
+        let (kept, asked) = (Kept::new(period), Instant::now());
+        kept.keep(question.clone(), asked, &answer);
+        assert_eq!(kept.get(&question), expected);
+        tokio::time::sleep(second).await;
+        assert_eq!(kept.get(&question), None);
+        kept.keep(question.clone(), asked, &answer);
+        assert_eq!(kept.get(&question), None);
     }
 }

@@ -59,6 +59,17 @@ impl Keeper {
         }
     }
 
+    /// For a cache that reads no store, so that no record limits its reads.
+    pub fn without_store(settings: &Settings, catalog: Arc<Catalog>) -> Self {
+        let keeper = Self::new(settings, catalog);
+        keeper.current.store(Arc::new(Definitions {
+            standing: Standing::Recorded,
+            of_all: super::Admission::Since(Revision(0)),
+            ..Definitions::unread(&keeper.own)
+        }));
+        keeper
+    }
+
     /// The key of the record.
     pub fn key(&self) -> &[u8] {
         self.key.as_bytes()

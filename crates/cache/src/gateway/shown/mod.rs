@@ -31,8 +31,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+pub use self::admit::{Admitter, Listed};
 pub use self::follower::follow;
 pub use self::kinds::ShownKinds;
+pub use self::replayed::Unlinked;
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);

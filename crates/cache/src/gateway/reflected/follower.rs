@@ -1,0 +1,152 @@
+//! Keeps a reflected kind's history: its list, its changes, the past that readers want, and its window.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+use tidemark_gateway::{Ending, Reflection};
+use tidemark_history::Revision;
+use tidemark_mirror::source::Age;
+use tidemark_mirror::{Settings, Snapshot};
+use tidemark_net::threads::run_pooled;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::past::{Past, look_back};
+use super::source::Reflected;
+use super::writer::Writer;
+use crate::gateway::ages::Ages;
+
+const TICK: Duration = Duration::from_millis(250);
+const NEWS_AT_ONCE: usize = 512;
+/// How long a kind with watchers may stand still before it is proven fresh. That finds a watch on a
+/// frozen server, and gives bookmarks that a restarted kube-apiserver resumes from.
+const HEARTBEAT: Duration = Duration::from_secs(5);
+const HEARTBEAT_WITHOUT_WATCHERS: Duration = Duration::from_secs(60);
+
+/// Writes the history for as long as it can be continued. `settings` bound its window.
+pub async fn follow(
+    kind: Arc<Reflected>,
+    writer: Writer,
+    reflection: Reflection,
+    settings: Settings,
+) -> Ending {
+    let packing = run_pooled(tidemark_kv::keep_packed(kind.history.clone()));
+    tokio::select! {
+        Err(ending) = write(&kind, writer, reflection, &settings) => ending,
+        never = beat(&kind) => match never {},
+        never = packing => match never {},
+    }
+}
+
+async fn write(
+    kind: &Reflected,
+    mut writer: Writer,
+    Reflection {
+        start,
+        mut news,
+        upstream,
+        ..
+    }: Reflection,
+    settings: &Settings,
+) -> Result<Infallible, Ending> {
+    let (admitter, metrics) = (writer.admitter.clone(), &kind.metrics);
+    let (resource, began) = (admitter.collection().resource(), Instant::now());
+    let listing = async {
+        let (list, admitter) = (upstream.list_at(start).await?, admitter.clone());
+        Some(
+            run_pooled(async move { admitter.list(list, &Snapshot::from_sorted(Revision(0), [])) })
+                .await,
+        )
+    };
+    let (mut listing, mut looking_back) = (
+        Box::pin(listing.fuse()),
+        Fuse::<AbortOnDropHandle<Past>>::terminated(),
+    );
+    let (mut batch, mut ages, mut ticks) = (Vec::new(), Ages::default(), interval(TICK));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let give_up_below = |revision: Revision| kind.lowest.send_modify(|it| *it = revision.max(*it));
+    loop {
+        let view = writer.history.draft();
+        let (is_listed, head) = (view.has_state, view.revision());
+        let floor = if is_listed {
+            view.floor
+        } else {
+            Revision(start)
+        };
+        // It does not wait for the list, since kube-apiserver is forgetting the oldest changes meanwhile.
+        if looking_back.is_terminated() {
+            let (wanted, lowest) = (kind.wanted_past.lock().take(), *kind.lowest.borrow());
+            match wanted {
+                Some(wanted) if (lowest..floor).contains(&wanted) => {
+                    let (range, limit) = (
+                        [lowest.0, wanted.0, floor.0],
+                        settings.window_limit(view.head.bytes()),
+                    );
+                    let looking =
+                        tokio::spawn(look_back(upstream.clone(), admitter.clone(), range, limit));
+                    looking_back = AbortOnDropHandle::new(looking).fuse();
+                }
+                // This wish may have hidden others that can be met, so all readers have to ask again.
+                Some(wanted) if wanted < lowest => give_up_below(lowest),
+                _ => {}
+            }
+        }
+        tokio::select! {
+                    listed = &mut listing => {
+                        writer.begin(listed.ok_or(Ending::Broken)?);
+                        let objects = writer.history.draft().head.records().len();
+                        tracing::info!(resource, objects, took = ?began.elapsed(), "listed a kind");
+                        metrics.refills.inc();
+                        give_up_below(Revision(0));
+                    }
+                    1.. = news.recv_many(&mut batch, NEWS_AT_ONCE), if is_listed => {
+                        writer.apply(batch.drain(..))?;
+                        let view = writer.history.draft();
+                        for event in view.events(head, view.revision()) {
+                            metrics.events.inc();
+                            metrics.replaced_bytes.inc_by(event.bytes() as u64);
+                        }
+                    }
+                    past = &mut looking_back, if is_listed => {
+                        let Past { floor, events, lowest } = past.expect("a look back does not panic");
+                                metrics.backfilled.inc_by(events.len() as u64);
+                        writer.history.prepend_events(floor, events);
+                        writer.history.publish();
+                        give_up_below(lowest);
+                    }
+                    () = kind.past_is_wanted.notified() => {}
+                    // The older events have to join the window where it began when they were asked for.
+                    _ = ticks.tick(), if is_listed && looking_back.is_terminated() => {
+                        let limit = settings.window_limit(writer.history.draft().head.bytes());
+        let new_floor = ages.floor(&writer.history, settings, limit, &kind.holds).min(head);
+                        if new_floor > floor {
+                            kind.trimmed.lock().note(writer.history.draft(), new_floor);
+                            writer.history.trim(new_floor);
+                            writer.history.publish();
+                            give_up_below(new_floor);
+                        }
+                    }
+                }
+    }
+}
+
+async fn beat(kind: &Reflected) -> Infallible {
+    let mut last_moved = (Revision(0), Instant::now());
+    loop {
+        sleep(TICK).await;
+        let patience = match kind.history.cursors() {
+            0 => HEARTBEAT_WITHOUT_WATCHERS,
+            _ => HEARTBEAT,
+        };
+        if kind.history.view().revision() == last_moved.0 {
+            if last_moved.1.elapsed() < patience {
+                continue;
+            }
+            _ = kind.view(Age::Fresh).await;
+        }
+        last_moved = (kind.history.view().revision(), Instant::now());
+    }
+}

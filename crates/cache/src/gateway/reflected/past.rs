@@ -1,0 +1,83 @@
+//! Finds a reflected kind's events from before its history began, for watchers that resume.
+//!
+//! kube-apiserver replays the changes. What each key's first change replaced decides between ADDED,
+//! MODIFIED and DELETED for a watcher with a selector, and only an exact list from before them shows that.
+
+use std::sync::Arc;
+
+use tidemark_gateway::{Upstream, replay};
+use tidemark_history::Revision;
+use tidemark_mirror::{Event, Index};
+use tidemark_net::threads::run_pooled;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::gateway::shown::{Admitter, Unlinked};
+
+/// A replay finds where kube-apiserver's memory begins to within this part of its range, or better.
+const PRECISION: i64 = 16;
+
+/// The events after `floor`, up to where the window begins.
+pub struct Past {
+    pub floor: Revision,
+    pub events: Vec<Event>,
+    /// It is of no use to ask for the events after an earlier revision than this.
+    pub lowest: Revision,
+}
+
+/// The events after `wanted` and up to `known`, or as many of the newest as can be had.
+pub async fn look_back(
+    upstream: Arc<dyn Upstream>,
+    admitter: Admitter,
+    [lowest, wanted, known]: [i64; 3],
+    max_bytes: usize,
+) -> Past {
+    let (resource, began) = (admitter.collection().resource(), std::time::Instant::now());
+    // Others of the fleet come later and from a little further back. By then kube-apiserver may have
+    // forgotten their changes, and each step back would cost it another list.
+    let further = lowest.max(wanted - (known - wanted) / 2);
+    let margin = (further < wanted).then(|| {
+        AbortOnDropHandle::new(tokio::spawn(replay(
+            upstream.clone(),
+            further,
+            wanted,
+            max_bytes / 2,
+        )))
+    });
+    let mut found = replay(upstream.clone(), wanted, known, max_bytes).await;
+    let mut lowest = match found.floor > wanted {
+        true => (wanted + 1).max(found.floor - (known - wanted) / PRECISION),
+        false => lowest,
+    };
+    if let Some(margin) = margin.filter(|_| found.floor == wanted && !found.changes.is_empty()) {
+        let mut older = margin.await.expect("a replay does not panic");
+        older.changes.append(&mut found.changes);
+        found = older;
+    }
+    let (replayed_from, mut floor, mut events) = (found.floor, found.floor, Vec::new());
+    if let Some(last) = found.changes.last().map(|it| it.version.revision) {
+        // As late as possible, since etcd may have compacted the floor itself.
+        let list = upstream
+            .list_at(found.changes[0].version.revision - 1)
+            .await;
+        let linking = run_pooled(async move {
+            let (list, (unlinked, _)) = (list?, Unlinked::new(&admitter, found.changes));
+            let changed = std::collections::HashSet::<_>::from_iter(unlinked.keys());
+            let replaced = list
+                .items
+                .iter()
+                .filter(|it| changed.contains(&admitter.key(it)));
+            let index = Index::assemble(admitter.catalog.clone(), Vec::new());
+            unlinked.link(&index, replaced.map(|it| admitter.unshared(it)), [].iter())
+        });
+        match linking.await {
+            Some(linked) => events = linked,
+            None => (floor, lowest) = (last, last),
+        }
+    }
+    tracing::info!(resource, wanted, known, replayed_from, floor, events = events.len(), took = ?began.elapsed(), "fetched older events");
+    Past {
+        floor: Revision(floor),
+        events,
+        lowest: Revision(lowest),
+    }
+}

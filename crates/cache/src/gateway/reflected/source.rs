@@ -1,0 +1,194 @@
+//! The waits of those who read a reflected kind.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_gateway::Upstream;
+use tidemark_history::{Reader, Revision};
+use tidemark_kube::{Catalog, Expiry, Read};
+use tidemark_mirror::selection::watch_topic;
+use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
+use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Metrics, Trimmed, View, Watch};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::writer::Writer;
+
+/// How long a read waits for the kind's list and its barrier together.
+const PATIENCE: Duration = Duration::from_secs(10);
+const ENDED: Refusal = Refusal::NotYet("the cache is listing this kind again");
+
+pub struct Reflected {
+    /// It holds this one kind.
+    pub catalog: Arc<Catalog>,
+    pub history: Reader<Index>,
+    /// A source that stands for no kind has none, and proves nothing.
+    upstream: Option<Arc<dyn Upstream>>,
+    /// See [`tidemark_gateway::Reflection::defined_at`].
+    defined_at: Revision,
+    /// The window cannot be extended below this. It is sent again after each attempt.
+    pub lowest: watch::Sender<Revision>,
+    /// The lowest revision that a reader waits for the window to reach back to.
+    pub wanted_past: Mutex<Option<Revision>>,
+    pub past_is_wanted: Notify,
+    pub holds: Holds,
+    pub trimmed: Mutex<Trimmed>,
+    pub ended: CancellationToken,
+    pub metrics: Arc<Metrics>,
+    pub waiting_reads: AtomicUsize,
+    /// When the first read arrived of those that have failed at the barrier since one passed.
+    pub unproven_since: Mutex<Option<Instant>>,
+}
+
+impl Reflected {
+    pub fn new(
+        writer: &Writer,
+        upstream: Option<Arc<dyn Upstream>>,
+        defined_at: Revision,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            catalog: writer.admitter.catalog.clone(),
+            history: writer.history.reader(),
+            upstream,
+            defined_at,
+            lowest: watch::Sender::new(defined_at),
+            wanted_past: Mutex::default(),
+            past_is_wanted: Notify::new(),
+            holds: Holds::default(),
+            trimmed: Mutex::default(),
+            ended: CancellationToken::new(),
+            metrics,
+            waiting_reads: 0.into(),
+            unproven_since: Mutex::default(),
+        })
+    }
+
+    /// Waits for a view with a state. What cannot be proven in time is left to kube-apiserver.
+    pub async fn view(&self, age: Age) -> Result<Arc<View>, Refusal> {
+        let waiting = async {
+            let revision = match age {
+                Age::Fresh => Revision(self.upstream.as_ref()?.pass_barrier().await?),
+                Age::Any => Revision(0),
+            };
+            let is_reached = |view: &View| view.has_state && view.revision() >= revision;
+            Some(self.history.wait_until(is_reached).await)
+        };
+        let began = Instant::now();
+        let outcome = self.ended.run_until_cancelled(timeout(PATIENCE, waiting));
+        let view = outcome.await.ok_or(ENDED)?.ok().flatten();
+        if age == Age::Fresh {
+            let mut since = self.unproven_since.lock();
+            *since = view.is_none().then(|| since.unwrap_or(began));
+        }
+        view.ok_or(Refusal::PassOn)
+    }
+
+    /// The same for a client, whose wait is counted.
+    async fn counted_view(&self, age: Age) -> Result<Arc<View>, Refusal> {
+        let _counting = (age == Age::Fresh).then(|| {
+            self.waiting_reads.fetch_add(1, Relaxed);
+            scopeguard::guard(Instant::now(), |began| {
+                self.waiting_reads.fetch_sub(1, Relaxed);
+                (self.metrics.barrier_wait).observe(began.elapsed().as_secs_f64());
+            })
+        });
+        self.view(age).await
+    }
+
+    /// A view with a floor at or below `revision`, if that can be had.
+    async fn back_to(&self, revision: Revision) -> Result<Arc<View>, Refusal> {
+        let reaching = async {
+            let mut lowest = self.lowest.subscribe();
+            loop {
+                let (is_possible, view) =
+                    (*lowest.borrow_and_update() <= revision, self.history.view());
+                if !is_possible || view.has_state && view.floor <= revision {
+                    return;
+                }
+                drop(view);
+                {
+                    let mut wanted = self.wanted_past.lock();
+                    *wanted = Some(wanted.map_or(revision, |it| it.min(revision)));
+                }
+                self.past_is_wanted.notify_one();
+                _ = lowest.changed().await;
+            }
+        };
+        let reached = self
+            .ended
+            .run_until_cancelled(timeout(BACKFILL_TIMEOUT, reaching));
+        let late = Refusal::NotYet("the cache is still fetching older events");
+        reached.await.ok_or(ENDED)?.or(Err(late))?;
+        self.view(Age::Any).await
+    }
+}
+
+#[async_trait::async_trait]
+impl Source for Reflected {
+    async fn position(&self, age: Age) -> Result<Arc<View>, Refusal> {
+        self.counted_view(age).await
+    }
+
+    async fn state(&self, _: &Read, age: Age) -> Result<State, Refusal> {
+        State::latest(self.counted_view(age).await?)
+    }
+
+    /// One from before the window is left to kube-apiserver, which would have to list it for us anyway.
+    async fn past_state(&self, _: &Read, at: Past) -> Result<State, Refusal> {
+        State::at(self.view(Age::Any).await?, at.revision)
+    }
+
+    async fn forgotten_state(&self, _: &Read, _: Revision) -> Result<Option<State>, Refusal> {
+        Ok(None)
+    }
+
+    async fn changes(&self, _: &Read, after: Option<Past>) -> Result<Arc<View>, Refusal> {
+        match after {
+            // A resume asks for its own revision too, only to count that one's events.
+            Some(past) => self.back_to(past.revision + 1).await,
+            None => self.counted_view(Age::Fresh).await,
+        }
+    }
+
+    fn follow(&self, view: &View, read: &Read, after: Revision) -> Watch {
+        let topic = watch_topic(view, read, after);
+        (self
+            .history
+            .watch_in_group(None, topic, after, |latest| latest.has_state))
+        .into()
+    }
+
+    /// kube-apiserver changes one object in a revision, so the floor's own needs no count.
+    fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
+        revision >= view.floor || self.trimmed.lock().is_quiet_from(view, read, revision)
+    }
+
+    fn why_too_old(&self, revision: Revision) -> Expiry {
+        match revision + 1 < self.defined_at {
+            true => Expiry::Redefined,
+            false => Expiry::Window,
+        }
+    }
+
+    async fn fetch_events_of(&self, _: &View) {}
+
+    fn history(&self) -> &Reader<Index> {
+        &self.history
+    }
+
+    fn hold_window(&self, revision: Revision) -> Hold {
+        self.holds.hold(revision)
+    }
+
+    fn abilities(&self) -> Abilities {
+        Abilities {
+            has_every_change: true,
+            counts_forgotten_events: false,
+            has_fallback: true,
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Follows a model of kube-apiserver, in which each tenth revision writes one of three pods.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tidemark_gateway::{Change, Ending, List, Reflection, Replayed, Upstream, Version, WatchCache};
+use tidemark_history::Revision;
+use tidemark_kube::{Definition, Read, Request};
+use tidemark_mirror::source::{Age, Past, Refusal, Source};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::follower::follow;
+use super::source::Reflected;
+use super::writer::Writer;
+use crate::gateway::memory::catalog_of;
+use crate::gateway::shown::Admitter;
+
+const START: i64 = 1000;
+
+#[derive(Default)]
+struct Model {
+    remembers_from: i64,
+    compacted_below: i64,
+    lists: AtomicUsize,
+}
+
+fn version(name: i64, revision: i64) -> Version {
+    let object = format!(
+        r#"{{"metadata":{{"name":"p{name}","namespace":"a","resourceVersion":"{revision}"}}}}"#
+    );
+    Version {
+        namespace: "a".into(),
+        name: format!("p{name}").into(),
+        revision,
+        object: object.into(),
+    }
+}
+
+fn written(name: i64, revision: i64) -> Replayed {
+    Replayed::Change(Change {
+        version: version(name, revision),
+        is_deletion: false,
+    })
+}
+
+impl WatchCache for Model {
+    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        let refusal = (after < self.remembers_from).then_some(Replayed::TooOld);
+        let changes = (after / 10 + 1..=START / 10).map(|nth| written(nth % 3, nth * 10));
+        futures::stream::iter(
+            refusal
+                .into_iter()
+                .chain(changes)
+                .chain([Replayed::Through(START)]),
+        )
+        .boxed()
+    }
+}
+
+#[async_trait::async_trait]
+impl Upstream for Model {
+    async fn list_at(&self, revision: i64) -> Option<List> {
+        self.lists.fetch_add(1, Relaxed);
+        let items = (revision / 10 - 2..=revision / 10)
+            .map(|nth| version(nth % 3, nth * 10))
+            .collect();
+        (revision >= self.compacted_below).then_some(List { revision, items })
+    }
+
+    async fn pass_barrier(&self) -> Option<i64> {
+        None
+    }
+}
+
+struct Followed {
+    kind: Arc<Reflected>,
+    model: Arc<Model>,
+    read: Read,
+    news: mpsc::Sender<Replayed>,
+    ending: JoinHandle<Ending>,
+}
+
+impl Followed {
+    fn new(model: Model, defined_at: i64) -> Self {
+        let pods = Definition::built_in("", "pods").cloned();
+        let catalog = Arc::new(catalog_of("/registry/", pods.into_iter()).unwrap());
+        let Ok(Request::Read(read)) = Request::parse(&catalog, "GET", "/api/v1/pods", "", "")
+        else {
+            panic!("it is a list");
+        };
+        let (writer, model, (sender, news)) = (
+            Writer::new(Admitter { catalog }),
+            Arc::new(model),
+            mpsc::channel(8),
+        );
+        let kind = Reflected::new(
+            &writer,
+            Some(model.clone()),
+            Revision(defined_at),
+            Arc::default(),
+        );
+        let reflection = Reflection {
+            start: START,
+            defined_at,
+            minor_release: None,
+            news,
+            upstream: model.clone(),
+        };
+        let settings = <crate::Settings as clap::Parser>::parse_from(["cache"]).mirror;
+        let ending = tokio::spawn(follow(kind.clone(), writer, reflection, settings));
+        Self {
+            kind,
+            model,
+            read,
+            news: sender,
+            ending,
+        }
+    }
+
+    /// The revision of each event after `from`, and of the version that it replaced.
+    async fn resume(&self, from: i64) -> Option<Vec<(i64, i64)>> {
+        let past = Past {
+            revision: Revision(from - 1),
+            may_use_slice: false,
+        };
+        let view = self.kind.changes(&self.read, Some(past)).await.unwrap();
+        let events = view.events(Revision(from), view.revision());
+        let events = events.map(|it| (it.revision.0, it.previous.as_ref().unwrap().mod_revision.0));
+        (view.floor.0 <= from).then(|| events.collect())
+    }
+}
+
+fn all_after(from: i64) -> Option<Vec<(i64, i64)>> {
+    Some(
+        (from / 10 + 1..=START / 10)
+            .map(|nth| (nth * 10, nth * 10 - 30))
+            .collect(),
+    )
+}
+
+#[tokio::test]
+async fn a_fleet_that_resumes_one_by_one_costs_one_more_list() {
+    let followed = Followed::new(Model::default(), 0);
+    for from in [800, 790, 805, 720] {
+        assert_eq!(followed.resume(from).await, all_after(from));
+    }
+    assert_eq!(followed.model.lists.load(Relaxed), 2);
+}
+
+#[tokio::test]
+async fn a_revision_that_is_too_old_keeps_no_other_from_resuming() {
+    let followed = Followed::new(
+        Model {
+            remembers_from: 899,
+            ..Model::default()
+        },
+        0,
+    );
+    let resumes = tokio::join!(
+        followed.resume(50),
+        followed.resume(900),
+        followed.resume(880)
+    );
+    assert_eq!(resumes, (None, all_after(900), None));
+}
+
+#[tokio::test]
+async fn nobody_resumes_from_before_a_definition_or_without_the_replaced_versions() {
+    let redefined = Followed::new(Model::default(), 900);
+    assert_eq!(redefined.resume(905).await, all_after(905));
+    assert_eq!(redefined.resume(899).await, None);
+    let compacted = Followed::new(
+        Model {
+            compacted_below: 950,
+            ..Model::default()
+        },
+        0,
+    );
+    assert_eq!(compacted.resume(900).await, None);
+}
+
+#[tokio::test]
+async fn a_read_that_is_not_proven_is_left_to_kube_apiserver() {
+    let Followed {
+        kind, news: _news, ..
+    } = Followed::new(Model::default(), 0);
+    assert!(kind.position(Age::Any).await.is_ok());
+    assert_eq!(kind.position(Age::Fresh).await.err(), Some(Refusal::PassOn));
+}
+
+#[tokio::test]
+async fn a_second_change_of_a_published_revision_ends_every_watch() {
+    let Followed {
+        kind,
+        read,
+        news,
+        ending,
+        ..
+    } = Followed::new(Model::default(), 0);
+    news.send(written(0, 1010)).await.unwrap();
+    let view = kind.history.wait_until(|it| it.revision().0 == 1010).await;
+    let mut watch = kind.follow(&view, &read, view.revision());
+    news.send(written(1, 1010)).await.unwrap();
+    assert_eq!(ending.await.unwrap(), Ending::Broken);
+    assert!(
+        watch
+            .read_through(Revision(i64::MAX), |_| tidemark_history::Flow::More)
+            .is_err()
+    );
+}

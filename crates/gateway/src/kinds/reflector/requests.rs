@@ -1,0 +1,62 @@
+//! The probes and short watches that the barrier, the long watch and a replay have in common.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use serde_json::Value;
+use tokio::time::timeout;
+
+use crate::Kind;
+use crate::apiservers::{Answer, ApiServers, Dedicated, JSON, Query, Server};
+use crate::kinds::location::Failure;
+use crate::kinds::string;
+
+/// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
+const SHORT_WATCH_SECONDS: u64 = 3;
+/// A frozen server would never end it.
+pub const SHORT_WATCH_LIMIT: Duration = Duration::from_secs(SHORT_WATCH_SECONDS + 1);
+/// A balancer may lead to a frozen process, and the next dial to another.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// kube-apiserver gives its own watch cache 3 s to catch up.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A consistent list that looks up one key. Without the namespace it would scan the whole kind.
+pub fn probe_path(kind: &Kind) -> String {
+    kind.list_path(kind.namespaced.then_some("default"))
+        + "?fieldSelector=metadata.name%3Dtidemark.probe"
+}
+
+pub fn short_watch_path(kind: &Kind, after: i64) -> String {
+    kind.watch_path(after, SHORT_WATCH_SECONDS) + "&allowWatchBookmarks=true"
+}
+
+pub fn revision_of(list: &Answer) -> anyhow::Result<i64> {
+    let revision = string(&list.json::<Value>()?["metadata"]["resourceVersion"]);
+    revision.parse().context("a list's revision is no number")
+}
+
+/// The revision of the etcd that holds `kind`, at some moment during this call.
+pub async fn current_revision(servers: &ApiServers, kind: &Kind) -> anyhow::Result<i64> {
+    revision_of(&servers.ask(Query::get(&probe_path(kind), JSON)).await?)
+}
+
+/// A new connection, and the answer to a probe on it. The watch cache at its other end is then up to date.
+pub async fn dial_and_probe<'a>(
+    server: &'a Server,
+    kind: &Kind,
+) -> Result<(Dedicated<'a>, Answer), Failure> {
+    let dialed = timeout(DIAL_TIMEOUT, Dedicated::to(server)).await;
+    let mut connection = dialed.context("it does not answer")??;
+    let probing = async {
+        let answer = connection.ask(Query::get(&probe_path(kind), JSON)).await?;
+        // Behind a balancer, the process that has passed our health check may be another.
+        if !answer.status.is_success()
+            && !(connection.ask(Query::get("/readyz", "*/*")).await?.status).is_success()
+        {
+            return Err(Failure::Refused(anyhow!("it is not ready")));
+        }
+        Failure::unless_ok(answer.status, "list", server).map(|()| answer)
+    };
+    let answer = timeout(PROBE_TIMEOUT, probing).await;
+    Ok((connection, answer.context("it does not answer")??))
+}
