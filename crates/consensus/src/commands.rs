@@ -28,7 +28,7 @@ pub fn pack(commands: Vec<Bytes>) -> Bytes {
         ..Commands::default()
     }
     .encode_to_vec();
-    if plain.len() < COMPRESS_FROM_BYTES {
+    if plain.len() < COMPRESS_FROM_BYTES * if knob!("ZSTD", 0) == 1 { 1 } else { count as usize } {
         return plain.into();
     }
     let compressed = COMPRESSOR

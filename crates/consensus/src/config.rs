@@ -69,7 +69,7 @@ impl Config {
             started_at: SystemTime::now(),
             election_timeout: Duration::from_millis(840),
             request_timeout: Duration::from_secs(5),
-            commit_delay: Duration::ZERO,
+            commit_delay: Duration::from_millis(knob!("DELAY", 2) as u64),
             snapshot_log_bytes: 256 << 20,
             first_command: None,
             term_command: None,

@@ -10,8 +10,12 @@ use crate::{Iter, KeyRange, Record, Revision, Tree};
 
 /// About twice the reads from memory that a core can have under way.
 const KEYS_IN_STEP: usize = 32;
+/// Fewer keys overlap less of their waits than a lone search does, which reads whole nodes ahead.
+const FEWEST_KEYS_IN_STEP: usize = 4;
 /// Walking further than this costs more than a search from the root.
 const MAX_STEPS_FROM_FINGER: usize = 10;
+/// Comparing this many addresses is quicker than a search, which waits for each key that it reads.
+const MAX_SCANNED: usize = 256;
 
 /// Every live key at one revision. Cloning is O(1).
 pub struct Snapshot<N = ()> {
@@ -113,7 +117,11 @@ impl<N> Snapshot<N> {
         let mut keys = keys.into_iter();
         let groups = std::iter::from_fn(move || {
             let group: Vec<_> = keys.by_ref().take(KEYS_IN_STEP).collect();
-            (!group.is_empty()).then(|| self.records.find_each(&group, |record| &record.key))
+            match group.len() {
+                0 => None,
+                1..FEWEST_KEYS_IN_STEP => Some(group.iter().map(|key| self.find(key)).collect()),
+                _ => Some(self.records.find_each(&group, |record| &record.key)),
+            }
         });
         groups.flatten()
     }
@@ -158,6 +166,22 @@ impl<N> Snapshot<N> {
         };
         self.bytes -= replaced.bytes();
         Some(replaced)
+    }
+
+    /// Puts `new` in the place of `old`, an earlier version of its key. Returns whether `old` was here.
+    pub fn replace(&mut self, old: &Arc<Record<N>>, new: &Arc<Record<N>>) -> bool {
+        let is_old = |record| Arc::ptr_eq(record, old);
+        let position = if self.records.len() <= MAX_SCANNED {
+            self.records.iter().position(is_old)
+        } else {
+            let (position, found) = self.find(&old.key);
+            found.is_some_and(is_old).then_some(position)
+        };
+        if let Some(position) = position {
+            self.records.replace(position, new.clone());
+            self.bytes = self.bytes + new.bytes() - old.bytes();
+        }
+        position.is_some()
     }
 
     pub(crate) fn point_at(&mut self, position: Option<usize>) {

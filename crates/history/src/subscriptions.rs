@@ -115,6 +115,7 @@ impl Registry {
 pub(crate) struct Hub<I: Indexes> {
     pub view: ArcSwap<View<I>>,
     pub published: Notify,
+    subscribers: AtomicUsize,
     /// Held exclusively across a publication, so that a new cursor sees a view or is told of its events.
     registry: RwLock<Registry>,
 }
@@ -125,6 +126,7 @@ impl<I: Indexes> Hub<I> {
         Self {
             view,
             published: Notify::new(),
+            subscribers: AtomicUsize::new(0),
             registry: RwLock::new(Registry {
                 shards: std::array::from_fn(|_| Mutex::default()),
                 by_keys: Mutex::default(),
@@ -155,6 +157,7 @@ impl<I: Indexes> Hub<I> {
             waker: None,
         };
         let mut shard = registry.shards[shard_of(topic)].lock();
+        self.subscribers.fetch_add(1, Ordering::Relaxed);
         shard.next_serial += 1;
         let serial = shard.next_serial;
         shard.by_topic.insert((topic, serial), subscription.clone());
@@ -177,11 +180,11 @@ impl<I: Indexes> Hub<I> {
             .lock()
             .by_topic
             .remove(&(topic, serial));
+        self.subscribers.fetch_sub(1, Ordering::Relaxed);
     }
 
     pub fn subscribers(&self) -> usize {
-        let shards = &self.registry.read().shards;
-        shards.iter().map(|shard| shard.lock().by_topic.len()).sum()
+        self.subscribers.load(Ordering::Relaxed)
     }
 
     /// See [`crate::History::first_awaited`].

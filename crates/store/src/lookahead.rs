@@ -4,11 +4,10 @@
 //! idle member pays for no hand-over, and a busy machine delays a write as little as it can.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tidemark_history::Snapshot;
 use tidemark_mvcc::{Command, Prepared};
 
@@ -17,13 +16,19 @@ const COMMANDS_PER_PIECE: usize = 8;
 /// Preparing a command takes about twice as long as applying it then does.
 const HELPERS: usize = 2;
 /// Each helper is woken for no fewer pieces than this.
-const PIECES_PER_HELPER: usize = 3;
+const PIECES_PER_HELPER: usize = 5;
 
-/// Not rayon's own pool, whose many threads would all look for work after each job.
-static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let builder = ThreadPoolBuilder::new().thread_name(|_| "prepare".to_owned());
-    let pool = builder.num_threads(HELPERS).build();
-    pool.expect("threads can be started")
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Not rayon's threads, which look for more work for longer than a job takes.
+static POOL: LazyLock<[mpsc::Sender<Job>; HELPERS]> = LazyLock::new(|| {
+    std::array::from_fn(|_| {
+        let (helper, jobs) = mpsc::channel::<Job>();
+        let thread = std::thread::Builder::new().name("prepare".to_owned());
+        let work = move || jobs.into_iter().for_each(|job| job());
+        thread.spawn(work).expect("threads can be started");
+        helper
+    })
 });
 
 struct Step {
@@ -81,9 +86,9 @@ pub(crate) fn prepare(
         pieces: commands.chunks(COMMANDS_PER_PIECE).map(piece).collect(),
         unclaimed: AtomicUsize::new(0),
     });
-    for _ in 0..helpers_for(commands.len()) {
+    for helper in 0..helpers_for(commands.len()) {
         let step = step.clone();
-        POOL.spawn(move || while step.prepare_another() {});
+        _ = POOL[helper].send(Box::new(move || while step.prepare_another() {}));
     }
     (0..step.pieces.len()).map(move |index| step.take(index))
 }
@@ -91,7 +96,7 @@ pub(crate) fn prepare(
 /// Frees what so many commands have left over, on a helper if there were enough to wake one for.
 pub(crate) fn discard(commands: usize, garbage: impl Send + 'static) {
     if helpers_for(commands) > 0 {
-        POOL.spawn(move || drop(garbage));
+        _ = POOL[HELPERS - 1].send(Box::new(move || drop(garbage)));
     }
 }
 

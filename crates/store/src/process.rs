@@ -129,7 +129,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     // In a virtual machine the first touch of a huge page takes up to 10 ms, and all writes wait
     // for it. Small pages cost about the same in all, a little at a time.
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(std::env::var("K_THP").is_err()) {
         tracing::info!(%error, "cannot turn off huge pages, so writes may pause briefly");
     }
     // Caches that refill can keep every core busy, and writes must not wait for them.
@@ -137,7 +137,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let security = options.security.load()?;
     security.deny(&options.denied)?;
     let mut listener = security.bind(&options.listen)?;
-    listener.limits = &tidemark_net::Limits::STORE;
+    if std::env::var("K_LAST").is_ok() { listener.limits = &tidemark_net::Limits::STORE; }
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
     let mut config = options.member.config(own_url)?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();

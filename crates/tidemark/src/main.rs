@@ -1,5 +1,6 @@
 //! The `tidemark` command: both servers, a local cluster, a small client and the operator's tools.
 
+mod allocator;
 mod certs;
 mod cli;
 mod client;
@@ -36,9 +37,10 @@ use crate::cli::{Cli, Command};
 const EXIT_REMOVED: u8 = 3;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
+    if let Ok(v) = std::env::var("K_ALLOC") { allocator::ON.store(v.parse().unwrap(), std::sync::atomic::Ordering::Relaxed); }
     tidemark_net::monitoring::mark_process_start();
     let cli = Cli::from_process();
     let logging = cli.logging.clone();

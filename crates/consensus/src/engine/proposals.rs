@@ -53,11 +53,11 @@ pub struct Proposals<R> {
     /// order.
     sent: BTreeMap<u64, Sent<R>>,
     next_sequence: u64,
-    /// Set while commands gather. The engine must take a turn then.
+    /// Set while commands gather, or a round may become overdue. The engine must take a turn then.
     pub wake_at: Option<Instant>,
     /// On the leader: entries to append, which wait for the next round.
     offered: VecDeque<Offered>,
-    rounds: Rounds,
+    pub rounds: Rounds,
     /// The last term in which this member has logged its [`Config::term_command`](crate::Config::term_command).
     opened_term: u64,
 }
@@ -102,7 +102,7 @@ impl<R> Proposals<R> {
     /// When the commands that are gathering have to be sent, unless that time has come.
     fn gathering_until(&self) -> Option<Instant> {
         let (_, last) = self.sent.last_key_value()?;
-        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= ENTRIES_UNDER_WAY;
+        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= knob!("WAY", ENTRIES_UNDER_WAY);
         Some(last.at + GATHERING).filter(|until| is_gathering && *until > Instant::now())
     }
 
@@ -205,6 +205,27 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn flush_proposals(&mut self) {
+        if !self.is_leader() {
+            self.proposals.rounds = Rounds::default();
+            return self.send_proposals();
+        }
+        let (longest, now) = (self.shared.config.commit_delay, Instant::now());
+        let (progress, rounds) = (self.raft.prs(), &mut self.proposals.rounds);
+        let lacking = |index| {
+            let lacks = |id: &_| progress.get(*id).is_none_or(|its| its.matched < index);
+            self.membership.voters().filter(lacks).collect()
+        };
+        let is_quick = |began| now < began + longest;
+        rounds.note_committed(self.raft.raft_log.committed, self.id, lacking, is_quick);
+        if self.raft.lead_transferee.is_some() {
+            rounds.forget_spares();
+        }
+        self.send_proposals();
+        let due = self.proposals.rounds.check_overdue(longest, now);
+        self.proposals.wake_at = self.proposals.wake_at.into_iter().chain(due).min();
+    }
+
+    fn send_proposals(&mut self) {
         let term = self.raft.term;
         let leader_has_room = self.is_leader()
             && self.raft.lead_transferee.is_none()
@@ -213,11 +234,10 @@ impl<R: Send + 'static> Engine<R> {
             // A voter that is being removed must not help to commit a later write. Recovery does
             // not ask removed members, so it would not notice that the others lack that write.
             && !self.is_losing_voter();
-        match self.is_leader() {
-            true => (self.proposals.rounds).note_committed(self.raft.raft_log.committed),
-            false => self.proposals.rounds = Rounds::default(),
-        }
         self.proposals.wake_at = self.proposals.gathering_until();
+        if knob!("PIGGY", 0) == 1 && !self.is_leader() && self.proposals.unsent.len() < 6 && self.writes.syncs_beyond(self.raft.raft_log.committed) {
+            return;
+        }
         let own_commands = match self.proposals.wake_at {
             Some(_) => 0,
             None => self.proposals.unsent.len(),
@@ -286,6 +306,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn tick_proposals(&mut self) {
+        self.proposals.rounds.forget_spares();
         let (now, is_cut_off) = (self.now, self.is_cut_off());
         let unsent_error = if self.is_leader() {
             Error::Overloaded

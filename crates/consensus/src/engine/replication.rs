@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
@@ -19,7 +20,7 @@ use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
 use crate::storage::Loaded;
 use crate::storage::log::LogWriter;
-use crate::wire::{Batch, Entry, Position, frame};
+use crate::wire::{Batch, Entry, Position, RaftMessage, frame};
 use crate::workers::Workers;
 use crate::{Disk, MemberId};
 
@@ -27,11 +28,20 @@ use crate::{Disk, MemberId};
 const BACKLOG_BYTES: u64 = 256 << 20;
 const GROUP_COMMIT_BYTES: u64 = 16 << 20;
 const READ_BACK_BYTES: u64 = 4 << 20;
+/// A [spare](super::rounds) syncs once it holds this much, and at every tick. The leader stops sending
+/// at 128 appends that are not acknowledged.
+const DEFERRED_BATCHES: usize = 16;
+const DEFERRED_BYTES: u64 = 256 << 10;
 
 /// The batches on their way to the disk.
 pub struct Writes {
     /// With each batch goes whether this member's sync alone may commit it.
     writer: mpsc::UnboundedSender<(Batch, bool)>,
+    /// The newest of the `unsynced` batches, while the writer has not been given them.
+    deferred: Vec<(Batch, bool)>,
+    /// Whether all messages since the writer was last given batches allow that. `None` if none came.
+    may_defer: Option<bool>,
+    synced: Arc<Synced>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
     /// The term and vote that were last given to the writer. `synced_vote` holds the last durable
@@ -44,9 +54,16 @@ pub struct Writes {
     /// The commit index that the followers were last told.
     announced_commit: u64,
     /// Appends that wait for their entries to be committed.
-    for_learners: Vec<Message>,
+    until_committed: Vec<Message>,
     /// Indexes being read back.
     reading: BTreeSet<u64>,
+}
+
+/// What the writer has done, and whether the engine wants to be woken for it.
+#[derive(Default)]
+struct Synced {
+    batches: AtomicUsize,
+    is_awaited: AtomicBool,
 }
 
 struct Unsynced {
@@ -76,7 +93,8 @@ impl Writes {
             shared.config.segment_bytes(),
             random,
         );
-        let metrics = shared.metrics.clone();
+        let synced = Arc::<Synced>::default();
+        let (metrics, done) = (shared.metrics.clone(), synced.clone());
         workers.spawn("log", async move {
             while let Some((first, mut is_only_copy)) = batches.recv().await {
                 let mut bytes = weight(&first.entries);
@@ -93,13 +111,19 @@ impl Writes {
                     Ok(written) => metrics.log_written_bytes.inc_by(written),
                     Err(error) => return drop(events.send(Event::DiskFailed(error))),
                 };
-                drop(events.send(Event::Synced(group.len())));
+                done.batches.fetch_add(group.len(), Ordering::SeqCst);
+                if done.is_awaited.load(Ordering::SeqCst) {
+                    drop(events.send(Event::Synced));
+                }
                 metrics.fsync_seconds.observe(start.elapsed().as_secs_f64());
             }
         });
         let vote = (loaded.log.term, loaded.log.vote);
         Self {
             writer,
+            deferred: Vec::new(),
+            may_defer: None,
+            synced,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             written_vote: vote,
@@ -107,9 +131,33 @@ impl Writes {
             entries: Vec::new(),
             restart_after: loaded.restart_after,
             announced_commit: 0,
-            for_learners: Vec::new(),
+            until_committed: Vec::new(),
             reading: BTreeSet::new(),
         }
+    }
+
+    /// Notes whether what a Raft message brings may be synced late.
+    pub fn note_message(&mut self, may_sync_late: bool) {
+        *self.may_defer.get_or_insert(true) &= may_sync_late;
+    }
+
+    pub fn start_deferred(&mut self) {
+        self.may_defer = None;
+        (self.deferred.drain(..)).for_each(|batch| drop(self.writer.send(batch)));
+    }
+
+    fn start_unless_deferrable(&mut self) {
+        if self.may_defer != Some(true)
+            || self.synced_vote != self.written_vote
+            || self.deferred.len() >= DEFERRED_BATCHES
+            || self.unsynced_bytes >= DEFERRED_BYTES
+        {
+            self.start_deferred();
+        }
+    }
+
+    pub fn syncs_beyond(&self, committed: u64) -> bool {
+        self.unsynced.front().and_then(|it| it.last).is_some_and(|it| it.index > committed)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -131,7 +179,7 @@ impl Writes {
     }
 
     pub fn drop_held_for(&mut self, peer: MemberId) {
-        self.for_learners.retain(|message| message.to != peer);
+        self.until_committed.retain(|message| message.to != peer);
         self.unsynced
             .iter_mut()
             .for_each(|batch| batch.held.retain(|message| message.to != peer));
@@ -233,10 +281,11 @@ impl<R: Send + 'static> Engine<R> {
         if self.is_leader()
             && (!self.writes.entries.is_empty() || self.writes.announced_commit < committed)
         {
-            self.raft.bcast_append();
+            self.broadcast();
             self.writes.announced_commit = committed;
         }
         self.write_batch();
+        self.writes.start_unless_deferrable();
 
         let vote_is_synced = self.writes.synced_vote == self.writes.written_vote;
         for message in self.take_messages() {
@@ -260,12 +309,25 @@ impl<R: Send + 'static> Engine<R> {
         self.read_back_missed();
     }
 
-    /// Takes the messages that may go out. A learner is sent only committed entries. Recovery waits
+    fn broadcast(&mut self) {
+        let earlier = self.raft.msgs.len();
+        self.raft.bcast_append();
+        // Held appends bring the commit index themselves.
+        let (held, committed) = (&self.writes.until_committed, self.raft.raft_log.committed);
+        let is_needless = |new: &mut Message| {
+            new.msg_type == MessageType::MsgAppend
+                && new.entries.is_empty()
+                && (held.iter()).any(|it| it.to == new.to && last_index(it) == committed)
+        };
+        self.raft.msgs.extract_if(earlier.., is_needless).for_each(drop);
+    }
+
+    /// Takes the messages that may go out. A spare is sent only committed entries, and so is a learner. Recovery waits
     /// for a leader whose log is as long as any, so after a power loss the longest log must not
     /// belong to a learner, which can never lead.
     fn take_messages(&mut self) -> Vec<Message> {
         let (term, committed) = (self.raft.term, self.raft.raft_log.committed);
-        let mut messages = std::mem::take(&mut self.writes.for_learners);
+        let mut messages = std::mem::take(&mut self.writes.until_committed);
         messages.retain(|message| message.term == term && self.is_leader());
         // A held message gets the current commit index. A learner that was promoted meanwhile then
         // learns of that no later than it gets its first uncommitted entry.
@@ -275,14 +337,18 @@ impl<R: Send + 'static> Engine<R> {
         messages.append(&mut self.raft.msgs);
         let is_early = |message: &mut Message| {
             message.msg_type == MessageType::MsgAppend
-                && message.index + message.entries.len() as u64 > committed
-                && self
-                    .membership
-                    .member(message.to)
-                    .is_some_and(|member| !member.votes())
+                && last_index(message) > committed
+                && (self.is_spare(message.to)
+                    || (self.membership.member(message.to)).is_some_and(|it| !it.votes()))
         };
-        self.writes.for_learners = messages.extract_if(.., is_early).collect();
+        self.writes.until_committed = messages.extract_if(.., is_early).collect();
         messages
+    }
+
+    /// One that is being probed must answer at once.
+    fn is_spare(&self, follower: MemberId) -> bool {
+        self.proposals.rounds.is_spare(follower)
+            && (self.raft.prs().get(follower)).is_some_and(|it| it.state == ProgressState::Replicate)
     }
 
     fn write_batch(&mut self) {
@@ -311,10 +377,28 @@ impl<R: Send + 'static> Engine<R> {
             restart_after,
             entries,
         };
-        drop(self.writes.writer.send((batch, self.may_lead_alone())));
+        let is_alone = self.may_lead_alone();
+        self.writes.deferred.push((batch, is_alone));
     }
 
-    pub(super) fn handle_synced(&mut self, batches: usize) {
+    /// Has the next sync wake the engine, unless a follower's answer has to come first and will do that.
+    pub(super) fn await_sync(&self) {
+        let (writes, committed) = (&self.writes, self.raft.raft_log.committed);
+        let is_ahead = |id: &_| (self.raft.prs().get(*id)).is_some_and(|it| it.matched > committed);
+        let followers = self.membership.voters().filter(|id| *id != self.id);
+        let is_awaited = !self.is_leader()
+            || knob!("QUIET", 1) == 0
+            || 1 + followers.filter(is_ahead).count() >= self.membership.majority()
+            || writes.synced_vote != writes.written_vote
+            || (writes.unsynced.iter()).any(|batch| !batch.held.is_empty());
+        writes.synced.is_awaited.store(is_awaited, Ordering::SeqCst);
+        if is_awaited && writes.synced.batches.load(Ordering::SeqCst) > 0 {
+            drop(self.events.send(Event::Synced));
+        }
+    }
+
+    pub(super) fn handle_synced(&mut self) {
+        let batches = self.writes.synced.batches.swap(0, Ordering::SeqCst);
         let mut held: Vec<Message> = Vec::new();
         for batch in self.writes.unsynced.drain(..batches) {
             self.writes.unsynced_bytes -= batch.bytes;
@@ -332,7 +416,12 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn send_raft(&mut self, message: Message) {
         if !self.repeats_large_probe(&message) {
-            self.send(message.to, frame::Body::Raft(message.into()));
+            let to = message.to;
+            let message = RaftMessage {
+                may_sync_late: !message.entries.is_empty() && self.is_spare(to),
+                ..message.into()
+            };
+            self.send(to, frame::Body::Raft(message));
         }
     }
 
@@ -362,6 +451,10 @@ impl<R: Send + 'static> Engine<R> {
         self.raft.mut_store().keep_read_back(entries);
         self.raft.bcast_append();
     }
+}
+
+fn last_index(append: &Message) -> u64 {
+    append.index + append.entries.len() as u64
 }
 
 /// Whether an acknowledgement makes an earlier one needless.

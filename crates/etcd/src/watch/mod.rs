@@ -61,6 +61,8 @@ pub async fn watch<B: Backend>(
     let (mut apart, mut seat) = (None, None);
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);
+    }
+    if call.accepts_zstd && std::env::var("K_FEEDS").is_ok() {
         // Not the pool, where its events would wait behind the copies of other caches.
         apart = Some(call.leave_write_path(|| {
             let threads;

@@ -53,9 +53,14 @@ pub(super) fn pack(base: &[u8], index: &BaseIndex, value: &[u8], code: &mut Vec<
             let Some(from) = usize::from(candidate).checked_sub(1) else {
                 break;
             };
-            let length = common_length(&base[from..], &value[at..]);
-            if length > best.length {
-                (best.from, best.length) = (from, length);
+            // Most candidates differ in the last word that a longer copy would need.
+            let last = (best.length + 1).saturating_sub(WORD);
+            let word_at = |bytes: &[u8], at: usize| bytes.get(at..)?.first_chunk::<WORD>().copied();
+            if word_at(base, from + last) == word_at(value, at + last) {
+                let length = common_length(&base[from..], &value[at..]);
+                if length > best.length {
+                    (best.from, best.length) = (from, length);
+                }
             }
             candidate = index.next[from];
         }

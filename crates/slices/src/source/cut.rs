@@ -119,9 +119,7 @@ impl<I: Indexes> Cut<I> {
             }
             Found::Shard(placed, collection, past, quiet_from) => {
                 let part = &self.slice.filter.as_ref().expect("it is a shard").part;
-                let position = |key: &[u8]| placed.partition_point(|(it, _)| *it.key < *key);
-                let end = keys.end.as_deref().map_or(placed.len(), position);
-                let in_shard = (placed.slice(position(&keys.start)..end))
+                let in_shard = (placed.range(keys))
                     .filter(|(record, place)| place.is_in(part, &collection, &record.key));
                 let records = room.collect(in_shard.map(|(it, _)| it.clone()))?;
                 (everything(Tree::from_iter(records)), past, quiet_from)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::{Part, Slice};
 use bytes::Bytes;
 use tidemark_history::{
-    Event, Indexes, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, ValueRef, View,
+    Event, Indexes, Key, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, ValueRef, View,
 };
 use tidemark_kube::{Collection, Decoded, LOST_VERSION, decode_outlined, note_of};
 
@@ -41,14 +41,19 @@ const UNOWNED: Topic = Topic(2);
 pub type Places = [Option<Place>; 2];
 
 /// A collection's records in key order, each with its place.
-pub type Placed<N> = Tree<(Arc<Record<N>>, Place)>;
+pub struct Placed<N> {
+    places: Tree<(Key, Place)>,
+    /// Of the same revision, and so with the same keys.
+    head: Snapshot<N>,
+}
 
 pub struct Index<N> {
     pub collection: Arc<Collection>,
     pub definition: Arc<str>,
     pub keys: KeyRange,
     noted: Noted<N>,
-    placed: Placed<N>,
+    /// In key order. It holds no versions, so that most writes leave it alone.
+    places: Tree<(Key, Place)>,
     /// The keys from this one on have not been read yet, unless an event brought them.
     unread: Option<Bytes>,
     groups: HashMap<Topic, Group<N>>,
@@ -90,6 +95,22 @@ impl Place {
     }
 }
 
+impl<N> Placed<N> {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// `keys` must lie within the collection.
+    pub fn range(&self, keys: &KeyRange) -> impl Iterator<Item = (&Arc<Record<N>>, Place)> {
+        let position = |key: &[u8]| self.places.partition_point(|(it, _)| **it < *key);
+        let end = keys.end.as_deref().map_or(self.len(), position);
+        let places = self.places.slice(position(&keys.start)..end);
+        let records = self.head.range(keys);
+        assert_eq!(places.len(), records.len(), "an index has other keys than its history");
+        records.zip(places.map(|(_, place)| *place))
+    }
+}
+
 pub fn group_of(collection: &Collection, owner: &[u8]) -> Topic {
     Topic(collection.id.0).and(owner)
 }
@@ -109,7 +130,7 @@ impl<N> Index<N> {
             keys: KeyRange::prefix(collection.prefix.as_bytes()),
             collection,
             noted,
-            placed: Tree::default(),
+            places: Tree::default(),
             unread: Some(Bytes::new()),
             groups: HashMap::new(),
             log: VecDeque::new(),
@@ -152,31 +173,40 @@ impl<N> Index<N> {
 
     /// Gives `key` this version or none, and returns the place of the one that it had.
     fn set(&mut self, key: &[u8], version: Option<(Arc<Record<N>>, Place)>) -> Option<Place> {
-        let (position, next) = self.placed.search_cold(
-            |(record, _)| record.key.last().copied().unwrap_or(0),
-            |(record, _)| *record.key < *key,
+        let (position, next) = self.places.search_cold(
+            |(its, _)| its.last().copied().unwrap_or(0),
+            |(its, _)| **its < *key,
         );
-        let before = next.and_then(|(record, place)| (*record.key == *key).then_some(*place));
+        let before = next.and_then(|(its, place)| (**its == *key).then_some(*place));
         for name in groups_of([version.as_ref().map(|(_, place)| *place), before]) {
             let stays = version.as_ref().filter(|(_, place)| place.group == name);
             let stays = stays.map(|(record, _)| record.clone());
             self.group(name).state.set(key, stays);
         }
-        match (version, before) {
-            (Some(version), Some(_)) => drop(self.placed.replace(position, version)),
-            (Some(version), None) => self.placed.insert(position, version),
-            (None, Some(_)) => drop(self.placed.remove(position)),
+        match (version.map(|(it, place)| (it.key.clone(), place)), before) {
+            (Some(version), Some(_)) => drop(self.places.replace(position, version)),
+            (Some(version), None) => self.places.insert(position, version),
+            (None, Some(_)) => drop(self.places.remove(position)),
             (None, None) => {}
         }
         before
     }
 
+    /// Takes an event's new version, if it finds the previous one in the group of `place`.
+    fn replace_in(&mut self, place: Option<Place>, event: &Event<N>) -> bool {
+        let group = place.and_then(|place| self.groups.get_mut(&place.group));
+        (group.zip(event.previous.as_ref()))
+            .is_some_and(|(group, previous)| group.state.replace(previous, &event.record))
+    }
+
     /// Applies the collection's next event.
     pub fn apply(&mut self, event: &Event<N>) -> Places {
         let now = event.current().map(|record| self.place_of(record));
-        let before = self
-            .set(&event.record.key, event.current().cloned().zip(now))
-            .or_else(|| Some(self.place_of(event.previous.as_ref()?)));
+        let mut before = event.previous.as_ref().map(|it| self.place_of(it));
+        if !(now == before && self.replace_in(now, event)) {
+            let version = event.current().cloned().zip(now);
+            before = self.set(&event.record.key, version).or(before);
+        }
         let serial = self.first_serial + self.log.len() as i64;
         for name in groups_of([now, before]) {
             self.group(name).serials.push_back(serial);
@@ -256,9 +286,10 @@ impl<N> Index<N> {
         self.unread.is_none() && after.is_none_or(|after| self.floor <= after.max(floor))
     }
 
-    /// Every record, from which a shard's are picked.
-    pub fn placed(&self) -> Placed<N> {
-        self.placed.clone()
+    /// Every record, from which a shard's are picked. `head` must be at the last event applied.
+    pub fn placed(&self, head: Snapshot<N>) -> Placed<N> {
+        let places = self.places.clone();
+        Placed { places, head }
     }
 
     /// An owner's records and the unreadable ones.

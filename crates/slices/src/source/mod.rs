@@ -277,7 +277,8 @@ impl<I: Cataloged> Source<I> {
                 let found = match &filter.part {
                     Part::Owner(name) => Found::Owner(index.states_of(name), past, quiet_from),
                     Part::Shard(_) => {
-                        Found::Shard(index.placed(), collection.clone(), past, quiet_from)
+                        let placed = index.placed(self.view.head.clone());
+Found::Shard(placed, collection.clone(), past, quiet_from)
                     }
                 };
                 (Some(collection), found)
