@@ -100,6 +100,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [store-restart](store-restart.md) | Restoring a snapshot that includes history (superseded by large-store) |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
 | [write-path](write-path.md) | Where a write's milliseconds go |
+| [rounds](rounds.md) | Gathering writes by default, holding the third member in reserve, and what each write still costs |
 | [write-cost](write-cost.md) | Fewer rounds and fewer wake-ups for each write |
 | [large-store](large-store.md) | 25 GB at 50,000 writes a second |
 | [shared-feeds](shared-feeds.md) | Encoding a feed once for all caches |

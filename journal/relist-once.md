@@ -93,3 +93,22 @@ We had expected less memory too, but a cache peaked at 1.1 to 1.2 GB against 1.1
 | Core-seconds: members | 20.2 (18.9 to 20.6) | 18.0 (18.0 to 20.5) | 0.89 |
 | No fault: the members' cores | 3.40 (3.12 to 3.98) | 2.89 (2.84 to 2.99) | 0.85 |
 | No fault: the caches' cores | 2.30 (2.15 to 2.40) | 2.61 (2.51 to 2.64) | **1.13** |
+
+## The other rows
+
+One run of each build on the same kind of machine, pinned in the same way. 3df4bc53 ran under `scripts/profile`.
+
+| | 3f3ded34 | 3df4bc53 | Ratio | Goal |
+| --- | --- | --- | --- | --- |
+| `restarts-10gb`: the members' core-seconds | 216 | 134 | 0.62 | 0.3 |
+| Its agents' p99; its last controller, s | 9.6; 27.9 | 5.6; 19.7 | 0.58; 0.71 | 0.4; 0.5 |
+| `nodes`: a node's pods; whole nodes, s | 2.50; 7.77 | 2.43; 7.04 | 0.97; 0.91 | 0.5; 0.65 |
+| `resume-beside-add-ons`: the last reader by pages, s | 10.4 | 7.1 | 0.68 | 0.5 |
+| The members' core-seconds when 3 caches start, and 12, with no controllers | | 5.0; 5.3 | 1.05 times | 1.5 times |
+
+- **At 10 GB the members' cores are full for the first 10 s.** The writes take 6.2 of the 8, so slices and the copy get the rest. Then the caches' 12 cores are full for 9 s, sending 200 GB.
+- In `nodes`, the caches' and the simulator's cores are both full. The caches' largest parts are the kernel's network (14%), deflate (12%) and TLS (9%).
+- Beside add-ons, converting to JSON takes 27% of the caches' time, and scanning that JSON again 18%.
+- The last row ends when the agents are fresh, after 0.7 s. Half of it is zstd.
+
+`long-outage` was valid on a machine with a load of about 100: after 300 s no agent had to relist, and every controller did.

@@ -1,5 +1,7 @@
 # What a write costs
 
+[rounds](rounds.md) supersedes the choice to leave gathering off.
+
 **Result.** With `--commit-delay 2ms`, which is not the default, and 3,000 writes of 5 KB a second, three members take 2.4 to 2.5 cores where c3b6403 took 4.2 to 4.3: 0.57 of it. The goal was
 half, with no worse p99, and both parts are missed: p99 is 6.9 to 8.4 ms, against 5.4 to 6.0. In one restart storm it was no worse. This
 supersedes the choice of three threads in [write-path](write-path.md).

@@ -1,6 +1,6 @@
 //! How the commands of one entry are packed.
 //!
-//! The member that proposes them compresses them once, and they stay so on every link, on every
+//! The member that proposes them compresses large ones once, and they stay so on every link, on every
 //! disk and in memory until they are applied.
 
 use std::cell::RefCell;
@@ -11,8 +11,8 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::wire::Commands;
 
-/// zstd takes about 15 µs to begin, and as long again on the three members that read the entry. A
-/// smaller one, whose values are packed already, saves too little for that.
+/// For each command. Smaller ones are short or packed already, and shrink too little for the time that
+/// Raft's thread and every applier would spend on them.
 const COMPRESS_FROM_BYTES: usize = 8 << 10;
 const LEVEL: i32 = 1;
 
@@ -28,7 +28,7 @@ pub fn pack(commands: Vec<Bytes>) -> Bytes {
         ..Commands::default()
     }
     .encode_to_vec();
-    if plain.len() < COMPRESS_FROM_BYTES * if knob!("ZSTD", 0) == 1 { 1 } else { count as usize } {
+    if plain.len() <= COMPRESS_FROM_BYTES * count as usize {
         return plain.into();
     }
     let compressed = COMPRESSOR
@@ -86,7 +86,7 @@ mod tests {
     proptest! {
         #[test]
         fn commands_survive_packing_and_repetitive_ones_shrink(
-            parts in vec((vec(any::<u8>(), 0..3_000), 1..4_usize), 0..5),
+            parts in vec((vec(any::<u8>(), 0..3_000), 1..12_usize), 0..5),
         ) {
             let commands: Vec<Bytes> = parts.iter().map(|(part, times)| part.repeat(*times).into()).collect();
             prop_assert_eq!(unpack(pack(commands.clone())), commands);

@@ -33,11 +33,9 @@ pub struct Config {
     pub election_timeout: Duration,
     /// How long a proposal or read barrier waits for its outcome.
     pub request_timeout: Duration,
-    /// How long the leader may hold commands back while it waits for the last ones to be committed.
-    /// At 2 ms, three members take 0.9 cores less for 3,000 writes a second. It is zero by default,
-    /// because it adds about 1.5 ms to a write's p99, and costs a few writers that wait for their
-    /// answers a fifth of their rate. Turn it on where members are short of cores or their disks of
-    /// syncs. See journal/write-cost.md.
+    /// How long the leader waits for a round to be committed, before it begins the next and calls on the
+    /// followers that a majority does not need. With zero, every command goes to all at once.
+    /// See journal/rounds.md.
     pub commit_delay: Duration,
     /// A snapshot is taken once the log has grown by this much, or by the size of the last snapshot
     /// if that is more. A command counts for at least 1 KiB and a quarter of its length.
@@ -69,7 +67,7 @@ impl Config {
             started_at: SystemTime::now(),
             election_timeout: Duration::from_millis(840),
             request_timeout: Duration::from_secs(5),
-            commit_delay: Duration::from_millis(knob!("DELAY", 2) as u64),
+            commit_delay: Duration::from_millis(2),
             snapshot_log_bytes: 256 << 20,
             first_command: None,
             term_command: None,

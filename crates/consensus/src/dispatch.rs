@@ -73,7 +73,7 @@ impl<R: Send + 'static> Dispatcher<R> {
             return self.hand_over();
         }
         // Other members wait for the messages of this turn, which other tasks have yet to send.
-        if knob!("LAST", 0) == 1 { tokio::task::yield_now().await } else { tidemark_net::threads::end_step().await }
+        tidemark_net::threads::end_step().await;
         let mut applier = self.common.applier.lock();
         let applier_here = applier.as_mut().expect("the thread ends after this");
         let (jobs, mut count) = (self.submitted.get_mut(), 0);
@@ -83,7 +83,7 @@ impl<R: Send + 'static> Dispatcher<R> {
             } => {
                 let commands = unpacked.insert(commands_of(entry).collect());
                 count += commands.len();
-                count <= knob!("QUICK", QUICK_COMMANDS) && commands.iter().all(|(it, _)| applier_here.is_quick(it))
+                count <= QUICK_COMMANDS && commands.iter().all(|(it, _)| applier_here.is_quick(it))
             }
             _ => true,
         });
@@ -108,7 +108,7 @@ impl<R: Send + 'static> Dispatcher<R> {
             _ => None,
         };
         self.common.unfinished.load(Ordering::Acquire) == 0
-            && jobs.len() <= knob!("QUICK", QUICK_COMMANDS)
+            && jobs.len() <= QUICK_COMMANDS
             && (jobs.iter().map(bytes).sum::<Option<usize>>()).is_some_and(|it| it <= QUICK_BYTES)
     }
 

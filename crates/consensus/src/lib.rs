@@ -8,7 +8,6 @@
 //! [`Disk`], and connections from a [`Dialer`](tidemark_net::Dialer). With a [`MemoryDisk`] on a
 //! paused single-threaded runtime, a whole cluster replays from its seeds.
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).map_or($d, |it| it.parse().unwrap())); *V }}; }
 mod applier;
 mod apply;
 mod commands;

@@ -10,8 +10,6 @@ use crate::{Iter, KeyRange, Record, Revision, Tree};
 
 /// About twice the reads from memory that a core can have under way.
 const KEYS_IN_STEP: usize = 32;
-/// Fewer keys overlap less of their waits than a lone search does, which reads whole nodes ahead.
-const FEWEST_KEYS_IN_STEP: usize = 4;
 /// Walking further than this costs more than a search from the root.
 const MAX_STEPS_FROM_FINGER: usize = 10;
 /// Comparing this many addresses is quicker than a search, which waits for each key that it reads.
@@ -117,11 +115,7 @@ impl<N> Snapshot<N> {
         let mut keys = keys.into_iter();
         let groups = std::iter::from_fn(move || {
             let group: Vec<_> = keys.by_ref().take(KEYS_IN_STEP).collect();
-            match group.len() {
-                0 => None,
-                1..FEWEST_KEYS_IN_STEP => Some(group.iter().map(|key| self.find(key)).collect()),
-                _ => Some(self.records.find_each(&group, |record| &record.key)),
-            }
+            (!group.is_empty()).then(|| self.records.find_each(&group, |record| &record.key))
         });
         groups.flatten()
     }

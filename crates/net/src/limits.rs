@@ -20,8 +20,6 @@ pub struct Limits {
     pub(crate) allows_pauses: bool,
     /// Whether HTTP/1.1 headers are written as Go writes them, which scripts may search for.
     pub(crate) capitalizes_headers: bool,
-    /// Whether an HTTP/2 connection lets the tasks that are ready run before it writes.
-    pub(crate) gathers_answers: bool,
 }
 
 impl Limits {
@@ -33,13 +31,6 @@ impl Limits {
         header_count: None,
         allows_pauses: false,
         capitalizes_headers: false,
-        gathers_answers: false,
-    };
-
-    /// For a member of the store, which answers writes in batches.
-    pub const STORE: Self = Self {
-        gathers_answers: true,
-        ..Self::OWN
     };
 
     /// No stricter than kube-apiserver, for a port that takes its place.
@@ -52,6 +43,5 @@ impl Limits {
         header_count: Some(MAX_HEADER_NAMES),
         allows_pauses: true,
         capitalizes_headers: true,
-        gathers_answers: false,
     };
 }

@@ -282,17 +282,7 @@ async fn speak<S: Service>(
         return Box::pin(speak_http1(io, service, peer, clock, limits)).await;
     }
     let respond: Respond = Box::new(move |request| service.respond(request));
-    let mut serving = std::pin::pin!(http2::serve(
-        io.into_rest(),
-        peer,
-        respond,
-        first_requests,
-        limits
-    ));
-    match limits.gathers_answers {
-        true => last_in_line(serving).await,
-        false => serving.as_mut().await,
-    }
+    http2::serve(io.into_rest(), peer, respond, first_requests, limits).await
 }
 
 async fn speak_http1<S: Service>(
@@ -360,18 +350,6 @@ async fn speak_http1<S: Service>(
         .await??;
     }
     Err(error.into())
-}
-
-/// Each time that `work` is woken, lets the tasks that are ready go first. Every answer wakes its
-/// connection, which would otherwise run next and send that answer in a packet of its own.
-async fn last_in_line<T>(mut work: Pin<&mut impl Future<Output = T>>) -> T {
-    loop {
-        if let Poll::Ready(output) = futures::poll!(work.as_mut()) {
-            return output;
-        }
-        futures::pending!();
-        tokio::task::yield_now().await;
-    }
 }
 
 fn http1_settings(clock: CoarseClock, limits: &Limits) -> http1::Builder {

@@ -16,6 +16,7 @@ use crate::Connection;
 use crate::connection::State;
 use crate::scheduler::Flow;
 use crate::threads::overflow::when_overloaded;
+use crate::threads::spawn_on;
 
 /// What others have for a connection's task, and what its answers ask of it.
 #[derive(Default)]
@@ -191,7 +192,7 @@ impl Connection {
         match here.await {
             Ok(outcome) => outcome,
             Err((threads, mut task)) => {
-                AbortOnDropHandle::new(threads.spawn(poll_fn(move |cx| task.poll(cx)))).await?
+                AbortOnDropHandle::new(spawn_on(&threads, poll_fn(move |cx| task.poll(cx)))).await?
             }
         }
     }

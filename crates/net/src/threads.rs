@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
 static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
@@ -30,6 +31,15 @@ static APART: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread()
         .thread_name("apart")
         .worker_threads(cores.clamp(2, 8))
+        .enable_all()
+        .build()
+        .expect("threads can be started")
+});
+
+static FEEDS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread()
+        .thread_name("feeds")
+        .worker_threads(1)
         .enable_all()
         .build()
         .expect("threads can be started")
@@ -89,17 +99,23 @@ pub fn apart() -> Handle {
 /// which doubles what a feed costs (journal/one-record.md).
 pub fn for_feed() -> (Handle, Option<SemaphorePermit<'static>>) {
     static SEATS: Semaphore = Semaphore::const_new(4);
-    static FIRST: LazyLock<Runtime> = LazyLock::new(|| {
-        Builder::new_multi_thread()
-            .thread_name("feeds")
-            .worker_threads(1)
-            .enable_all()
-            .build()
-            .expect("threads can be started")
-    });
     match SEATS.try_acquire() {
-        Ok(seat) if !is_single_threaded() => (FIRST.handle().clone(), Some(seat)),
+        Ok(seat) if !is_single_threaded() => (FEEDS.handle().clone(), Some(seat)),
         _ => (apart(), None),
+    }
+}
+
+/// Starts `work` on `threads`. But the thread of [`for_feed`] takes it only while Raft's is overloaded,
+/// since waking another thread for each round costs as much as sending that round does.
+pub fn spawn_on<T: Send + 'static>(
+    threads: &Handle,
+    work: impl Future<Output = T> + Send + 'static,
+) -> JoinHandle<T> {
+    match LazyLock::get(&FEEDS).map(Runtime::handle) {
+        Some(feeds) if feeds.id() == threads.id() => {
+            threads.spawn(overflow::when_overloaded_to(Some(feeds), work))
+        }
+        _ => threads.spawn(work),
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Scenario {
     pub tick: Duration,
     pub weather: Weather,
     pub sync_delay: Duration,
+    /// In place of the members' default.
+    pub commit_delay: Option<Duration>,
     pub snapshot_log_bytes: u64,
     /// The revision of the empty store.
     pub first_revision: i64,
@@ -80,6 +82,8 @@ pub enum Emphasis {
     /// One of several others, with values that are packed. What they have in common keeps changing,
     /// so the members replace their bases while writes are under way.
     LongValues,
+    /// Writes are frequent, and the leader waits so long for a round that it holds followers in reserve.
+    Reserves,
 }
 
 impl Emphasis {
@@ -157,6 +161,19 @@ impl Scenario {
                 ..Self::draw(random, other)
             };
         }
+        if emphasis == Emphasis::Reserves {
+            let other = pick(
+                random,
+                &[Emphasis::None, Emphasis::None, Emphasis::Overrules],
+            );
+            let drawn = Self::draw(random, other);
+            return Self {
+                commit_delay: Some(Duration::from_millis(50)),
+                write_pause: Duration::from_millis(40),
+                sync_delay: drawn.sync_delay.min(Duration::from_millis(5)),
+                ..drawn
+            };
+        }
         let stores = match emphasis {
             Emphasis::Overrules => pick(random, &[3, 3, 3, 5]),
             _ => pick(random, &[1, 3, 3, 3, 3, 5]),
@@ -188,6 +205,7 @@ impl Scenario {
                 stream_window: pick(random, &[None, None, Some(16 << 10)]),
             },
             sync_delay: millis(random, &[0, 1, 5, 15, 40]),
+            commit_delay: None,
             snapshot_log_bytes: pick(random, &[8 << 10, 64 << 10, 256 << 20]),
             first_revision: if stores == 5 {
                 1

@@ -29,6 +29,7 @@ const RESTORE_SEEDS: Range<u64> = 10_000..10_040;
 const OVERRULE_SEEDS: Range<u64> = 11_000..11_060;
 const SICK_CACHE_SEEDS: Range<u64> = 12_000..12_018;
 const LONG_VALUE_SEEDS: Range<u64> = 15_000..15_080;
+const RESERVE_SEEDS: Range<u64> = 20_000..20_030;
 const REPLAYED_SEEDS: Range<u64> = 0..62;
 
 #[test]
@@ -115,6 +116,12 @@ fn a_sick_cache_gives_its_watchers_away_and_gets_them_back() {
 fn the_promises_hold_for_packed_values() {
     let test = "the_promises_hold_for_packed_values";
     check_seeds(test, Emphasis::LongValues, LONG_VALUE_SEEDS);
+}
+
+#[test]
+fn the_promises_hold_with_followers_in_reserve() {
+    let test = "the_promises_hold_with_followers_in_reserve";
+    check_seeds(test, Emphasis::Reserves, RESERVE_SEEDS);
 }
 
 /// What so many seeds must reach, or else the test has stopped testing it.

@@ -88,6 +88,7 @@ impl Boot {
             config.started_at += Duration::from_micros(revision_from_clock() as u64);
         }
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
+        config.commit_delay = scenario.commit_delay.unwrap_or(config.commit_delay);
         // A cluster starts just above the number that it is given, unless that is 1.
         let first_revision = Some((scenario.first_revision - 1).max(1));
         config.first_command = FirstRevision { first_revision }.command()?;

@@ -42,9 +42,7 @@ pub struct Options {
     /// The least silence from a leader before an election [default: 840ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     election_timeout: Option<Duration>,
-    /// While a commit is under way, gather later writes for up to this long. 2ms saves processor time and syncs, and makes writes a little slower [default: 0s]
-    // It is off by default. `Config::commit_delay` in the consensus crate says why, and when to turn it
-    // on.
+    /// While a commit is under way, hold later writes, and followers that a majority does not need, for up to this long. This saves processor time and syncs [default: 2ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     commit_delay: Option<Duration>,
     /// Threads for connections and small requests, used while one, which they share with Raft, is not enough
@@ -129,15 +127,14 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     // In a virtual machine the first touch of a huge page takes up to 10 ms, and all writes wait
     // for it. Small pages cost about the same in all, a little at a time.
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(std::env::var("K_THP").is_err()) {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::info!(%error, "cannot turn off huge pages, so writes may pause briefly");
     }
     // Caches that refill can keep every core busy, and writes must not wait for them.
     tidemark_net::threads::make_pool_give_way();
     let security = options.security.load()?;
     security.deny(&options.denied)?;
-    let mut listener = security.bind(&options.listen)?;
-    if std::env::var("K_LAST").is_ok() { listener.limits = &tidemark_net::Limits::STORE; }
+    let listener = security.bind(&options.listen)?;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
     let mut config = options.member.config(own_url)?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();

@@ -18,7 +18,6 @@ const LARGEST_KEPT: usize = 8 << 10;
 const CLASSES: usize = class_of(LARGEST_KEPT).0 + 1;
 /// A thread keeps at most this many blocks of each class, and so 1.6 MiB in all.
 const KEPT_BLOCKS: usize = 31;
-pub static ON: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
 
 pub struct Allocator;
 
@@ -67,7 +66,7 @@ impl Stack {
     /// Returns whether there was room.
     #[inline]
     fn push(&self, block: *mut u8) -> bool {
-        let Some(slot) = self.blocks.get(self.len.get()).filter(|_| ON.load(std::sync::atomic::Ordering::Relaxed) > 0) else {
+        let Some(slot) = self.blocks.get(self.len.get()) else {
             return false;
         };
         slot.set(block);
@@ -83,7 +82,9 @@ impl Drop for Stacks {
             size = class_of(size + 1).1;
             while let Some(block) = stack.pop() {
                 // SAFETY: mimalloc gave out this block, with this layout.
-                unsafe { MiMalloc.dealloc(block, Layout::from_size_align_unchecked(size, ALIGNMENT)) };
+                unsafe {
+                    MiMalloc.dealloc(block, Layout::from_size_align_unchecked(size, ALIGNMENT))
+                };
             }
         }
     }
@@ -130,6 +131,46 @@ unsafe impl GlobalAlloc for Allocator {
                 }
                 moved
             },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_size_has_the_smallest_class_that_holds_it() {
+        let mut current = (0, ALIGNMENT);
+        for size in 1..=LARGEST_KEPT {
+            let (class, rounded) = class_of(size);
+            if size > current.1 {
+                current = (current.0 + 1, rounded);
+            }
+            assert_eq!((class, rounded), current);
+            assert!(rounded >= size && rounded.is_multiple_of(ALIGNMENT));
+        }
+        assert_eq!(current, (CLASSES - 1, LARGEST_KEPT));
+    }
+
+    /// The test program allocates through [`Allocator`] too.
+    #[test]
+    fn blocks_keep_their_contents_as_they_grow_shrink_and_change_threads() {
+        let mut blocks = Vec::from_iter((0..200).map(|mark: u8| vec![mark; 1]));
+        for round in 1..40 {
+            let resize = move || {
+                for (mark, block) in blocks.iter_mut().enumerate() {
+                    let size = (mark * round).pow(2) % (3 * LARGEST_KEPT / round) + 1;
+                    block.resize(size, mark as u8);
+                    block.shrink_to_fit();
+                    assert!(vec![0_u8; size].iter().all(|byte| *byte == 0));
+                }
+                blocks
+            };
+            blocks = std::thread::spawn(resize).join().unwrap();
+        }
+        for (mark, block) in blocks.iter().enumerate() {
+            assert!(block.iter().all(|byte| *byte == mark as u8));
         }
     }
 }

@@ -40,7 +40,6 @@ const EXIT_REMOVED: u8 = 3;
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
-    if let Ok(v) = std::env::var("K_ALLOC") { allocator::ON.store(v.parse().unwrap(), std::sync::atomic::Ordering::Relaxed); }
     tidemark_net::monitoring::mark_process_start();
     let cli = Cli::from_process();
     let logging = cli.logging.clone();

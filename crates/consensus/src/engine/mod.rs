@@ -118,8 +118,8 @@ enum Event {
     },
     /// A connection to this peer was refused, so its process is probably dead.
     Refused(MemberId),
-    /// More batches are durable.
-    Synced,
+    /// This many more batches are durable.
+    Synced(usize),
     /// Entries read back from the disk, starting at the index given.
     Read(u64, Vec<Entry>),
     SnapshotSaved(io::Result<Box<Snapshot>>),
@@ -307,7 +307,6 @@ impl<R: Send + 'static> Engine<R> {
             if let Some(exit) = self.exit.take() {
                 return exit;
             }
-            self.await_sync();
             let wake_at = self.proposals.wake_at;
             if let Some(at) = wake_at.filter(|at| *at != gathered.deadline()) {
                 gathered.as_mut().reset(at);
@@ -361,7 +360,7 @@ impl<R: Send + 'static> Engine<R> {
         match event {
             Event::Frame { from, link, body } => self.handle_frame(from, link, body),
             Event::Refused(peer) => self.suspect(peer),
-            Event::Synced => self.handle_synced(),
+            Event::Synced(batches) => self.handle_synced(batches),
             Event::Read(first, entries) => self.handle_entries_read(first, entries),
             Event::SnapshotSaved(result) => self.handle_snapshot_saved(result),
             Event::SnapshotFetched(result) => self.handle_snapshot_fetched(result),
@@ -397,9 +396,8 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn tick(&mut self) {
-        self.handle_synced();
-        self.writes.start_deferred();
         self.now += 1;
+        self.writes.start_deferred();
         self.reports_due |= self.now.is_multiple_of(HEARTBEAT_TICKS);
         self.tick_peers();
         self.reconsider_trust();
@@ -415,7 +413,6 @@ impl<R: Send + 'static> Engine<R> {
     /// Acts on everything that arrived in this turn. Work that readers and writers wait for comes
     /// first.
     fn flush(&mut self) {
-        self.handle_synced();
         self.store_new_entries();
         self.apply_committed();
         if self.exit.is_some() {

@@ -4,8 +4,8 @@
 //! an entry of a later term is committed, any that has not appeared never will, so its commands can
 //! be sent again without being applied twice.
 //!
-//! Every entry costs each member packets, wake-ups and a share of a sync, and a small one compresses
-//! badly. So while several of this member's entries are under way, new commands gather for a moment.
+//! Every entry costs each member packets, wake-ups and a share of a sync. So while several of this
+//! member's entries are under way, new commands gather for a moment.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -102,7 +102,7 @@ impl<R> Proposals<R> {
     /// When the commands that are gathering have to be sent, unless that time has come.
     fn gathering_until(&self) -> Option<Instant> {
         let (_, last) = self.sent.last_key_value()?;
-        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= knob!("WAY", ENTRIES_UNDER_WAY);
+        let is_gathering = !self.unsent.is_empty() && self.sent.len() >= ENTRIES_UNDER_WAY;
         Some(last.at + GATHERING).filter(|until| is_gathering && *until > Instant::now())
     }
 
@@ -218,7 +218,7 @@ impl<R: Send + 'static> Engine<R> {
         let is_quick = |began| now < began + longest;
         rounds.note_committed(self.raft.raft_log.committed, self.id, lacking, is_quick);
         if self.raft.lead_transferee.is_some() {
-            rounds.forget_spares();
+            rounds.forget_reserves();
         }
         self.send_proposals();
         let due = self.proposals.rounds.check_overdue(longest, now);
@@ -235,9 +235,6 @@ impl<R: Send + 'static> Engine<R> {
             // not ask removed members, so it would not notice that the others lack that write.
             && !self.is_losing_voter();
         self.proposals.wake_at = self.proposals.gathering_until();
-        if knob!("PIGGY", 0) == 1 && !self.is_leader() && self.proposals.unsent.len() < 6 && self.writes.syncs_beyond(self.raft.raft_log.committed) {
-            return;
-        }
         let own_commands = match self.proposals.wake_at {
             Some(_) => 0,
             None => self.proposals.unsent.len(),
@@ -306,7 +303,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn tick_proposals(&mut self) {
-        self.proposals.rounds.forget_spares();
+        self.proposals.rounds.forget_reserves();
         let (now, is_cut_off) = (self.now, self.is_cut_off());
         let unsent_error = if self.is_leader() {
             Error::Overloaded

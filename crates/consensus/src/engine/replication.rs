@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
@@ -28,7 +28,7 @@ use crate::{Disk, MemberId};
 const BACKLOG_BYTES: u64 = 256 << 20;
 const GROUP_COMMIT_BYTES: u64 = 16 << 20;
 const READ_BACK_BYTES: u64 = 4 << 20;
-/// A [spare](super::rounds) syncs once it holds this much, and at every tick. The leader stops sending
+/// A [reserve](super::rounds) syncs once it holds this much, and at every tick. The leader stops sending
 /// at 128 appends that are not acknowledged.
 const DEFERRED_BATCHES: usize = 16;
 const DEFERRED_BYTES: u64 = 256 << 10;
@@ -41,7 +41,6 @@ pub struct Writes {
     deferred: Vec<(Batch, bool)>,
     /// Whether all messages since the writer was last given batches allow that. `None` if none came.
     may_defer: Option<bool>,
-    synced: Arc<Synced>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
     /// The term and vote that were last given to the writer. `synced_vote` holds the last durable
@@ -57,13 +56,6 @@ pub struct Writes {
     until_committed: Vec<Message>,
     /// Indexes being read back.
     reading: BTreeSet<u64>,
-}
-
-/// What the writer has done, and whether the engine wants to be woken for it.
-#[derive(Default)]
-struct Synced {
-    batches: AtomicUsize,
-    is_awaited: AtomicBool,
 }
 
 struct Unsynced {
@@ -93,8 +85,7 @@ impl Writes {
             shared.config.segment_bytes(),
             random,
         );
-        let synced = Arc::<Synced>::default();
-        let (metrics, done) = (shared.metrics.clone(), synced.clone());
+        let metrics = shared.metrics.clone();
         workers.spawn("log", async move {
             while let Some((first, mut is_only_copy)) = batches.recv().await {
                 let mut bytes = weight(&first.entries);
@@ -111,10 +102,7 @@ impl Writes {
                     Ok(written) => metrics.log_written_bytes.inc_by(written),
                     Err(error) => return drop(events.send(Event::DiskFailed(error))),
                 };
-                done.batches.fetch_add(group.len(), Ordering::SeqCst);
-                if done.is_awaited.load(Ordering::SeqCst) {
-                    drop(events.send(Event::Synced));
-                }
+                drop(events.send(Event::Synced(group.len())));
                 metrics.fsync_seconds.observe(start.elapsed().as_secs_f64());
             }
         });
@@ -123,7 +111,6 @@ impl Writes {
             writer,
             deferred: Vec::new(),
             may_defer: None,
-            synced,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             written_vote: vote,
@@ -154,10 +141,6 @@ impl Writes {
         {
             self.start_deferred();
         }
-    }
-
-    pub fn syncs_beyond(&self, committed: u64) -> bool {
-        self.unsynced.front().and_then(|it| it.last).is_some_and(|it| it.index > committed)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -319,12 +302,15 @@ impl<R: Send + 'static> Engine<R> {
                 && new.entries.is_empty()
                 && (held.iter()).any(|it| it.to == new.to && last_index(it) == committed)
         };
-        self.raft.msgs.extract_if(earlier.., is_needless).for_each(drop);
+        self.raft
+            .msgs
+            .extract_if(earlier.., is_needless)
+            .for_each(drop);
     }
 
-    /// Takes the messages that may go out. A spare is sent only committed entries, and so is a learner. Recovery waits
-    /// for a leader whose log is as long as any, so after a power loss the longest log must not
-    /// belong to a learner, which can never lead.
+    /// Takes the messages that may go out. A reserve is sent only committed entries, and so is a learner.
+    /// Recovery waits for a leader whose log is as long as any, so after a power loss the longest log
+    /// must not belong to a learner, which can never lead.
     fn take_messages(&mut self) -> Vec<Message> {
         let (term, committed) = (self.raft.term, self.raft.raft_log.committed);
         let mut messages = std::mem::take(&mut self.writes.until_committed);
@@ -338,7 +324,7 @@ impl<R: Send + 'static> Engine<R> {
         let is_early = |message: &mut Message| {
             message.msg_type == MessageType::MsgAppend
                 && last_index(message) > committed
-                && (self.is_spare(message.to)
+                && (self.is_reserve(message.to)
                     || (self.membership.member(message.to)).is_some_and(|it| !it.votes()))
         };
         self.writes.until_committed = messages.extract_if(.., is_early).collect();
@@ -346,9 +332,10 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     /// One that is being probed must answer at once.
-    fn is_spare(&self, follower: MemberId) -> bool {
-        self.proposals.rounds.is_spare(follower)
-            && (self.raft.prs().get(follower)).is_some_and(|it| it.state == ProgressState::Replicate)
+    fn is_reserve(&self, follower: MemberId) -> bool {
+        self.proposals.rounds.is_reserve(follower)
+            && (self.raft.prs().get(follower))
+                .is_some_and(|it| it.state == ProgressState::Replicate)
     }
 
     fn write_batch(&mut self) {
@@ -381,24 +368,7 @@ impl<R: Send + 'static> Engine<R> {
         self.writes.deferred.push((batch, is_alone));
     }
 
-    /// Has the next sync wake the engine, unless a follower's answer has to come first and will do that.
-    pub(super) fn await_sync(&self) {
-        let (writes, committed) = (&self.writes, self.raft.raft_log.committed);
-        let is_ahead = |id: &_| (self.raft.prs().get(*id)).is_some_and(|it| it.matched > committed);
-        let followers = self.membership.voters().filter(|id| *id != self.id);
-        let is_awaited = !self.is_leader()
-            || knob!("QUIET", 1) == 0
-            || 1 + followers.filter(is_ahead).count() >= self.membership.majority()
-            || writes.synced_vote != writes.written_vote
-            || (writes.unsynced.iter()).any(|batch| !batch.held.is_empty());
-        writes.synced.is_awaited.store(is_awaited, Ordering::SeqCst);
-        if is_awaited && writes.synced.batches.load(Ordering::SeqCst) > 0 {
-            drop(self.events.send(Event::Synced));
-        }
-    }
-
-    pub(super) fn handle_synced(&mut self) {
-        let batches = self.writes.synced.batches.swap(0, Ordering::SeqCst);
+    pub(super) fn handle_synced(&mut self, batches: usize) {
         let mut held: Vec<Message> = Vec::new();
         for batch in self.writes.unsynced.drain(..batches) {
             self.writes.unsynced_bytes -= batch.bytes;
@@ -418,7 +388,7 @@ impl<R: Send + 'static> Engine<R> {
         if !self.repeats_large_probe(&message) {
             let to = message.to;
             let message = RaftMessage {
-                may_sync_late: !message.entries.is_empty() && self.is_spare(to),
+                may_sync_late: !message.entries.is_empty() && self.is_reserve(to),
                 ..message.into()
             };
             self.send(to, frame::Body::Raft(message));

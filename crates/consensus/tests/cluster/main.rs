@@ -18,6 +18,7 @@ mod recovery;
 mod refilling;
 mod replaced_processes;
 mod replication;
+mod reserves;
 mod resolving;
 mod sickness;
 mod slow_links;

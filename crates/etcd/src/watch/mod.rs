@@ -61,8 +61,6 @@ pub async fn watch<B: Backend>(
     let (mut apart, mut seat) = (None, None);
     if call.accepts_zstd {
         grpc::announce_zstd(&mut response);
-    }
-    if call.accepts_zstd && std::env::var("K_FEEDS").is_ok() {
         // Not the pool, where its events would wait behind the copies of other caches.
         apart = Some(call.leave_write_path(|| {
             let threads;
@@ -93,7 +91,7 @@ pub async fn watch<B: Backend>(
         stream.writer.finish(Err(status)).await;
     };
     match apart {
-        Some(threads) => threads.spawn(serving),
+        Some(threads) => threads::spawn_on(&threads, serving),
         None => tokio::spawn(threads::overflow::when_overloaded(serving)),
     };
     Ok(response)

@@ -55,12 +55,23 @@ pub fn when_overloaded<F>(work: F) -> impl Future<Output = F::Output> + Send
 where
     F: Future<Output: Send> + Send + 'static,
 {
+    when_overloaded_to(None, work)
+}
+
+/// The same, with `others` in place of the runtime's own.
+pub(super) fn when_overloaded_to<F>(
+    others: Option<&'static Handle>,
+    work: F,
+) -> impl Future<Output = F::Output> + Send
+where
+    F: Future<Output: Send> + Send + 'static,
+{
     match THREADS.get() {
         Some(threads) => {
             let is_overloaded = || with_load(Load::is_overloaded);
             Either::Left(Box::pin(follow(
                 Box::pin(work),
-                [&threads.first, threads.others.handle()],
+                [&threads.first, others.unwrap_or(threads.others.handle())],
                 is_overloaded,
             )))
         }

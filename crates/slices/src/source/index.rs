@@ -10,7 +10,8 @@ use std::sync::Arc;
 use crate::{Part, Slice};
 use bytes::Bytes;
 use tidemark_history::{
-    Event, Indexes, Key, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, ValueRef, View,
+    Event, Indexes, Key, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, ValueRef,
+    View,
 };
 use tidemark_kube::{Collection, Decoded, LOST_VERSION, decode_outlined, note_of};
 
@@ -106,7 +107,11 @@ impl<N> Placed<N> {
         let end = keys.end.as_deref().map_or(self.len(), position);
         let places = self.places.slice(position(&keys.start)..end);
         let records = self.head.range(keys);
-        assert_eq!(places.len(), records.len(), "an index has other keys than its history");
+        assert_eq!(
+            places.len(),
+            records.len(),
+            "an index has other keys than its history"
+        );
         records.zip(places.map(|(_, place)| *place))
     }
 }

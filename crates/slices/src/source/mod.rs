@@ -278,7 +278,7 @@ impl<I: Cataloged> Source<I> {
                     Part::Owner(name) => Found::Owner(index.states_of(name), past, quiet_from),
                     Part::Shard(_) => {
                         let placed = index.placed(self.view.head.clone());
-Found::Shard(placed, collection.clone(), past, quiet_from)
+                        Found::Shard(placed, collection.clone(), past, quiet_from)
                     }
                 };
                 (Some(collection), found)
@@ -324,6 +324,7 @@ Found::Shard(placed, collection.clone(), past, quiet_from)
         let is_for = |it: &&Index<_>| *it.definition == *filter.definition && it.keys.covers(keys);
         let is_unowned = matches!(&filter.part, Part::Owner(name) if name.is_empty());
         match self.indexes.iter().find(is_for) {
+            Some(_) if !self.view.has_state => Err(Refusal::NotYet),
             Some(index) if !is_unowned && index.can_cut(after, self.floor) => Ok(index),
             Some(_) if !is_unowned => Err(Refusal::NotYet),
             _ => Err(Refusal::NotHere),

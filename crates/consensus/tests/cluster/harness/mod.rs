@@ -36,6 +36,8 @@ pub struct Cluster {
     pub members: Vec<Member>,
     /// Whether members that start from now on may grow from one or shrink to one, as 0.5.0 could.
     pub resizes_freely: bool,
+    /// In place of the default, which is too short for any round on this network to have reserves.
+    commit_delay: Option<Duration>,
     next_value: u64,
     began: Instant,
 }
@@ -96,6 +98,7 @@ impl Cluster {
             random,
             members: Vec::new(),
             resizes_freely: false,
+            commit_delay: None,
             next_value: 0,
             began: Instant::now(),
         };
@@ -107,6 +110,14 @@ impl Cluster {
 
     pub async fn start(size: usize, seed: u64) -> Self {
         let mut cluster = Self::stopped(size, seed);
+        cluster.start_all();
+        cluster.settle().await;
+        cluster
+    }
+
+    pub async fn start_with_commit_delay(size: usize, seed: u64, delay: Duration) -> Self {
+        let mut cluster = Self::stopped(size, seed);
+        cluster.commit_delay = Some(delay);
         cluster.start_all();
         cluster.settle().await;
         cluster
@@ -214,6 +225,7 @@ impl Cluster {
         Config {
             snapshot_log_bytes: SNAPSHOT_LOG_BYTES,
             resizes_freely: self.resizes_freely,
+            commit_delay: self.commit_delay.unwrap_or(config.commit_delay),
             version: self.members[member].version,
             started_at: UNIX_EPOCH + self.began.elapsed() + self.members[member].clock_lead,
             ..config

@@ -32,6 +32,8 @@ struct Inner {
     rates: Mutex<BTreeMap<Option<usize>, usize>>,
     /// The same, from a machine.
     sending_rates: Mutex<BTreeMap<usize, usize>>,
+    /// The chance that a message is held up for tens of milliseconds.
+    hiccups: Mutex<f64>,
     random: Mutex<StdRng>,
 }
 
@@ -48,6 +50,7 @@ impl Network {
             rates: Mutex::default(),
             sending_rates: Mutex::default(),
             redirects: Mutex::default(),
+            hiccups: Mutex::new(0.01),
             random,
         }))
     }
@@ -72,6 +75,10 @@ impl Network {
 
     pub fn limit_from(&self, machine: usize, bytes_per_second: usize) {
         (self.0.sending_rates.lock()).insert(machine, bytes_per_second);
+    }
+
+    pub fn stop_hiccups(&self) {
+        *self.0.hiccups.lock() = 0.0;
     }
 
     pub fn heal(&self) {
@@ -176,7 +183,7 @@ impl Network {
     async fn travel(&self, from: usize, to: usize) {
         let millis = {
             let mut random = self.0.random.lock();
-            if random.random_bool(0.01) {
+            if random.random_bool(*self.0.hiccups.lock()) {
                 random.random_range(0..60)
             } else {
                 random.random_range(0..3)
