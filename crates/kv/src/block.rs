@@ -215,26 +215,6 @@ pub fn compress(block: &[u8]) -> Vec<u8> {
     frame
 }
 
-/// Puts a block into one zstd frame as it is (RFC 8878, section 3.1.1).
-pub fn store(block: &[u8]) -> Vec<u8> {
-    const MAGIC: u32 = 0xfd2f_b528;
-    /// One segment, whose length follows in four bytes.
-    const DESCRIPTOR: u8 = 0b1010_0000;
-    const PART_BYTES: usize = 128 << 10;
-    let parts = block.len() / PART_BYTES + 1;
-    let mut frame = Vec::with_capacity(9 + 3 * parts + block.len());
-    frame.extend(MAGIC.to_le_bytes());
-    frame.push(DESCRIPTOR);
-    frame.extend((block.len() as u32).to_le_bytes());
-    for nth in 0..parts {
-        let part = &block[nth * PART_BYTES..block.len().min((nth + 1) * PART_BYTES)];
-        let header = (part.len() as u32) << 3 | u32::from(nth + 1 == parts);
-        frame.extend_from_slice(&header.to_le_bytes()[..3]);
-        frame.extend_from_slice(part);
-    }
-    frame
-}
-
 /// Replaces the contents of `block` with the `raw_length` bytes that `frame` holds.
 pub fn decompress(frame: &[u8], raw_length: usize, block: &mut Vec<u8>) -> Result<(), Malformed> {
     if raw_length > MAX_BYTES {

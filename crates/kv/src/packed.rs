@@ -49,16 +49,7 @@ pub struct Frame {
 impl Frame {
     /// Compresses `entries`.
     pub fn new(entries: &[Entry<'_>]) -> Self {
-        Self::made_by(block::compress, entries)
-    }
-
-    /// Leaves them as they are, for a link that would carry them sooner than they can be compressed.
-    pub fn stored(entries: &[Entry<'_>]) -> Self {
-        Self::made_by(block::store, entries)
-    }
-
-    fn made_by(frame: fn(&[u8]) -> Vec<u8>, entries: &[Entry<'_>]) -> Self {
-        let (payload, raw_length) = payload(frame, entries);
+        let (payload, raw_length) = compress(entries);
         Self {
             payload: payload.into(),
             raw_length,
@@ -69,13 +60,9 @@ impl Frame {
 /// The payload for `entries` as it is sent, compressed and followed by their notes, and its length
 /// before compression.
 pub fn compress(entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
-    payload(block::compress, entries)
-}
-
-fn payload(frame: fn(&[u8]) -> Vec<u8>, entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
     with_buffer(|raw| {
         write(entries, raw);
-        let (mut frames, mut notes) = (frame(raw), NoteWriter::default());
+        let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
         entries.iter().for_each(|entry| notes.push(entry));
         notes.append_to(&mut frames);
         (frames, raw.len())

@@ -191,12 +191,6 @@ impl Connection {
         self.shared.wire.lock().is_some_and(wire::has_backlog)
     }
 
-    /// How quickly the network would carry what is written now. Zero if that is not known, or if earlier
-    /// bytes are still waiting.
-    pub fn spare_bytes_per_second(&self) -> u64 {
-        (self.shared.wire.lock()).map_or(0, wire::spare_bytes_per_second)
-    }
-
     /// Keeps the kernel from dropping a live peer that takes no bytes for `pause`.
     pub fn allow_pause(&self, pause: std::time::Duration) {
         if let Some(socket) = *self.shared.wire.lock() {

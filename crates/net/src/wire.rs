@@ -36,24 +36,6 @@ pub(crate) fn has_backlog(_: RawFd) -> bool {
     false
 }
 
-/// On a full link either the round trip grows or the window shrinks, whichever connections fill it.
-#[cfg(target_os = "linux")]
-pub(crate) fn spare_bytes_per_second(socket: RawFd) -> u64 {
-    let info = crate::socket::kernel::info(socket).ok();
-    info.filter(|it| it.tcpi_notsent_bytes == 0)
-        .map_or(0, |it| {
-            let window = u64::from(it.tcpi_snd_cwnd) * u64::from(it.tcpi_snd_mss);
-            (window * 1_000_000)
-                .checked_div(it.tcpi_rtt.into())
-                .unwrap_or(0)
-        })
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn spare_bytes_per_second(_: RawFd) -> u64 {
-    0
-}
-
 /// The bytes are those that were written and are not acknowledged. `tcpi_bytes_sent` cannot tell them:
 /// it counts a packet twice, for good, if this machine's own queue has dropped it once.
 ///

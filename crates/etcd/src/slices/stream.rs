@@ -54,8 +54,6 @@ const SMALL_SLICE_BYTES: usize = MAX_UNFINISHED_BYTES / MAX_UNFINISHED;
 const SLICE_OVERHEAD_BYTES: usize = 512;
 /// A stream takes memory for its slices from the server's budget in parts of this size.
 const CLAIM_BYTES: usize = 64 << 10;
-/// A core compresses about this much, and halves it. A link that is as quick is better off without.
-const QUICK_LINK_BYTES_PER_SECOND: u64 = 500 << 20;
 
 type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 
@@ -430,7 +428,7 @@ impl<B: Backend> Stream<B> {
             }
         }
         let (message, entries) = update.finish();
-        let frame = self.own_frame(&entries);
+        let frame = Frame::new(&entries);
         let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
         (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
@@ -469,7 +467,7 @@ impl<B: Backend> Stream<B> {
             let (message, entries) = update.finish();
             let frame = match may_be_shared {
                 true => self.shared_frame(&entries).await,
-                false => self.own_frame(&entries),
+                false => Frame::new(&entries),
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
@@ -480,19 +478,6 @@ impl<B: Backend> Stream<B> {
             tokio::spawn(frames.linger());
         }
         Ok(bytes > 0)
-    }
-
-    /// A frame that no other stream sends.
-    fn own_frame(&self, entries: &[Entry<'_>]) -> Frame {
-        static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("K_LINK").map_or(QUICK_LINK_BYTES_PER_SECOND, |it| {
-                it.parse::<u64>().unwrap() << 20
-            })
-        });
-        match self.peer.connection.spare_bytes_per_second() >= *K {
-            true => Frame::stored(entries),
-            false => Frame::new(entries),
-        }
     }
 
     /// The frame of consecutive records, which a scan or another stream may have compressed.
