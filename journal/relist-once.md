@@ -112,3 +112,18 @@ One run of each build on the same kind of machine, pinned in the same way. 3df4b
 - The last row ends when the agents are fresh, after 0.7 s. Half of it is zstd.
 
 `long-outage` was valid on a machine with a load of about 100: after 300 s no agent had to relist, and every controller did.
+
+### Slices without zstd
+
+zstd shrinks a log of packed pods 1.69 times at about 330 MB/s. Level -4 gave 1.43 times at 560, and no other setting was clearly quicker. So we sent an unshared slice as it is whenever the
+kernel's window and round trip showed more than 500 MB/s, and nothing was waiting (the commit "Send a slice uncompressed over a link that is quicker than zstd", which the next one undoes).
+These are two pairs of runs at a scale of 0.4, on 16 cores of a busy machine.
+
+| | Compressed | As they are |
+| --- | --- | --- |
+| `restarts` with no controllers: agents' p99, s | 0.79, 0.92 | 0.73, 0.49 |
+| Its members' core-seconds | 2.3, 2.7 | 2.1, 1.4 |
+| `nodes`, with TLS: a node's pods, s | 1.80, 2.15 | 2.08, 2.18 |
+| Its members' core-seconds | 7.3, 8.5 | 9.2, 9.0 |
+
+It gained only on loopback without TLS, which no fleet has. Between the test machines, a byte on the link costs more processor time than compressing it does.
