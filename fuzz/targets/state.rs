@@ -78,6 +78,8 @@ pub fn check(mut machine: Machine) {
     again.restore(chunks.iter().cloned().map(Ok)).unwrap();
     assert!(again.state().chunks().eq(chunks));
 
+    // A read-only state is sound too, if it takes writes once its alarm is disarmed.
+    machine.apply(Command::ReadOnly(false), 1).unwrap();
     for record in view.head.records().iter() {
         let rewrite = txn([put(record.key.to_vec().into(), record.lease)]);
         machine.apply(rewrite, 1).unwrap();
