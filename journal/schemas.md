@@ -31,6 +31,8 @@ What a schema adds to the cost of a write has not been measured.
   store's limit. That form now serves only to decide whether the generation rises.
 - **`put` is not an update.** With an update's rules it would drop the status and the uid of a copied object, and the fields of a newer
   Kubernetes. It keeps those. It always writes, so that the revision it prints is its own.
+- A model tester had a node store a leap second, which the library allows and Go cannot decode. That stopped every typed reader. It also
+  misspelled an `owner`, which locked all agents out. Both are now refused.
 - `"default": 1.0` was refused for an integer. That turned up among 81 respellings of two generated CRDs. No other was misread.
 
 ## Limits
@@ -44,6 +46,7 @@ no kind, and checks of `uri` and `uuid` that were too strict. All are fixed, and
 | Case | kube-apiserver 1.37 | Tidemark |
 | --- | --- | --- |
 | A list for a string that has a format | Takes it | Refuses |
+| A time in lower case, for which Go clients fail the whole list | Takes it | Refuses |
 | Null in a nullable enum, and empty `byte` | Refuses | Takes it |
 | Objects under `additionalProperties: true` | Empties them | Keeps them |
 | `hostname` | Its own pattern, which takes `YQ==` | RFC 1123 |

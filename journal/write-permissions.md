@@ -31,8 +31,8 @@ So the store judges, and each server names the first caller in `tidemark-writer`
 cache, a member or an administrator. Without it the sender's own name counts, so a cache of 0.5.0 is shut out. A member of 0.5.0 would let
 anybody in, so the others refuse a record with `writers` until all are upgraded. In front of etcd the cache judges.
 
-The check costs a non-administrator's write one hash and two lookups, which we have not measured. Revoking a lease deletes its keys, so those
-are checked first. A key that a named writer attaches between that look and the revocation is lost. Closing that would take a new log command.
+The check costs a non-administrator's write one hash and two lookups, which we have not measured. Revoking a lease deletes its keys, and renewing
+it keeps them, so those are checked first. A cache in front of etcd skips that for renewals until it has read its record. A key that a named writer attaches between that look and the revocation is lost. Closing that would take a new log command.
 
 ## Denied names
 

@@ -169,6 +169,7 @@ func (p platform) testKubectl(t *testing.T) {
 		{"replace -f " + file("two", "b"), "task.example.com/two replaced", false},
 		{"apply -f " + file("bad", "3"), `The Task "bad" is invalid: spec.image: Invalid value: "integer": spec.image in body must be of type string: "integer"`, true},
 		{"apply -f " + file("bad", "a, imgae: b"), `unknown field "spec.imgae"`, true},
+		{"apply -f " + harness.WriteFile(t, "apiVersion: example.com/v1\nkind: Tsak\nmetadata: {name: a}"), `no matches for kind "Tsak"`, true},
 		{"diff -f " + file("web", "second"), "- image: first\n+ image: second", true},
 		{"edit task web", "task.example.com/web edited", false},
 		{"get task web -o yaml", "image: edited", false},

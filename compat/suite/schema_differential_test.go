@@ -22,6 +22,9 @@ func ownOutcome(schema, field, value string) string {
 	case strings.Contains(schema, `"string","format"`) && strings.HasPrefix(value, "["):
 		// It takes a list for a string of any format.
 		return "422"
+	case strings.Contains(schema, `"date-time"`) && strings.HasSuffix(value, `z"`):
+		// It takes a time in lower case, which its own clients cannot decode.
+		return "422"
 	case strings.Contains(schema, `"enum"`) && value == "null", strings.Contains(schema, `"byte"`) && value == `""`:
 		// It refuses null in a nullable enum, which kube-rs writes for None, and empty bytes.
 		return fmt.Sprintf("created true {%q:%s}", field, value)

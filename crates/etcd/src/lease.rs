@@ -59,17 +59,14 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
     .await
 }
 
-/// Refuses to revoke a lease that holds a key of a collection whose writers the caller is not among.
+/// Refuses to revoke or renew a lease that holds a key of a collection whose writers the caller is not among.
 /// One of those writers could attach a key just after this look, and would then lose it.
 async fn require_writable_keys<B: Backend>(call: &Call<B>, id: i64) -> Result<(), Status> {
     let closed = call.closed_collections().await?;
     if closed.is_empty() {
         return Ok(());
     }
-    let (_turn, request) = (
-        turn_to_list(call).await?,
-        LeaseTimeToLiveRequest { id, keys: true },
-    );
+    let request = LeaseTimeToLiveRequest { id, keys: true };
     let asking = call.ask(TIME_TO_LIVE, request, async |store, request| {
         store.lease_time_to_live(request).await
     });
@@ -207,6 +204,10 @@ async fn renew<B: Backend>(
     call: &Call<B>,
     request: LeaseKeepAliveRequest,
 ) -> Result<LeaseKeepAliveResponse, Status> {
+    // A starting cache in front of etcd does not know yet, and a lease could end while it waited.
+    if call.front.backend.collections_with_writers().is_some() {
+        require_writable_keys(call, request.id).await?;
+    }
     match &call.front.authority {
         Authority::Local(store) => {
             let mut answer = store

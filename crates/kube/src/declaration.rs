@@ -86,6 +86,11 @@ impl Declaration {
         self.0.is_empty()
     }
 
+    /// Whether it declares this resource.
+    pub fn has(&self, group: &str, plural: &str) -> bool {
+        (self.0.iter()).any(|it| it.definition.resource() == (group, plural))
+    }
+
     pub(crate) fn definitions(&self) -> Vec<Definition> {
         self.0.iter().map(|it| it.definition.clone()).collect()
     }
@@ -100,7 +105,7 @@ impl Declared {
         Ok(notes)
     }
 
-    /// Refuses a schema with a rule that would not be enforced, unless the file says that it knows.
+    /// Refuses a schema that lacks a declared field, or has an unchecked rule that the file does not name.
     fn check_schema(&self) -> Result<(), String> {
         let Definition {
             group,
@@ -115,7 +120,19 @@ impl Declared {
         if Definition::built_in(group, plural).is_some() {
             return Err("a kind that is built into Kubernetes takes no schema".into());
         }
-        let mut unsupported = Schema::compile(schema)?.unsupported;
+        let schema = Schema::compile(schema)?;
+        if let Some(lost) = self
+            .definition
+            .fields()?
+            .iter()
+            .find(|it| !schema.keeps(&it.path))
+        {
+            return Err(format!(
+                "its schema has no field {}, so no object could be owned or selected by that",
+                lost.path
+            ));
+        }
+        let mut unsupported = schema.unsupported;
         unsupported.retain(|it| !ignore.contains(&it.rule));
         if unsupported.is_empty() {
             return Ok(());

@@ -353,7 +353,7 @@ impl Definition {
             .unwrap_or(name)
     }
 
-    fn fields(&self) -> Result<Vec<Field>, String> {
+    pub(crate) fn fields(&self) -> Result<Vec<Field>, String> {
         // Every node selects by the owner field, so it is always indexed.
         let indexed = self
             .owner

@@ -109,6 +109,23 @@ fn live_record(stored: &Stored) -> anyhow::Result<CollectionsRecord> {
     }
 }
 
+/// A file replaces all collections, which is easily forgotten.
+fn check_omissions(present: &Catalog, file: &Catalog) -> anyhow::Result<()> {
+    let declared = file.declaration().cloned().unwrap_or_default();
+    for collection in present.collections() {
+        let name = collection.resource();
+        ensure!(
+            collection.write_rights.writers.is_none()
+                || declared.has(&collection.group, &collection.plural),
+            "the file leaves out {name}, whose keys any writer could then change: add it, or first apply it without its writers"
+        );
+        if !file.served().any(|it| it.resource() == name) {
+            eprintln!("warning: {name} will not be served any more, but its objects stay stored");
+        }
+    }
+    Ok(())
+}
+
 impl Store {
     async fn connect(cluster: Endpoints) -> anyhow::Result<Self> {
         Ok(Self(KvClient::new(cluster.locate()?.connect().await?)))
@@ -143,6 +160,9 @@ impl Store {
             Some(Ok(record)) if record.moved_to.is_none() => {
                 if Some(&record.collections) == catalog.declaration() {
                     return Ok(format!("{prefix} has these collections already\n"));
+                }
+                if let Ok(present) = record.catalog(prefix) {
+                    check_omissions(&present, &catalog)?;
                 }
                 stored.replace(&record.changed_to(&catalog, prefix))
             }

@@ -52,7 +52,11 @@ impl HttpApi {
                     refusal => refusal,
                 },
                 Ok(Authorized::Document(document)) => {
-                    let answer = Ok(response(Encoding::Json.content_type(), document));
+                    let content_type = match document.is_empty() {
+                        true => "application/octet-stream",
+                        false => Encoding::Json.content_type(),
+                    };
+                    let answer = Ok(response(content_type, document));
                     Box::pin(self.conclude(peer, request, &attempt, answer)).await
                 }
                 // Boxed, because few requests get here and all would pay for its size.

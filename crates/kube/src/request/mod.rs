@@ -28,7 +28,7 @@ const USUAL_SEGMENTS: usize = 8;
 /// A valid request.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Discovery or `/version`, already answered: this is the JSON body.
+    /// Discovery or `/version`, already answered: this is the JSON body, or an empty protobuf message.
     Document(Vec<u8>),
     /// A get, list or watch.
     Read(Read),
@@ -134,6 +134,11 @@ impl Request {
         }
         let decoded = OnceCell::new();
         let segments = segments_of(path, &decoded)?;
+        // kubectl turns to this for a kind that is not served. Given a message with no fields, it
+        // says that there is no such kind, and otherwise only that it failed to download OpenAPI.
+        if segments == ["openapi", "v2"] && accept.contains("protobuf") {
+            return Ok(Self::Document(Vec::new()));
+        }
         if let Some(document) = discovery::document(catalog, &segments) {
             Options::parse(query)?;
             accept::require_json(accept)?;

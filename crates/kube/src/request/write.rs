@@ -135,6 +135,9 @@ fn missing_feature(segments: &[&str]) -> Option<&'static str> {
         ["apis", "rbac.authorization.k8s.io", ..] => {
             "RBAC objects are not supported: rights come from certificates and from the collections file"
         }
+        ["apis", "authorization.k8s.io", ..] => {
+            "of the reviews of permissions, only SelfSubjectAccessReview is supported: ask about one verb and resource"
+        }
         ["apis", "admissionregistration.k8s.io", ..] => {
             "admission webhooks and CEL policies are not supported: give the collection a schema"
         }

@@ -50,6 +50,11 @@ fn validator(translated: &Value) -> Result<Validator, String> {
         .with_format("byte", |text| STANDARD.decode(text).is_ok())
         .with_format("cidr", is_cidr)
         .with_format("date", later_format("date"))
+        .with_format("date-time", {
+            // RFC 3339 also has lower case and leap seconds. A Go client fails a whole list for either.
+            let is_time = later_format("date-time");
+            move |text| is_time(text) && !text.contains(['t', 'z']) && !text.contains(":60")
+        })
         .with_format("uri", is_uri)
         .with_format("uuid", is_uuid)
         .with_number_format("int32", fits)

@@ -8,6 +8,21 @@ use super::{Path, Schema, schema_of_member};
 const OF_EVERY_RESOURCE: [&str; 3] = ["apiVersion", "kind", "metadata"];
 
 impl Schema {
+    /// Whether a value at this path of members survives [`Schema::normalize`].
+    pub fn keeps(&self, path: &str) -> bool {
+        let (mut schema, mut is_resource) = (&self.root, true);
+        for name in crate::member_path::names(path) {
+            schema = match schema_of_member(schema, &name) {
+                _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => return true,
+                Some(Value::Bool(true)) => return true,
+                Some(member) => member,
+                None => return schema["x-kubernetes-preserve-unknown-fields"] == true,
+            };
+            is_resource = schema["x-kubernetes-embedded-resource"] == true;
+        }
+        true
+    }
+
     /// Removes the fields that the schema does not have and the nulls that it does not allow, and adds
     /// its defaults. Returns the paths of the unknown fields.
     pub fn normalize(&self, object: &mut Value) -> Vec<String> {

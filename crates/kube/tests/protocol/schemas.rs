@@ -122,6 +122,7 @@ fn what_cannot_be_honoured_is_refused_by_name() {
             "apiextensions.k8s.io/v1",
         ),
         ("version = 'v3'", TASKS, r#"no version "v3""#),
+        ("owner = 'spec.ndoe'", TASKS, "no field spec.ndoe"),
         ("owner-writes = 'all'", TASKS, "needs an owner"),
         ("owner-namespaces = ['a']", TASKS, "needs owner-writes"),
         ("writers = ['system:node:a']", TASKS, "cannot name a node"),
@@ -167,6 +168,11 @@ fn each_rule_takes_a_good_value_and_names_the_field_of_a_bad_one() {
             text("date-time"),
             "2027-01-01T00:00:00.5+01:00",
             "2027-01-01"
+        ]),
+        json!([
+            text("date-time"),
+            "2027-01-01T23:59:59Z",
+            "2027-01-01T23:59:60Z"
         ]),
         json!([text("date"), "2027-01-01", "2027-02-30"]),
         json!([text("byte"), "YQ==", "a"]),

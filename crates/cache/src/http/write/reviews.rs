@@ -6,7 +6,7 @@ use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use serde_json::{Value, json};
 use tidemark_kube::write::{Write, WriteVerb, decode_body};
-use tidemark_kube::{Catalog, Encoding, Status};
+use tidemark_kube::{Catalog, Denied, Encoding, Status};
 use tidemark_net::{Caller, Peer};
 use tokio::time::timeout;
 
@@ -18,7 +18,8 @@ use crate::http::stages::header;
 use crate::http::{HttpApi, response};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
-const ONLY_ITS_OWN: &str = "a node has that right at most for the objects that it owns";
+const ONLY_ITS_OWN: &str =
+    "a node may do that at most to the objects that it owns, and a review looks into none";
 
 /// What a caller asks about itself.
 #[derive(Clone, Copy)]
@@ -88,7 +89,7 @@ impl HttpApi {
     }
 }
 
-/// Says why not, unless `caller` may do it to every object of the collection.
+/// Says why not, unless `caller` may do it to every object that the attributes name.
 fn may(caller: &Caller, catalog: &Catalog, attributes: &Value) -> Result<(), String> {
     let [group, plural, subresource, verb] = ["group", "resource", "subresource", "verb"]
         .map(|name| attributes[name].as_str().unwrap_or_default());
@@ -102,13 +103,22 @@ fn may(caller: &Caller, catalog: &Catalog, attributes: &Value) -> Result<(), Str
     // Rights are the same for all verbs that write, and for all that read.
     let mut write = Write::new(collection.clone(), WriteVerb::Update, "", "");
     write.is_status = !subresource.is_empty();
+    let [namespace, name] =
+        ["namespace", "name"].map(|it| attributes[it].as_str().unwrap_or_default());
+    let key = collection.key(if collection.namespaced { namespace } else { "" }, name);
+    let is_own = collection.owner_field() == Some("metadata.name") && caller.node() == Some(name);
     let has_all = match verb {
         "get" | "list" | "watch" => match authorize(caller, &write.as_read()) {
-            Err(_) if caller.node().is_some() => Ok(false),
+            Err(_) if caller.node().is_some() => {
+                Ok(is_own && !collection.secret && collection.denied == Denied::Nobody)
+            }
             rights => rights.map(|it| matches!(it, Rights::Collection)),
         },
         "create" | "update" | "patch" | "delete" if !catalog.implies(collection) => {
-            WriteRights::of(caller, &write).map(|it| matches!(it, WriteRights::Collection))
+            WriteRights::of(caller, &write).and_then(|rights| match rights {
+                WriteRights::Collection => Ok(true),
+                WriteRights::OwnObjects(..) => rights.check_new(&key, None).map(|()| is_own),
+            })
         }
         _ => return Err(format!("{plural} have no verb {verb:?}")),
     };

@@ -154,6 +154,22 @@ async fn a_node_keeps_its_own_lease_and_gets_no_controllers_even_by_its_name() {
         ("POST", "/default/leases", own, 403),
     ];
     expect(&node(&cluster, "n1"), base, &requests).await;
+    for (namespace, name, is_allowed) in [
+        ("nodes", "n1", true),
+        ("default", "n1", false),
+        ("nodes", "n2", false),
+    ] {
+        let attributes = json!({"verb": "patch", "group": "coordination.k8s.io", "resource": "leases", "namespace": namespace, "name": name});
+        let question = json!({"spec": {"resourceAttributes": attributes}});
+        let review = node(&cluster, "n1")
+            .write(
+                "POST",
+                "/apis/authorization.k8s.io/v1/selfsubjectaccessreviews",
+                &question,
+            )
+            .await;
+        assert_eq!(review.json()["status"]["allowed"], is_allowed);
+    }
     // The second has been released.
     for holder in ["controller_1", ""] {
         let held = lease("n1", holder).to_string();

@@ -26,6 +26,16 @@ fn assert_shut_out<T: std::fmt::Debug>(outcome: Result<T, Status>) {
 }
 
 #[tokio::test]
+async fn a_file_that_forgets_a_collection_does_not_open_it_to_all_writers() {
+    let cluster = platform().await;
+    let error = cluster
+        .cli(&["collections", "apply", "/dev/null"])
+        .await
+        .failure();
+    assert!(error.contains("leaves out tasks.example.com"), "{error}");
+}
+
+#[tokio::test]
 async fn only_the_named_writers_change_a_collection_over_http_and_a_name_grants_no_role() {
     let cluster = platform().await;
     cluster.stores[0].etcd().put(KEY, TASK).await;
@@ -121,6 +131,7 @@ async fn only_the_named_writers_change_a_collection_through_any_etcd_port() {
                 .await,
         );
         assert_shut_out(other.lease().lease_revoke(LeaseRevokeRequest { id }).await);
+        assert!(scheduler.renew(id).await > Some(0) && other.renew(id).await.is_none());
         assert!(other.get(KEY).await.is_some());
 
         other.put_pod("web", "n1").await;
