@@ -65,3 +65,9 @@ The log grows faster at high rates, by about half.
 | Raft's thread applies up to 32 commands itself | 1.67 against 1.63 |
 | Huge pages | 1.70 against 1.63, and a p99 of 5.7 ms against 2.1 |
 | Searching for a few keys one by one, reading whole nodes ahead | The searches took 0.10 against 0.09 |
+
+## A gain that we gave back
+
+mimalloc hands out a freed block again only after the other free blocks of its page, so a write's short-lived blocks are all cold. A small stack of freed blocks for each size and thread,
+in front of it, saved the 5% above. But once other changes had landed, rustc 1.95 crashed inside LLVM in three of three optimized, incremental builds with it, and not in one without it.
+We did not find out why. That is too much risk for 5%, so it is gone again.

@@ -1,6 +1,5 @@
 //! The `tidemark` command: both servers, a local cluster, a small client and the operator's tools.
 
-mod allocator;
 mod certs;
 mod cli;
 mod client;
@@ -37,7 +36,7 @@ use crate::cli::{Cli, Command};
 const EXIT_REMOVED: u8 = 3;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     tidemark_net::monitoring::mark_process_start();
