@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,6 +24,11 @@ const aftermath = 15 * time.Second
 // usage is the processor time that the servers have had since they started, and their resident memory.
 func (s *storm) usage(servers []*harness.Server) (cpuSeconds, gigabytes float64) {
 	for _, server := range servers {
+		if s.isElsewhere {
+			page := s.metrics(server)
+			cpuSeconds, gigabytes = cpuSeconds+s.gauge(page, "process_cpu_seconds_total"), gigabytes+s.gauge(page, "process_resident_memory_bytes")/1e9
+			continue
+		}
 		process, err := procfs.NewProc(server.PID)
 		require.NoError(s, err)
 		stat, err := process.Stat()
@@ -32,19 +38,40 @@ func (s *storm) usage(servers []*harness.Server) (cpuSeconds, gigabytes float64)
 	return cpuSeconds, gigabytes
 }
 
+// metrics is a server's page of them.
+func (s *storm) metrics(server *harness.Server) (page string) {
+	client, err := s.trust.HTTPClient()
+	require.NoError(s, err)
+	defer client.CloseIdleConnections()
+	harness.Eventually(s, func() error {
+		response, err := client.Get(server.HTTP + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		text, err := io.ReadAll(response.Body)
+		if page = string(text); response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s answers /metrics with %s", server.Name, response.Status)
+		}
+		return err
+	})
+	return page
+}
+
+func (s *storm) gauge(page, name string) (value float64) {
+	_, rest, _ := strings.Cut(page, "\n"+name+" ")
+	_, err := fmt.Sscan(rest, &value)
+	require.NoError(s, err, name)
+	return value
+}
+
 var requestCount = regexp.MustCompile(`(?m)^apiserver_request_total\{.*,resource="(\w+)",scope="(\w*)".*,verb="(\w+)".*\} (\S+)$`)
 
 // requests counts what the kube-apiservers have answered, by verb and resource.
 func (s *storm) requests(plane *harness.ControlPlane) map[string]float64 {
-	client, err := plane.Admin.HTTPClient()
-	require.NoError(s, err)
 	counts := map[string]float64{}
 	for _, server := range plane.APIServers {
-		response, err := client.Get(server.HTTP + "/metrics")
-		require.NoError(s, err)
-		page, err := io.ReadAll(response.Body)
-		require.NoError(s, err)
-		for _, match := range requestCount.FindAllStringSubmatch(string(page), -1) {
+		for _, match := range requestCount.FindAllStringSubmatch(s.metrics(server), -1) {
 			count, err := strconv.ParseFloat(match[4], 64)
 			require.NoError(s, err)
 			name := match[3] + " " + match[1]

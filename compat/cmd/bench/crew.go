@@ -41,13 +41,10 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 	require.NoError(s, err)
 	defer listener.Close()
 	s.crew = crew{t: s, held: held}
+	s.balancing = Balancing{Servers: harness.Addresses(s.servers), Sharing: s.workers, Pins: s.pins}
 	keys := map[string][]string{}
 	for resource, one := range held {
 		keys[resource] = one.keys
-	}
-	var ports []string
-	for _, server := range s.servers {
-		ports = append(ports, portOf(server))
 	}
 	for i, members := range shares {
 		if listen == "" {
@@ -65,7 +62,7 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 		require.NoError(s, err)
 		worker := rpc.NewClient(connection)
 		s.Cleanup(func() { worker.Close() })
-		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), ports, members, keys, s.verbose, s.pins, len(shares)}
+		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), members, keys, s.verbose}
 		require.NoError(s, worker.Call("Worker.Take", share, &None{}))
 		s.crew.workers = append(s.crew.workers, worker)
 	}
@@ -114,12 +111,13 @@ func (c *crew) await(question Question) (byClass map[string][]float64) {
 	return byClass
 }
 
-func (c *crew) percentLoadedSince(start time.Time) float64 {
-	var loaded, total int
-	for _, counts := range ask[[2]int](c, "Loads", start) {
-		loaded, total = loaded+counts[0], total+counts[1]
+// percentRelisted is the share of all informers that have listed since start, and of those of pods.
+func (c *crew) percentRelisted(start time.Time) (ofAll, ofPods float64) {
+	var sum Relists
+	for _, one := range ask[Relists](c, "Relists", start) {
+		sum = Relists{sum.All + one.All, sum.Relisted + one.Relisted, sum.OfPods + one.OfPods, sum.RelistedOfPods + one.RelistedOfPods}
 	}
-	return 100 * float64(loaded) / float64(total)
+	return 100 * float64(sum.Relisted) / float64(sum.All), 100 * float64(sum.RelistedOfPods) / float64(sum.OfPods)
 }
 
 // check fails the run unless every informer comes to hold exactly what was written.

@@ -31,7 +31,7 @@ import (
 func (s *storm) lone(connect func() *rest.Config) {
 	const rounds = 5
 	keys, _ := s.Keys()
-	sync := func(config *rest.Config, stopWrites func() time.Duration) float64 {
+	sync := func(config *rest.Config, stopWrites func() []fleet.Timing) float64 {
 		ctx, stop := context.WithCancel(s.Context())
 		defer stop()
 		goruntime.GC()
@@ -48,7 +48,7 @@ func (s *storm) lone(connect func() *rest.Config) {
 		harness.Eventually(s, one.Check)
 		return seconds
 	}
-	noWrites := func() time.Duration { return 0 }
+	noWrites := func() []fleet.Timing { return nil }
 	var served, decoded, received []float64
 	for range rounds {
 		recording := s.recordPods()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -29,9 +30,21 @@ func main() {
 		work(os.Args[2])
 		return
 	}
+	if len(os.Args) == 3 && os.Args[1] == "slow" {
+		pid, err := strconv.Atoi(os.Args[2])
+		if err != nil || pid < 2 {
+			log.Fatalf("%q is no process id", os.Args[2])
+		}
+		slowDown(pid)
+		return
+	}
+	if len(os.Args) > 1 && os.Args[1] == "layout" {
+		layOut(os.Args[2:])
+		return
+	}
 	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes, "managed": managed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: compat/bench informers|nodes|managed [flags]   (-h after any lists its flags), or compat/bench worker HOST:PORT")
+		log.Fatal("usage: compat/bench informers|nodes|managed|layout [flags]   (-h after each lists its flags), worker HOST:PORT, or slow PID")
 	}
 	var figures table
 	commands[os.Args[1]](os.Args[2:], &figures)

@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"log"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/client-go/kubernetes"
 
+	"tidemark/compat/internal/cluster"
 	"tidemark/compat/internal/fleet"
 	"tidemark/compat/internal/harness"
 	"tidemark/compat/internal/kubelet"
@@ -32,6 +34,14 @@ func nodes(args []string, figures *table) {
 	services := flags.Int("services", 100, "services, each with an endpoint slice, which every node copies")
 	flags.Float64Var(&load.sliceWritesPerSecond, "slice-writes", 2, "writes of endpoint slices a second")
 	listen := flags.String("listen", "", "HOST:PORT at which to wait for workers on other machines, instead of starting them here")
+	layout := flags.String("layout", "", "the directory that `compat/bench layout` wrote, if the servers run on other machines")
+	etcds := flags.Int("etcds", 3, "members of the store")
+	apiServers := flags.Int("apiservers", 3, "kube-apiservers")
+	caches := flags.Int("caches", 3, "caches")
+	controllers := flags.Int("controllers", 0, "informers of all pods, each with a further worker to itself")
+	hasSlowCache := flags.Bool("slow-cache", false, "lets the first cache run at a quarter of its speed after a restart")
+	var addOn string
+	choice(flags, &addOn, "add-on", "the pods that an add-on on every node lists from the outage on", "none", "own", "all")
 	var restarted string
 	choice(flags, &restarted, "restart", "what is restarted on the route through Tidemark", "caches", "all")
 	var store string
@@ -44,13 +54,27 @@ func nodes(args []string, figures *table) {
 	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	figures.defineFile(flags)
 	load.parse(flags, args)
+	isOneResume := slices.Equal(*routes, []string{"tidemark"}) && !slices.ContainsFunc(*scenarios, func(name string) bool {
+		return !strings.HasPrefix(name, "resume-") || name == "resume-socket"
+	})
+	if *layout != "" && (!isOneResume || *hasSlowCache || restarted == "all") {
+		log.Fatal("-layout takes only -routes tidemark and resumes with no socket. Restarts and slow caches are yours to make")
+	}
 	figures.title = fmt.Sprintf("%s, %d services, 14 watches a node, on %s", &load, *services, store)
 
 	for _, route := range *routes {
 		harness.Script(func(t harness.T) {
 			s := &storm{T: t, workload: &load, record: figures.column(route), noteRestart: figures.noter(route)}
-			members, stores := harness.Store(store).StartMembers(t, 3)
-			s.pin("stores", members...)
+			var members, cachesElsewhere []*harness.Server
+			var stores cluster.Description
+			var plane *harness.ControlPlane
+			if *layout != "" {
+				plane, cachesElsewhere = harness.ReadLayout(t, *layout)
+				stores = plane.Store
+			} else {
+				members, stores = harness.Store(store).StartMembers(t, *etcds)
+				s.pin("stores", members...)
+			}
 			writer := func(objects fleet.Objects) *fleet.Writer {
 				store := harness.EtcdClient(t, stores, stores.Endpoints()...)
 				writer := fleet.NewWriter(objects, load.Seed, store, serializer(runtime.ContentTypeProtobuf).Serializer)
@@ -59,35 +83,35 @@ func nodes(args []string, figures *table) {
 			}
 			endpointSlices := fleet.EndpointSlices{Seed: load.Seed, Services: *services}
 			s.pods, s.endpointSlices = writer(load.Population), writer(endpointSlices)
-			plane := load.release.StartControlPlane(t, stores, 3, strings.Fields(*apiServerFlags)...)
-			s.pin("apiservers", plane.APIServers...)
+			log.Print("the store is loaded")
+			if *layout != "" {
+				harness.AwaitElsewhere(plane.APIServers)
+				plane.GrantCachesTheirRights()
+			} else {
+				plane = load.release.StartControlPlane(t, stores, *apiServers, strings.Fields(*apiServerFlags)...)
+				s.pin("apiservers", plane.APIServers...)
+			}
+			log.Print("kube-apiserver is ready")
 			held := populate(t, plane, load.Population, *services)
 			held["pods"] = &collection{ledger: &s.pods.Ledger}
 			held["endpointslices"] = &collection{ledger: &s.endpointSlices.Ledger, keys: endpointSlices.Keys()}
 
+			shares := fleetOf(t, plane, &load, *controllers, proxyShows == "token", addOnClasses[addOn])
+			log.Print("all objects exist")
+
+			s.administrator = plane.AdminConfig(plane.URL())
 			s.tier = tier{servers: plane.APIServers, trust: plane.Admin, isKubeAPIServer: true}
-			if route == "tidemark" {
-				s.tier = tier{servers: plane.StartCaches(3, strings.Fields(*cacheFlags)...), trust: plane.Admin}
+			if *layout != "" {
+				s.tier = tier{servers: cachesElsewhere, trust: plane.Admin, isElsewhere: true}
+				harness.AwaitElsewhere(s.servers)
+			} else if route == "tidemark" {
+				s.tier = tier{servers: plane.StartCaches(*caches, strings.Fields(*cacheFlags)...), trust: plane.Admin, hasSlowServer: *hasSlowCache}
 				s.pin("caches", s.servers...)
 				if restarted == "all" {
+					require.Equal(t, *caches, *apiServers, "-restart all restarts one kube-apiserver with each cache")
 					s.behind = plane.APIServers
 				}
 				s.timePassingOn(plane)
-			}
-			if *listen != "" {
-				s.listenEverywhere()
-			}
-			shares, proxy := make([][]Member, load.workers), plane.Authority.Client("system:kube-proxy")
-			var tokens []string
-			if proxyShows == "token" {
-				tokens = proxyTokens(t, plane, load.Nodes)
-			}
-			for node := range load.Nodes {
-				member := Member{Class: nodeClass, Node: node, Identity: kubelet.Certificate(plane.Authority, fleet.NodeName(node)), Proxy: proxy}
-				if tokens != nil {
-					member.Proxy, member.ProxyToken = pki.Pair{}, tokens[node]
-				}
-				shares[node%load.workers] = append(shares[node%load.workers], member)
 			}
 			s.hire(*listen, shares, held)
 			s.whileSteady = func() { s.recordUsage(plane) }
@@ -103,6 +127,35 @@ func nodes(args []string, figures *table) {
 			}
 		})
 	}
+}
+
+// addOnClasses gives the class for each value of -add-on.
+var addOnClasses = map[string]string{"own": addOnClass, "all": greedyClass}
+
+// fleetOf issues every client's credentials, and returns each worker's share. The controllers' come first.
+func fleetOf(t harness.T, plane *harness.ControlPlane, load *workload, controllers int, proxyShowsToken bool, addOn string) [][]Member {
+	shares := make([][]Member, controllers+load.workers)
+	for number := range controllers {
+		shares[number] = []Member{{Class: controllerClass, Node: load.Nodes + number, Identity: plane.Authority.Client("system:kube-controller-manager")}}
+	}
+	add := func(member Member) {
+		share := &shares[controllers+member.Node%load.workers]
+		*share = append(*share, member)
+	}
+	proxy, tokens := plane.Authority.Client("system:kube-proxy"), make([]string, load.Nodes)
+	if proxyShowsToken {
+		proxy, tokens = pki.Pair{}, daemonTokens(t, plane, "kube-proxy", "system:node-proxier", load.Nodes)
+	}
+	for node, token := range tokens {
+		add(Member{Class: nodeClass, Node: node, Identity: kubelet.Certificate(plane.Authority, fleet.NodeName(node)), Proxy: proxy, Token: token})
+	}
+	if addOn != "" {
+		// The role `view` is empty until a controller manager fills it from this one.
+		for node, token := range daemonTokens(t, plane, "add-on", "system:aggregate-to-view", load.Nodes) {
+			add(Member{Class: addOn, Node: node, Token: token})
+		}
+	}
+	return shares
 }
 
 // populate creates, through kube-apiserver, all that the nodes watch apart from pods and endpoint slices.
@@ -172,15 +225,15 @@ func populate(t harness.T, plane *harness.ControlPlane, population fleet.Populat
 	return held
 }
 
-// proxyTokens gives kube-proxy a service account as kubeadm does, and issues a token that is bound to each node.
-func proxyTokens(t harness.T, plane *harness.ControlPlane, nodes int) []string {
+// daemonTokens makes a service account as kubeadm does for kube-proxy, and issues a token that is bound to each node.
+func daemonTokens(t harness.T, plane *harness.ControlPlane, account, role string, nodes int) []string {
 	ctx, api := t.Context(), kubernetes.NewForConfigOrDie(plane.AdminConfig(plane.URL()))
-	accounts, name := api.CoreV1().ServiceAccounts("kube-system"), metav1.ObjectMeta{Name: "kube-proxy"}
+	accounts, name := api.CoreV1().ServiceAccounts("kube-system"), metav1.ObjectMeta{Name: account}
 	_, err := accounts.Create(ctx, &corev1.ServiceAccount{ObjectMeta: name}, metav1.CreateOptions{})
 	require.NoError(t, err)
 	_, err = api.RbacV1().ClusterRoleBindings().Create(ctx, &rbacv1.ClusterRoleBinding{
 		ObjectMeta: name,
-		RoleRef:    rbacv1.RoleRef{Kind: "ClusterRole", Name: "system:node-proxier"},
+		RoleRef:    rbacv1.RoleRef{Kind: "ClusterRole", Name: role},
 		Subjects:   []rbacv1.Subject{{Kind: "ServiceAccount", Namespace: "kube-system", Name: name.Name}},
 	}, metav1.CreateOptions{})
 	require.NoError(t, err)
@@ -232,7 +285,7 @@ func (s *storm) recordUsage(plane *harness.ControlPlane) {
 		before, _ := s.usage(servers)
 		return func() {
 			after, gigabytes := s.usage(servers)
-			s.record("steady: three "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
+			s.record("steady: all "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
 		}
 	}
 	if s.servers[0] != plane.APIServers[0] {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/rest"
 
 	"tidemark/compat/internal/fleet"
 	"tidemark/compat/internal/harness"
@@ -36,6 +38,8 @@ type storm struct {
 	pods, endpointSlices *fleet.Writer
 	record               recorder
 	noteRestart          func(scenario string, start time.Time, seconds map[string][]float64)
+	// administrator, if set, reads while the fleet comes back.
+	administrator *rest.Config
 	// whileSteady, if set, runs between the fleet's first sync and the restart.
 	whileSteady func()
 	// beforeRestart, if set, returns what to run once the fleet is fresh again.
@@ -67,19 +71,17 @@ func (s *storm) restart(scenario string) {
 	for class, times := range s.crew.await(Question{Start: began}) {
 		require.False(s, math.IsInf(quantile(times, 1), 1), "the %s never synced with running servers", class)
 	}
+	log.Printf("the fleet is in sync after %.0f s", time.Since(began).Seconds())
 	time.Sleep(settling)
 	if s.whileSteady != nil {
 		s.whileSteady()
 	}
 
-	whenFresh := func() {}
+	whenFresh, stopReading := func() {}, func() {}
 	if s.beforeRestart != nil {
 		whenFresh = s.beforeRestart(scenario)
 	}
 
-	// The write latency that is reported is that from the restart on.
-	stopWrites()
-	stopWrites = s.churn()
 	stopped := time.Now()
 	question, measure := Question{Start: stopped, OfInterruptions: true}, "longest interruption"
 	if s.isRolling {
@@ -88,12 +90,18 @@ func (s *storm) restart(scenario string) {
 			s.start(s.machines(i, i+1))
 			time.Sleep(settling)
 		}
+	} else if s.isElsewhere {
+		stopped, measure = awaitOutage(s.servers), "fresh"
+		s.crew.tell("StartAddOns", None{})
+		question = Question{Start: awaitReturn(s.servers)}
+		stopReading = s.readAsAdministrator(scenario)
 	} else {
 		all := s.machines(0, len(s.servers))
 		s.stop(all, syscall.SIGKILL)
 		if behaviour == "relist" {
 			s.crew.tell("Start", None{})
 		}
+		s.crew.tell("StartAddOns", None{})
 		if behaviour == "flapping" {
 			// Each life is too short for client-go to trust a watch that brought nothing.
 			for range 2 {
@@ -104,11 +112,14 @@ func (s *storm) restart(scenario string) {
 		}
 		time.Sleep(time.Until(stopped.Add(s.outage)))
 		question, measure = Question{Start: time.Now()}, "fresh"
+		stopReading = s.readAsAdministrator(scenario)
 		s.start(all)
 	}
 	seconds := s.crew.await(question)
-	writeP99 := stopWrites()
+	fresh := time.Now()
+	stopReading()
 	whenFresh()
+	writes := slices.DeleteFunc(stopWrites(), func(write fleet.Timing) bool { return write.Due.After(fresh) })
 	if !s.isRolling {
 		s.noteRestart(scenario, question.Start, seconds)
 	}
@@ -118,28 +129,41 @@ func (s *storm) restart(scenario string) {
 		s.record(fmt.Sprintf("%s: %s %s, p50 p99 last, s", scenario, class, measure), "%.2f %.2f %.2f", quantile(times, 0.5), quantile(times, 0.99), quantile(times, 1))
 	}
 	if behaviour != "relist" {
-		s.record(scenario+": informers that listed again, %", "%.1f", s.crew.percentLoadedSince(stopped))
+		ofAll, ofPods := s.crew.percentRelisted(stopped)
+		s.record(scenario+": informers that listed again: all, of pods, %", "%.2f %.2f", ofAll, ofPods)
 	}
-	s.record(scenario+": write p99, ms", "%.0f", writeP99.Seconds()*1000)
+	sinceStart := millisecondsSince(question.Start, writes)
+	s.record(scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))
+	s.record(scenario+": writes from the start on, p99 last, ms", "%.0f %.0f", quantile(sinceStart, 0.99), quantile(sinceStart, 1))
 	s.crew.check()
 }
 
-// churn starts the writes. The function that it returns stops them, and gives their p99 latency.
-func (s *storm) churn() (stop func() time.Duration) {
-	stops := []func() ([]time.Duration, error){s.pods.Churn(s.Context(), s.writesPerSecond)}
+// churn starts the writes. The function that it returns stops them.
+func (s *storm) churn() (stop func() []fleet.Timing) {
+	stops := []func() ([]fleet.Timing, error){s.pods.Churn(s.Context(), s.writesPerSecond)}
 	if s.endpointSlices != nil {
 		stops = append(stops, s.endpointSlices.Churn(s.Context(), s.sliceWritesPerSecond))
 	}
-	return func() time.Duration {
-		all := []time.Duration{0}
+	return func() (all []fleet.Timing) {
 		for _, stop := range stops {
-			latencies, err := stop()
+			timings, err := stop()
 			require.NoError(s, err, "a write failed, so the ledger is incomplete")
-			all = append(all, latencies...)
+			all = append(all, timings...)
 		}
-		slices.Sort(all)
-		return quantile(all, 0.99)
+		return all
 	}
+}
+
+// millisecondsSince gives the sorted latencies of the writes that were due from start on.
+func millisecondsSince(start time.Time, writes []fleet.Timing) []float64 {
+	latencies := []float64{0}
+	for _, write := range writes {
+		if write.Due.After(start) {
+			latencies = append(latencies, write.Took.Seconds()*1000)
+		}
+	}
+	slices.Sort(latencies)
+	return latencies
 }
 
 func quantile[V any](sorted []V, q float64) V {

@@ -73,7 +73,7 @@ func (s *storm) recordCosts(when string, period time.Duration, plane *harness.Co
 		before, _ := s.usage(servers)
 		return func() {
 			after, gigabytes := s.usage(servers)
-			s.record(when+": three "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
+			s.record(when+": "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
 		}
 	}
 	before, began, stopWrites := s.requests(plane), time.Now(), s.churn()
@@ -82,8 +82,9 @@ func (s *storm) recordCosts(when string, period time.Duration, plane *harness.Co
 	for _, finish := range finishes {
 		finish()
 	}
-	s.record(when+": write p99, ms", "%.0f", stopWrites().Seconds()*1000)
-	s.record(when+": informers that listed, %", "%.1f", s.crew.percentLoadedSince(began))
+	s.record(when+": write p99, ms", "%.0f", quantile(millisecondsSince(began, stopWrites()), 0.99))
+	relisted, _ := s.crew.percentRelisted(began)
+	s.record(when+": informers that listed, %", "%.1f", relisted)
 	counts := s.requests(plane)
 	for name, count := range before {
 		counts[name] -= count

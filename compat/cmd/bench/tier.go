@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -21,27 +20,29 @@ type tier struct {
 	isKubeAPIServer bool
 	// behind has a further server for each of the tier's, which is restarted along with it.
 	behind []*harness.Server
+	// isElsewhere says that the servers run on other machines, where somebody else restarts them.
+	isElsewhere bool
+	// hasSlowServer makes the first server slow, from its next start on.
+	hasSlowServer bool
 
 	isRolling     bool
 	balancing     Balancing
 	balancingLock sync.Mutex
+	// ownBalancer connects the clients in this process.
+	ownBalancer balancer
 }
 
 // admit has the balancer send new connections to a server, or stop doing so.
 func (s *storm) admit(server *harness.Server, isAdmitted bool) {
 	s.balancingLock.Lock()
 	defer s.balancingLock.Unlock()
-	port := portOf(server)
-	s.balancing.Ports = slices.DeleteFunc(s.balancing.Ports, func(other string) bool { return other == port })
+	address := server.Address()
+	s.balancing.Admitted = slices.DeleteFunc(slices.Clone(s.balancing.Admitted), func(other string) bool { return other == address })
 	if isAdmitted {
-		s.balancing.Ports = append(s.balancing.Ports, port)
+		s.balancing.Admitted = append(s.balancing.Admitted, address)
 	}
+	require.NoError(s, s.ownBalancer.change(s.balancing))
 	s.crew.tell("Balance", s.balancing)
-}
-
-func portOf(server *harness.Server) string {
-	_, port, _ := net.SplitHostPort(server.Address())
-	return port
 }
 
 // machines lists the servers with these numbers, and those behind them.
@@ -73,6 +74,9 @@ func (s *storm) start(servers []*harness.Server) {
 	for _, server := range servers {
 		starts.Go(func() {
 			server.Launch()
+			if s.hasSlowServer && server == s.servers[0] {
+				go slowDown(server.PID)
+			}
 			if s.checksHealth() {
 				server.AwaitOK(client, cmp.Or(s.healthCheck, "/readyz"))
 				s.admit(server, true)
@@ -106,17 +110,4 @@ func (s *storm) inheritSockets() (release func()) {
 			server.Socket = nil
 		}
 	}
-}
-
-// listenEverywhere restarts the servers so that workers on other machines reach them.
-func (s *storm) listenEverywhere() {
-	s.stop(s.servers, syscall.SIGKILL)
-	for _, server := range s.servers {
-		for i, argument := range server.Argv {
-			if argument == "--bind-address=127.0.0.1" || argument == server.Address() {
-				server.Argv[i] = strings.Replace(argument, "127.0.0.1", "0.0.0.0", 1)
-			}
-		}
-	}
-	s.start(s.servers)
 }

@@ -3,17 +3,19 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"log"
 	"math"
-	"math/rand/v2"
 	"net"
 	"net/rpc"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"time"
 
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 
@@ -24,42 +26,33 @@ import (
 )
 
 // The classes of clients.
-const controllerClass, agentClass, nodeClass = "controllers", "agents", "nodes"
+const (
+	controllerClass, agentClass, nodeClass = "controllers", "agents", "nodes"
+	// An add-on starts when the servers die. It has an informer of its node's pods, and reads JSON.
+	addOnClass = "add-ons"
+	// A greedy add-on starts then too. It lists all pods in a loop, and drops what it gets.
+	greedyClass = "greedy add-ons"
+)
 
 // Member is one client of the fleet.
 type Member struct {
 	Class string
 	Node  int
-	// A node's kube-proxy shows either Proxy or ProxyToken.
+	// A node's kube-proxy shows either Proxy or Token. An add-on shows Token.
 	Identity, Proxy pki.Pair
-	ProxyToken      string
+	Token           string
 }
 
 // Share is the part of the fleet that one worker plays.
 type Share struct {
 	fleet.Population
 	// URL is the name by which clients know the servers, and CA the authority that vouches for it.
-	URL string
-	CA  []byte
-	// Ports are those of all servers.
-	Ports   []string
+	URL     string
+	CA      []byte
 	Members []Member
 	// Keys lists the objects of each resource but pods.
 	Keys    map[string][]string
 	Verbose bool
-	Pins    pins
-	// Workers is how many there are. Their balancers together stand for one.
-	Workers int
-}
-
-// Balancing is the state of the balancer. Unless it is HAProxy, it is part of each client's dialer, so that no relay adds to the times.
-type Balancing struct {
-	// Ports are those of the admitted servers, on the coordinator's host.
-	Ports []string
-	// Holds makes a dial retry every 50 to 250 ms instead of failing.
-	Holds bool
-	// IsHAProxy sends clients through a real balancer, which finds out for itself which servers are up.
-	IsHAProxy bool
 }
 
 // Question asks how long each member has taken since Start.
@@ -68,17 +61,19 @@ type Question struct {
 	Start, Now time.Time
 	// OfInterruptions asks for the longest interruption instead of the time to fresh.
 	OfInterruptions bool
+	// BeyondBackoff counts each informer's time from the end of the pause that it was in at Start.
+	BeyondBackoff bool
 }
 
 // Worker plays a share of the fleet. The coordinator calls its exported methods, one at a time.
 type Worker struct {
-	host      string
-	share     Share
-	ledgers   map[string]*fleet.Ledger
-	balancing atomic.Pointer[Balancing]
-	haproxy   *haproxy
+	share   Share
+	ledgers map[string]*fleet.Ledger
+	balancer
 
-	stop context.CancelFunc
+	// running ends when the clients are stopped.
+	running context.Context
+	stop    context.CancelFunc
 	// readers holds those of each member, which is fresh once all of them are.
 	readers [][]*fleet.Reader
 	// seconds keeps the answers to the question about the moment asked, for the members that have one.
@@ -91,15 +86,11 @@ type None = struct{}
 
 // work serves one coordinator until that hangs up.
 func work(coordinator string) {
-	host, _, err := net.SplitHostPort(coordinator)
-	if err != nil {
-		log.Fatal(err)
-	}
 	connection, err := net.Dial("tcp", coordinator)
 	for ; errors.Is(err, syscall.ECONNREFUSED); connection, err = net.Dial("tcp", coordinator) {
 		time.Sleep(time.Second)
 	}
-	if err = errors.Join(err, rpc.Register(&Worker{host: host, ledgers: map[string]*fleet.Ledger{}, stop: func() {}})); err != nil {
+	if err = errors.Join(err, rpc.Register(&Worker{ledgers: map[string]*fleet.Ledger{}, stop: func() {}})); err != nil {
 		log.Fatal(err)
 	}
 	rpc.ServeConn(connection)
@@ -124,36 +115,7 @@ func (w *Worker) Learn(news map[string][]fleet.Entry, _ *None) error {
 }
 
 // Balance changes where new connections go.
-func (w *Worker) Balance(balancing Balancing, _ *None) (err error) {
-	if balancing.IsHAProxy && w.haproxy == nil {
-		if w.haproxy, err = startHAProxy(w.addresses(w.share.Ports), w.share.Workers, w.share.Pins); err != nil {
-			return err
-		}
-	}
-	w.balancing.Store(&balancing)
-	return nil
-}
-
-func (w *Worker) addresses(ports []string) (addresses []string) {
-	for _, port := range ports {
-		addresses = append(addresses, net.JoinHostPort(w.host, port))
-	}
-	return addresses
-}
-
-func (w *Worker) dial(ctx context.Context, node int) (net.Conn, error) {
-	for ctx.Err() == nil {
-		balancing := w.balancing.Load()
-		if balancing.IsHAProxy {
-			return w.haproxy.dial(ctx, node)
-		}
-		if connection, err := harness.DialAny(w.addresses(balancing.Ports)); err == nil || !balancing.Holds {
-			return connection, err
-		}
-		time.Sleep(50*time.Millisecond + rand.N(200*time.Millisecond))
-	}
-	return nil, ctx.Err()
-}
+func (w *Worker) Balance(balancing Balancing, _ *None) error { return w.change(balancing) }
 
 // Stop ends all clients.
 func (w *Worker) Stop(None, *None) error {
@@ -166,11 +128,25 @@ func (w *Worker) Stop(None, *None) error {
 // Start starts a new client for every member.
 func (w *Worker) Start(None, *None) error {
 	w.stop()
-	var ctx context.Context
-	ctx, w.stop = context.WithCancel(context.Background())
-	allPods, podsByNode := w.share.Population.Keys()
+	w.running, w.stop = context.WithCancel(context.Background())
 	w.readers = make([][]*fleet.Reader, len(w.share.Members))
+	w.start(controllerClass, agentClass, nodeClass)
+	return nil
+}
+
+// StartAddOns starts the members that Start leaves out.
+func (w *Worker) StartAddOns(None, *None) error {
+	w.start(addOnClass, greedyClass)
+	return nil
+}
+
+func (w *Worker) start(classes ...string) {
+	ctx, podKeys := w.running, sync.OnceValues(w.share.Population.Keys)
 	for i, member := range w.share.Members {
+		if !slices.Contains(classes, member.Class) {
+			continue
+		}
+		allPods, podsByNode := podKeys()
 		for _, one := range w.subscriptions(ctx, member) {
 			keys := w.share.Keys[one.Resource]
 			switch {
@@ -184,7 +160,6 @@ func (w *Worker) Start(None, *None) error {
 			w.readers[i] = append(w.readers[i], follow(ctx, one, w.ledgers[one.Resource], keys))
 		}
 	}
-	return nil
 }
 
 // subscriptions lists what a member watches, and starts its heartbeat if it has one.
@@ -200,18 +175,37 @@ func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Sub
 		return []kubelet.Subscription{kubelet.Pods(kubernetes.NewForConfigOrDie(connect(member.Identity)), "")}
 	case agentClass:
 		return []kubelet.Subscription{kubelet.Pods(kubernetes.NewForConfigOrDie(connect(member.Identity)), "spec.nodeName="+name)}
+	case addOnClass, greedyClass:
+		config := connect(pki.Pair{})
+		config.BearerToken, config.ContentType = member.Token, runtime.ContentTypeJSON
+		api := kubernetes.NewForConfigOrDie(config)
+		if member.Class == greedyClass {
+			go listAllPods(ctx, api)
+			return nil
+		}
+		return []kubelet.Subscription{kubelet.Pods(api, "spec.nodeName="+name)}
 	}
 	api := kubelet.NewClient(connect(member.Identity))
 	go (&kubelet.Lease{Client: api, Node: name}).Keep(ctx)
 	// Pod N runs on node N.
 	configMaps, secrets := w.share.Mounts(member.Node)
 	proxy := connect(member.Proxy)
-	proxy.BearerToken = member.ProxyToken
+	proxy.BearerToken = member.Token
 	return slices.Concat(
 		kubelet.Standing(api, name),
 		kubelet.Mounted(api, w.share.Namespace(member.Node), configMaps, secrets),
 		kubelet.Proxying(kubelet.NewClient(proxy), name),
 	)
+}
+
+// listAllPods asks again a second after each answer or failure, until ctx ends.
+func listAllPods(ctx context.Context, api kubernetes.Interface) {
+	wait.UntilWithContext(ctx, func(ctx context.Context) {
+		if body, err := api.CoreV1().RESTClient().Get().Resource("pods").Stream(ctx); err == nil {
+			_, _ = io.Copy(io.Discard, body)
+			body.Close()
+		}
+	}, time.Second)
 }
 
 // measured is a member, or a part of one, whose time to fresh is reported.
@@ -226,7 +220,7 @@ func (w *Worker) Seconds(question Question, byClass *map[string][]float64) error
 		w.asked, w.seconds = question.Start, map[measured]float64{}
 	}
 	*byClass = map[string][]float64{}
-	answer := func(of measured, readers []*fleet.Reader) {
+	answer := func(of measured, readers []*fleet.Reader, question Question) {
 		seconds, isKnown := w.seconds[of]
 		if !isKnown {
 			if seconds = slowest(readers, question); !math.IsInf(seconds, 1) {
@@ -236,9 +230,16 @@ func (w *Worker) Seconds(question Question, byClass *map[string][]float64) error
 		(*byClass)[of.class] = append((*byClass)[of.class], seconds)
 	}
 	for i, member := range w.share.Members {
-		answer(measured{member.Class, i}, w.readers[i])
+		if len(w.readers[i]) == 0 {
+			continue
+		}
+		answer(measured{member.Class, i}, w.readers[i], question)
 		if member.Class == nodeClass {
-			answer(measured{"nodes' pods", i}, w.readers[i][:1])
+			answer(measured{"nodes' pods", i}, w.readers[i][:1], question)
+		}
+		if !question.OfInterruptions {
+			beyond := Question{Start: question.Start, Now: question.Now, BeyondBackoff: true}
+			answer(measured{member.Class + " (less backoff)", i}, w.readers[i], beyond)
 		}
 	}
 	return nil
@@ -253,7 +254,9 @@ func slowest(readers []*fleet.Reader, question Question) (seconds float64) {
 		} else {
 			var at time.Time
 			at, isFresh = reader.FreshAt(question.Start, question.Now)
-			took = at.Sub(question.Start)
+			if took = at.Sub(question.Start); question.BeyondBackoff {
+				took = at.Sub(reader.BackAt(question.Start))
+			}
 		}
 		if !isFresh {
 			return math.Inf(1)
@@ -263,11 +266,24 @@ func slowest(readers []*fleet.Reader, question Question) (seconds float64) {
 	return seconds
 }
 
-// Loads counts the informers that have listed since start, and all of them.
-func (w *Worker) Loads(start time.Time, counts *[2]int) error {
-	for _, reader := range slices.Concat(w.readers...) {
-		if counts[1]++; reader.LoadedSince(start) {
-			counts[0]++
+// Relists counts informers, and those of them that have listed again.
+type Relists struct{ All, Relisted, OfPods, RelistedOfPods int }
+
+// Relists counts from start on. Add-ons are left out, since they began after it.
+func (w *Worker) Relists(start time.Time, counts *Relists) error {
+	for i, member := range w.share.Members {
+		if member.Class == addOnClass {
+			continue
+		}
+		for position, reader := range w.readers[i] {
+			relisted := 0
+			if reader.LoadedSince(start) {
+				relisted = 1
+			}
+			counts.All, counts.Relisted = counts.All+1, counts.Relisted+relisted
+			if position == 0 {
+				counts.OfPods, counts.RelistedOfPods = counts.OfPods+1, counts.RelistedOfPods+relisted
+			}
 		}
 	}
 	return nil

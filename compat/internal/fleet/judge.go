@@ -30,6 +30,19 @@ func (r *Reader) FreshAt(start, now time.Time) (time.Time, bool) {
 	return time.Time{}, false
 }
 
+// BackAt is the first moment from start on at which the reader had a request under way. Until then it was
+// backing off from the outage, which no server can shorten. Any later pause is the server's doing.
+func (r *Reader) BackAt(start time.Time) time.Time {
+	back := start
+	r.note(func() {
+		first := slices.IndexFunc(r.attempts, func(a attempt) bool { return a.ended.After(start) })
+		if first >= 0 && r.attempts[first].began.After(start) {
+			back = r.attempts[first].began
+		}
+	})
+	return back
+}
+
 // reached replays the deliveries to find the first moment, from the watch's opening on,
 // at which no key was in a state older than the newest revision when the watch was asked for.
 func (r *Reader) reached(w watch, deliveries []delivery) (time.Time, bool) {

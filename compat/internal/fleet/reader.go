@@ -30,6 +30,9 @@ type watch struct {
 	ended time.Time
 }
 
+// attempt is one request, from before its dial until its answer began or it failed.
+type attempt struct{ began, ended time.Time }
+
 // Reader is one informer with default settings, and a record of all that it did.
 type Reader struct {
 	ledger *Ledger
@@ -39,6 +42,7 @@ type Reader struct {
 
 	mutex      sync.Mutex
 	deliveries []delivery
+	attempts   []attempt
 	watches    []watch
 	// loads holds the time of each accepted request for the whole state.
 	loads []time.Time
@@ -88,9 +92,11 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !fromReader {
 		return o.next.RoundTrip(request)
 	}
-	asked := time.Now()
+	began := time.Now()
+	asked := began
 	trace := &httptrace.ClientTrace{WroteHeaders: func() { r.note(func() { asked = time.Now() }) }}
 	response, err := o.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	r.note(func() { r.attempts = append(r.attempts, attempt{began, time.Now()}) })
 	if err != nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}

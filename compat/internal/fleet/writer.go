@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -67,14 +66,20 @@ func (w *Writer) Load(ctx context.Context) error {
 	return writes.Wait()
 }
 
+// Timing is how long one write took, from when it was due.
+type Timing struct {
+	Due  time.Time
+	Took time.Duration
+}
+
 // Churn offers writes as a Poisson stream of the given rate until stop is called. Keys follow Zipf's law with
 // exponent 0.9, and one write in twenty is a deletion, after which the key's next write creates it again.
-// stop returns the sorted latencies, each from when its write was due, and the first failure.
-func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]time.Duration, error)) {
+// stop returns the timings, and the first failure.
+func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]Timing, error)) {
 	var (
-		writes    errgroup.Group
-		mutex     sync.Mutex
-		latencies []time.Duration
+		writes  errgroup.Group
+		mutex   sync.Mutex
+		timings []Timing
 	)
 	offering, stopOffering := context.WithCancel(ctx)
 	random := rand.New(rand.NewPCG(w.seed, uint64(w.Ledger.Newest())))
@@ -100,17 +105,16 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]t
 				w.slots[number].busy.Store(false)
 				mutex.Lock()
 				defer mutex.Unlock()
-				latencies = append(latencies, time.Since(due))
+				timings = append(timings, Timing{due, time.Since(due)})
 				return err
 			})
 		}
 		return nil
 	})
-	return func() ([]time.Duration, error) {
+	return func() ([]Timing, error) {
 		stopOffering()
 		err := writes.Wait()
-		slices.Sort(latencies)
-		return latencies, err
+		return timings, err
 	}
 }
 

@@ -44,11 +44,17 @@ func (s Store) StartMembers(t T, members int) ([]*Server, cluster.Description) {
 
 // StartEtcdWithTLS returns the members, and how a client reaches them.
 func StartEtcdWithTLS(t T, members int) ([]*Server, cluster.Description) {
+	servers := NewEtcd(t, "etcd", members)
+	store := requireTLS(t, servers)
+	return StartAll(servers), store
+}
+
+// requireTLS makes etcd's members take only clients of a new authority.
+func requireTLS(t T, servers []*Server) cluster.Description {
 	authority := pki.NewAuthority("etcd-ca")
 	file := func(pem []byte) string { return WriteFile(t, string(pem)) }
-	client, server := authority.Client("kube-apiserver-etcd-client"), authority.Server("etcd", "127.0.0.1")
+	client, server := authority.Client("kube-apiserver-etcd-client"), authority.Server("etcd", hostsOf(Addresses(servers))...)
 	store := cluster.Description{CA: file(authority.Cert), Cert: file(client.Cert), Key: file(client.Key)}
-	servers := NewEtcd(t, "etcd", members)
 	for _, member := range servers {
 		member.trust, member.Endpoint = store, "https://"+member.Address()
 		member.Argv = append(slices.DeleteFunc(member.Argv, func(flag string) bool { return strings.Contains(flag, "-client-urls=") }),
@@ -56,7 +62,24 @@ func StartEtcdWithTLS(t T, members int) ([]*Server, cluster.Description) {
 			"--client-cert-auth", "--trusted-ca-file="+store.CA, "--cert-file="+file(server.Cert), "--key-file="+file(server.Key))
 		store.Stores = append(store.Stores, member.Node)
 	}
-	return StartAll(servers), store
+	return store
+}
+
+func hostsOf(addresses []string) (hosts []string) {
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		hosts = append(hosts, host)
+	}
+	return slices.Compact(hosts)
+}
+
+// freeAddresses reserves count addresses on loopback.
+func freeAddresses(t T, count int) (addresses []string) {
+	port := reservePorts(t)
+	for i := range count {
+		addresses = append(addresses, loopback(port+i))
+	}
+	return addresses
 }
 
 // tlsFlags gives the store's three files to the three flags, if it has TLS.
@@ -84,21 +107,33 @@ type ControlPlane struct {
 
 // StartControlPlane starts count kube-apiservers on a store.
 func (r Release) StartControlPlane(t T, store cluster.Description, count int, flags ...string) *ControlPlane {
+	c := r.newControlPlane(t, store, freeAddresses(t, count), flags)
+	// Servers that start together on an empty store race to create the `kubernetes` Service, and all can lose.
+	first := c.APIServers[0].Launch().Await()
+	client, err := c.Admin.HTTPClient()
+	require.NoError(t, err)
+	first.AwaitOK(client, "/api/v1/namespaces/default/services/kubernetes")
+	StartAll(c.APIServers[1:])
+	return c
+}
+
+// newControlPlane describes a kube-apiserver at each address, without starting any.
+func (r Release) newControlPlane(t T, store cluster.Description, addresses, flags []string) *ControlPlane {
 	c := &ControlPlane{Release: r, Store: store, Authority: pki.NewAuthority("kubernetes"), t: t, dir: t.TempDir()}
 	frontProxies := pki.NewAuthority("front-proxy-ca")
 	c.save("ca", c.Authority.Pair)
 	c.save("front-proxy-ca", frontProxies.Pair)
 	c.save("front-proxy-client", frontProxies.Client("front-proxy-client"))
-	c.save("server", c.Authority.Server("kube-apiserver", "127.0.0.1", "kubernetes"))
+	c.save("server", c.Authority.Server("kube-apiserver", append(hostsOf(addresses), "kubernetes")...))
 	c.Admin = c.Identity("kubernetes-super-admin", "system:masters")
-	port := reservePorts(t)
-	for i := range count {
+	for i, address := range addresses {
+		host, port, _ := net.SplitHostPort(address)
 		c.APIServers = append(c.APIServers, newServer(t, cluster.Node{
 			Name: fmt.Sprint("kube-apiserver-", i+1),
-			HTTP: "https://" + loopback(port+i),
+			HTTP: "https://" + address,
 			Argv: slices.Concat([]string{
 				r.Program("kube-apiserver"),
-				"--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", fmt.Sprint("--secure-port=", port+i), "--permit-address-sharing",
+				"--bind-address=" + host, "--advertise-address=127.0.0.1", "--secure-port=" + port, "--permit-address-sharing",
 				"--etcd-servers=" + strings.Join(store.Endpoints(), ","),
 				"--tls-cert-file=" + c.File("server.crt"), "--tls-private-key-file=" + c.File("server.key"),
 				"--client-ca-file=" + c.File("ca.crt"),
@@ -114,12 +149,6 @@ func (r Release) StartControlPlane(t T, store cluster.Description, count int, fl
 			}, tlsFlags(store, "--etcd-cafile", "--etcd-certfile", "--etcd-keyfile"), flags),
 		}, c.Admin))
 	}
-	// Servers that start together on an empty store race to create the `kubernetes` Service, and all can lose.
-	first := c.APIServers[0].Launch().Await()
-	client, err := c.Admin.HTTPClient()
-	require.NoError(t, err)
-	require.NoError(t, first.process.AwaitOK(Context(t), client, first.HTTP+"/api/v1/namespaces/default/services/kubernetes"))
-	StartAll(c.APIServers[1:])
 	return c
 }
 
@@ -152,27 +181,36 @@ func (c *ControlPlane) AdminConfig(server string) *rest.Config {
 func (c *ControlPlane) URL() string { return c.APIServers[0].HTTP }
 
 // StartCaches puts count caches in front of the control plane.
-func (c *ControlPlane) StartCaches(count int, flags ...string) (caches []*Server) {
+func (c *ControlPlane) StartCaches(count int, flags ...string) []*Server {
+	c.GrantCachesTheirRights()
+	return StartAll(c.newCaches(freeAddresses(c.t, count), flags))
+}
+
+// GrantCachesTheirRights applies the file that we ship for that.
+func (c *ControlPlane) GrantCachesTheirRights() {
 	MustRun(c.t, "", Kubectl(c.t, Kubeconfig(c.t, c.URL(), c.Admin), "apply", "-f", InRepository("deploy/kubernetes/rights.yaml"))...)
+}
+
+// newCaches describes a cache at each address, without starting any.
+func (c *ControlPlane) newCaches(addresses, flags []string) (caches []*Server) {
 	kubeconfig := Kubeconfig(c.t, c.URL(), c.Identity("tidemark"))
 	var apiServers []string
 	for _, server := range c.APIServers {
 		apiServers = append(apiServers, server.HTTP)
 	}
-	port := reservePorts(c.t)
-	for i := range count {
+	for i, address := range addresses {
 		caches = append(caches, newServer(c.t, cluster.Node{
 			Name: fmt.Sprint("cache-", i+1),
-			HTTP: "https://" + loopback(port+i),
+			HTTP: "https://" + address,
 			Argv: slices.Concat([]string{
-				TidemarkProgram(), "cache", "--listen", loopback(port + i), "--upstream", strings.Join(c.Store.Endpoints(), ","),
+				TidemarkProgram(), "cache", "--listen", address, "--upstream", strings.Join(c.Store.Endpoints(), ","),
 				"--ca", c.File("ca.crt"), "--cert", c.File("server.crt"), "--key", c.File("server.key"),
 				"--kubeconfig", kubeconfig, "--apiservers", strings.Join(apiServers, ","),
 				"--proxy-client-cert", c.File("front-proxy-client.crt"), "--proxy-client-key", c.File("front-proxy-client.key"),
 			}, tlsFlags(c.Store, "--upstream-ca", "--upstream-cert", "--upstream-key"), flags),
 		}, c.Admin))
 	}
-	return StartAll(caches)
+	return caches
 }
 
 // StartComponent starts the release's kube-controller-manager or kube-scheduler, with kubeadm's identity for it.

@@ -3,6 +3,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -49,10 +50,10 @@ func Within(t T, patience time.Duration, check func() error) {
 	}
 }
 
-// InRepository resolves a path from the root of the checkout that this program was built in.
+// InRepository resolves a path from the root of the checkout that this program was built in, or from $COMPAT_CHECKOUT.
 func InRepository(path string) string {
 	_, thisFile, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(thisFile), "..", "..", "..", path)
+	return filepath.Join(cmp.Or(os.Getenv("COMPAT_CHECKOUT"), filepath.Join(filepath.Dir(thisFile), "..", "..", "..")), path)
 }
 
 // Tool is the path of a program that compat/install or compat/run put in place.
@@ -109,6 +110,9 @@ func newServer(t T, node cluster.Node, trust cluster.Description) *Server {
 	t.Cleanup(func() {
 		if server.process != nil {
 			server.process.Stop(os.Kill)
+		}
+		if dir := os.Getenv("KEEP_LOGS"); dir != "" && server.process != nil {
+			_ = os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.log", server.Name, server.PID)), []byte(server.Log()), 0o644)
 		}
 		if log := server.Log(); t.Failed() && log != "" {
 			t.Logf("the end of %s's log:\n%s", server.Name, log[max(0, len(log)-2000):])

@@ -89,8 +89,12 @@ func NewEtcd(t T, program string, size int) []*Server {
 	for i := range size {
 		members = append(members, peer.Member{Client: loopback(port + i), Raft: loopback(port + size + i)})
 	}
+	return newEtcdAt(t, program, members, dir)
+}
+
+func newEtcdAt(t T, program string, members []peer.Member, dir string) []*Server {
 	var servers []*Server
-	for i := range size {
+	for i := range members {
 		node := peer.Etcd(Tool(program), members, i, dir)
 		// At etcd's default of ten minutes, a barrier cannot lean on periodic progress.
 		node.Argv = slices.DeleteFunc(node.Argv, func(flag string) bool { return strings.HasPrefix(flag, "--watch-progress") })

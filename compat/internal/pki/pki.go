@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -35,6 +36,15 @@ func NewAuthority(name string) *Authority {
 	a.certificate.IsCA, a.certificate.BasicConstraintsValid, a.certificate.KeyUsage = true, true, x509.KeyUsageCertSign
 	a.Pair = a.sign(a.certificate, a.key)
 	return a
+}
+
+// AuthorityOf is the authority with this certificate and key, which NewAuthority made.
+func AuthorityOf(pair Pair) (*Authority, error) {
+	parsed, err := tls.X509KeyPair(pair.Cert, pair.Key)
+	if err != nil {
+		return nil, err
+	}
+	return &Authority{pair, parsed.Leaf, parsed.PrivateKey.(*ecdsa.PrivateKey)}, nil
 }
 
 // Client issues a certificate for a user, who belongs to groups.

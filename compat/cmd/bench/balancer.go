@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"tidemark/compat/internal/harness"
+)
+
+// Balancing is the state of the balancer. Unless it is HAProxy, it is part of each client's dialer, so that no relay adds to the times.
+type Balancing struct {
+	// Servers are the addresses of all servers, and Admitted of those that get new connections.
+	Servers, Admitted []string
+	// Holds makes a dial retry every 50 to 250 ms instead of failing.
+	Holds bool
+	// IsHAProxy sends clients through a real balancer, which finds out for itself which servers are up.
+	IsHAProxy bool
+	// Sharing is how many HAProxies together stand for one.
+	Sharing int
+	Pins    pins
+}
+
+// balancer connects the clients of one process.
+type balancer struct {
+	balancing atomic.Pointer[Balancing]
+	haproxy   *haproxy
+}
+
+// change changes where new connections go.
+func (b *balancer) change(balancing Balancing) (err error) {
+	if balancing.IsHAProxy && b.haproxy == nil {
+		if b.haproxy, err = startHAProxy(balancing.Servers, balancing.Sharing, balancing.Pins); err != nil {
+			return err
+		}
+	}
+	b.balancing.Store(&balancing)
+	return nil
+}
+
+func (b *balancer) dial(ctx context.Context, node int) (net.Conn, error) {
+	for ctx.Err() == nil {
+		balancing := b.balancing.Load()
+		if balancing.IsHAProxy {
+			return b.haproxy.dial(ctx, node)
+		}
+		if connection, err := harness.DialAny(balancing.Admitted); err == nil || !balancing.Holds {
+			return connection, err
+		}
+		time.Sleep(50*time.Millisecond + rand.N(200*time.Millisecond))
+	}
+	return nil, ctx.Err()
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"flag"
+	"log"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"tidemark/compat/internal/harness"
+)
+
+// layOut writes the keys and the scripts of servers that run on other machines.
+func layOut(args []string) {
+	flags := flag.NewFlagSet("layout", flag.ExitOnError)
+	var hosts harness.Hosts
+	for name, list := range map[string]*[]string{"etcds": &hosts.Etcds, "apiservers": &hosts.APIServers, "caches": &hosts.Caches} {
+		flags.Func(name, "their hosts, separated by commas", func(given string) error {
+			*list = strings.Split(given, ",")
+			return nil
+		})
+	}
+	dir := flags.String("dir", "", "where to write. Copy it and the checkout to the same paths on every machine")
+	firstPort := flags.Int("first-port", 7400, "the servers listen on this port and those after it")
+	var release string
+	choice(flags, &release, "kubernetes", "kube-apiserver's release", string(harness.Newest), string(harness.Oldest))
+	_ = flags.Parse(args)
+	absolute, err := filepath.Abs(*dir)
+	if err != nil || *dir == "" || hosts.Etcds == nil || hosts.APIServers == nil || hosts.Caches == nil || flags.NArg() > 0 {
+		log.Fatal("give -dir, -etcds, -apiservers and -caches")
+	}
+	harness.Script(func(t harness.T) { harness.Release(release).WriteLayout(t, absolute, hosts, *firstPort) })
+}
+
+// awaitOutage returns once no server listens. Its result is the last moment at which all of them did.
+func awaitOutage(servers []*harness.Server) time.Time {
+	log.Print("kill the caches now, and start them again")
+	return lastMomentWhile(true, servers)
+}
+
+// awaitReturn returns once every server listens. Its result is the last moment at which none did.
+func awaitReturn(servers []*harness.Server) time.Time { return lastMomentWhile(false, servers) }
+
+func lastMomentWhile(isListening bool, servers []*harness.Server) time.Time {
+	moments := make([]time.Time, len(servers))
+	var polls sync.WaitGroup
+	for i, server := range servers {
+		polls.Go(func() {
+			for moments[i] = time.Now(); ; time.Sleep(20 * time.Millisecond) {
+				asked := time.Now()
+				connection, err := net.DialTimeout("tcp", server.Address(), time.Second)
+				if err == nil {
+					connection.Close()
+				} else if !errors.Is(err, syscall.ECONNREFUSED) {
+					continue
+				}
+				if (err == nil) != isListening {
+					return
+				}
+				moments[i] = asked
+			}
+		})
+	}
+	polls.Wait()
+	return slices.MinFunc(moments, time.Time.Compare)
+}
