@@ -81,6 +81,8 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]T
 		mutex   sync.Mutex
 		timings []Timing
 	)
+	// kube-apiserver bounds its writes too. With no bound, etcd would never recover from a stall.
+	writes.SetLimit(1000)
 	offering, stopOffering := context.WithCancel(ctx)
 	random := rand.New(rand.NewPCG(w.seed, uint64(w.Ledger.Newest())))
 	count, permanent := w.Count()
