@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::showing::{Change, Replayed, WatchCache};
@@ -31,8 +31,9 @@ const MAX_SEGMENTS: i64 = 8;
 const MIN_SEGMENT_REVISIONS: i64 = 8192;
 /// How often a refused segment is halved, to find where kube-apiserver's memory begins.
 const HALVINGS: u32 = 4;
-/// A segment is given up once it has got no further for this long.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// A segment is given up after so many watches in a row that got no further. A time would not do, since
+/// an overloaded kube-apiserver takes seconds to refuse one.
+const MAX_FRUITLESS_WATCHES: u32 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// All of a kind's changes in a range of revisions.
@@ -110,9 +111,13 @@ impl Reader {
             Ok(replay) => replay,
             Err(Unread::Forgotten) if halvings > 0 && through - after > 1 => {
                 let middle = after.midpoint(through);
-                let mut newer = Box::pin(self.read_newest(middle, through, halvings - 1)).await;
+                // Both at once, since kube-apiserver goes on forgetting meanwhile.
+                let (older, mut newer) = tokio::join!(
+                    Box::pin(self.read_newest(after, middle, halvings - 1)),
+                    Box::pin(self.read_newest(middle, through, halvings - 1))
+                );
                 if newer.floor == middle {
-                    newer.prepend(Box::pin(self.read_newest(after, middle, halvings - 1)).await);
+                    newer.prepend(older);
                 }
                 newer
             }
@@ -125,7 +130,7 @@ impl Reader {
         if after <= 1 {
             return Err(Unread::Forgotten);
         }
-        let (mut replay, mut whole, mut progressed) = (Replay::empty(after), after, Instant::now());
+        let (mut replay, mut whole, mut fruitless) = (Replay::empty(after), after, 0);
         loop {
             let began = whole;
             let mut watch = self
@@ -155,9 +160,10 @@ impl Reader {
                 }
             }
             while (replay.changes.pop_if(|it| it.version.revision > whole)).is_some() {}
+            fruitless += 1;
             if whole > began {
-                progressed = Instant::now();
-            } else if progressed.elapsed() < PATIENCE {
+                fruitless = 0;
+            } else if fruitless < MAX_FRUITLESS_WATCHES {
                 sleep(RETRY_PAUSE).await;
             } else {
                 return Err(Unread::Failed);

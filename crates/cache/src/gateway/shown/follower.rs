@@ -28,6 +28,8 @@ const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
 const FETCHES_AT_ONCE: usize = 32;
 const SHOWINGS_AT_ONCE: usize = 512;
+/// The most events of a kind that kube-apiserver keeps, unless its `--request-timeout` is over a minute.
+const WATCH_CACHE_EVENTS: usize = 102_400;
 /// A kube-apiserver that has just started refuses a large kind until its own cache is filled. If
 /// reads were passed on meanwhile, much of a fleet would stay with it when it begins to answer.
 const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(30);
@@ -55,8 +57,8 @@ struct Follower {
     looking_back: Option<BoxFuture<'static, Past>>,
     /// kube-apiserver is not asked to name the events from below this revision.
     replays_from: Revision,
-    /// The history began after this revision.
-    start: Revision,
+    /// How many events from before the history's start have been named.
+    past_events: usize,
     /// Whether a restart of kube-apiserver can change the kind's objects with no sign in the store.
     may_change_at_restart: bool,
     /// Whether watchers may have resumed from before the history began.
@@ -156,7 +158,7 @@ pub async fn follow(
         admitting: None,
         looking_back: None,
         replays_from: forgotten_below,
-        start,
+        past_events: 0,
         may_change_at_restart,
         has_looked_back: false,
         forgotten_below,
@@ -325,12 +327,17 @@ impl Follower {
                 shown,
                 exhausted,
             } => {
+                self.past_events += events.len();
                 self.matcher.name_past(floor, events);
                 self.matcher.take_replayed(shown);
                 match exhausted {
                     Some(Witness::Store) => {
                         let why = self.shown.mirror.why_too_old(floor - 1);
                         self.matcher.limit_past(floor, why);
+                    }
+                    // Each older version would cost it a fetch, and a list from memory costs it nothing.
+                    Some(Witness::ApiServer) if self.past_events > WATCH_CACHE_EVENTS / 2 => {
+                        self.matcher.limit_past(floor, Expiry::SparingEtcd);
                     }
                     Some(Witness::ApiServer) => self.replays_from = floor,
                     None => {}
@@ -427,10 +434,12 @@ impl Follower {
             let reader = self.shown.mirror.past_reader(wanted);
             if !reader.is_near() && self.replays_from < known {
                 // A replay must end at a revision that the store has passed.
-                return Some(match known == self.start {
-                    true => self.ask_witness(Witness::Store, known - 1),
-                    false => self.ask_witness(Witness::ApiServer, wanted),
-                });
+                if matcher.stored().revision <= known {
+                    return Some(self.ask_witness(Witness::Store, known - 1));
+                }
+                // The next client may be a little further back, which a busy kind has forgotten by then.
+                let further = (wanted - (known.0 - wanted.0) / 4).max(matcher.lowest());
+                return Some(self.ask_witness(Witness::ApiServer, further));
             } else if reader.is_granted() {
                 return Some(self.ask_witness(Witness::Store, wanted));
             }
