@@ -35,6 +35,8 @@ pub const EVICT_AFTER: Ticks = seconds(2);
 
 /// A resume costs the cache the events since the client's last bookmark, so bookmarks are frequent.
 pub const BOOKMARK_INTERVAL: Duration = Duration::from_secs(4);
+/// kube-apiserver remembers 34 s of a kind with 3,000 writes a second, and an outage has to fit into that.
+pub const SHORT_BOOKMARK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest life of a watch that names no timeout and takes no bookmarks, as in kube-apiserver.
 pub const DEFAULT_WATCH_LIFETIME: Duration = Duration::from_secs(60 * 60);
 /// For this long after kube-apiserver would have ended a watch, it may still read on to a bookmark.

@@ -3,8 +3,17 @@
 use std::collections::VecDeque;
 
 use tidemark_history::{History, Revision};
-use tidemark_mirror::{Holds, IDLE_WATCHER_GRACE, Index, Settings, WindowClock, floor_by_size};
+use tidemark_mirror::{
+    Holds, IDLE_WATCHER_GRACE, Index, Settings, View, WindowClock, floor_by_size,
+};
 use tokio::time::Instant;
+
+/// The most events of a kind that kube-apiserver keeps, unless its `--request-timeout` is over a minute.
+pub const WATCH_CACHE_EVENTS: usize = 102_400;
+/// For how long it keeps them, if they fit.
+const WATCH_CACHE_SECONDS: usize = 75;
+/// A kind's rate is taken over this time.
+const RATE_SECONDS: usize = 3;
 
 #[derive(Default)]
 pub struct Ages {
@@ -16,6 +25,16 @@ pub struct Ages {
 }
 
 impl Ages {
+    /// Whether the kind now changes so fast that kube-apiserver drops its events early.
+    pub fn outruns_watch_cache(&mut self, view: &View) -> bool {
+        let now = self.clock.now();
+        let is_old =
+            |(at, _): &&(Instant, Revision)| (now - *at).as_secs() as usize >= RATE_SECONDS;
+        let after = (self.heads.iter().rfind(is_old)).map_or(view.revision(), |(_, head)| *head);
+        let events = view.events(after.max(view.floor), view.revision()).len();
+        events * WATCH_CACHE_SECONDS > WATCH_CACHE_EVENTS * RATE_SECONDS
+    }
+
     /// The floor at which the window is as old as `settings` allow, and takes `limit` bytes. Call it a
     /// few times a second.
     pub fn floor(

@@ -53,6 +53,12 @@ pub trait Source: Send + Sync {
     /// Keeps the changes from `revision` on from ageing out of the window.
     fn hold_window(&self, revision: Revision) -> Hold;
 
+    /// Whether a restarted cache could get so little of the past that each second of a watcher's
+    /// revision counts.
+    fn has_short_past(&self) -> bool {
+        false
+    }
+
     /// What sets it apart from other sources.
     fn abilities(&self) -> Abilities;
 }

@@ -21,15 +21,13 @@ use super::admit::{Admitter, Listed};
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past, Sources, Witness};
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
-use crate::gateway::ages::Ages;
+use crate::gateway::ages::{Ages, WATCH_CACHE_EVENTS};
 use crate::gateway::defaults::{Keys, Permit};
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
 const FETCHES_AT_ONCE: usize = 32;
 const SHOWINGS_AT_ONCE: usize = 512;
-/// The most events of a kind that kube-apiserver keeps, unless its `--request-timeout` is over a minute.
-const WATCH_CACHE_EVENTS: usize = 102_400;
 /// A kube-apiserver that has just started refuses a large kind until its own cache is filled. If
 /// reads were passed on meanwhile, much of a fleet would stay with it when it begins to answer.
 const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(30);
@@ -475,6 +473,8 @@ impl Follower {
         self.matcher.tick()?;
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
         self.trim(limit);
+        let is_busy = self.ages.outruns_watch_cache(self.matcher.draft());
+        self.shown.has_short_past.store(is_busy, Relaxed);
         self.matcher.check_backlog(limit)
     }
 

@@ -102,6 +102,7 @@ pub struct Shown {
     /// The lowest revision that a reader waits for the window to reach back to.
     wanted_past: Mutex<Option<Revision>>,
     is_window_wanted: AtomicBool,
+    has_short_past: AtomicBool,
     holds: Holds,
     /// See [`tidemark_gateway::Supply::defined_at`].
     defined_at: Mutex<Revision>,
@@ -138,6 +139,7 @@ impl Shown {
             }),
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
+            has_short_past: false.into(),
             holds: Holds::default(),
             defined_at: Mutex::default(),
             trimmed: Mutex::default(),
@@ -332,6 +334,10 @@ impl Source for Shown {
 
     fn hold_window(&self, revision: Revision) -> Hold {
         self.holds.hold(revision)
+    }
+
+    fn has_short_past(&self) -> bool {
+        self.has_short_past.load(Relaxed)
     }
 
     fn abilities(&self) -> Abilities {

@@ -23,7 +23,10 @@ use crate::handoff::Reason;
 use crate::http::Call;
 use crate::http::encoding::Piece;
 use crate::http::objects::CHUNK_BYTES;
-use crate::timing::{BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, TIMER_RESOLUTION, period_of_crowd};
+use crate::timing::{
+    BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, SHORT_BOOKMARK_INTERVAL, TIMER_RESOLUTION,
+    period_of_crowd,
+};
 
 /// The whole stream of a watch: its initial state if it has one, then changes until it ends.
 pub struct Watcher {
@@ -231,6 +234,7 @@ impl Watcher {
             }
         }
         if now >= until {
+            self.lifecycle.set_interval(bookmark_interval(self.call()));
             return Poll::Ready(Input::Due(self.reason_to_leave()));
         }
         let Call { api, transfer, .. } = self.call();
@@ -342,7 +346,7 @@ fn plan(call: &Call, takes_bookmarks: bool) -> Plan {
     };
     // A client that takes no bookmarks may not expect to resume, so it gets the time it asks for.
     let asked = (call.read.timeout).filter(|asked| !takes_bookmarks || *asked < longest);
-    let interval = (api.settings.mirror.window_age / 4).clamp(TIMER_RESOLUTION, BOOKMARK_INTERVAL);
+    let interval = bookmark_interval(call);
     Plan {
         began,
         ends: began + asked.unwrap_or_else(|| api.jitter(longest / 2..longest)),
@@ -354,6 +358,14 @@ fn plan(call: &Call, takes_bookmarks: bool) -> Plan {
         interval,
         beat: (api.scheduler).beat(call.transfer.connection.phase(), interval, began),
     }
+}
+
+fn bookmark_interval(call: &Call) -> Duration {
+    let longest = match call.source.has_short_past() {
+        true => SHORT_BOOKMARK_INTERVAL,
+        false => BOOKMARK_INTERVAL,
+    };
+    (call.api.settings.mirror.window_age / 4).clamp(TIMER_RESOLUTION, longest)
 }
 
 /// Between half an interval and a whole one from `now`.

@@ -153,6 +153,11 @@ impl Lifecycle {
         &self.plan
     }
 
+    /// Changes the [`Plan::interval`], from the next beat on.
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.plan.interval = interval;
+    }
+
     /// Sets a [`Plan::deadline`] that was not known when the watch began.
     pub fn end_by(&mut self, deadline: Instant) {
         self.plan.deadline = Some(deadline);
