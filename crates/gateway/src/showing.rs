@@ -40,6 +40,9 @@ pub enum Showing {
     Written(Version),
     /// An object's last version, under the revision of its deletion.
     Deleted(Version),
+    /// The kind is large, so the list comes only if this is dropped. The cache answers instead if it
+    /// has found all the objects to have been shown before.
+    ListOffered(oneshot::Sender<()>),
     /// The list that was announced.
     Listed(List),
     /// Nothing more comes until the kind is located again.

@@ -1,6 +1,7 @@
 //! Puts a cache behind a gateway, in front of kube-apiserver.
 
 mod ages;
+mod conditional_put;
 mod defaults;
 mod memory;
 mod outages;

@@ -17,6 +17,7 @@ use serde_json::Value;
 use tokio::sync::OnceCell;
 
 use super::string;
+use crate::Defaults;
 use crate::apiservers::{JSON, Pinned, Query};
 
 /// Older releases ignore the filter, and send some megabytes.
@@ -73,10 +74,21 @@ async fn ask(source: &Pinned) -> anyhow::Result<String> {
 fn name(version: &Value, metrics: &str) -> String {
     let mut gates = Vec::from_iter(metrics.lines().filter(|it| it.starts_with(GATE_PREFIX)));
     gates.sort_unstable();
-    let gates = BASE64_STANDARD_NO_PAD.encode(digest(&SHA256, gates.concat().as_bytes()));
+    let gates = name_of_gates(&gates.concat());
     let [release, major, minor] =
         ["gitVersion", "emulationMajor", "emulationMinor"].map(|part| string(&version[part]));
     format!("{release} as {major}.{minor} with gates {gates}")
+}
+
+fn name_of_gates(gates: &str) -> String {
+    BASE64_STANDARD_NO_PAD.encode(digest(&SHA256, gates.as_bytes()))
+}
+
+impl Defaults {
+    /// Whether kube-apiserver let the cache see its feature gates, so that the name changes with them.
+    pub fn names_gates(&self) -> bool {
+        !self.name.ends_with(&name_of_gates(""))
+    }
 }
 
 #[test]

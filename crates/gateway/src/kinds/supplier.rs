@@ -283,6 +283,7 @@ impl Run<'_> {
         }
         let (revision, conduct) = located??;
         checked??;
+        let is_large = conduct.is_large;
         shared.routes.note_location(kind, revision, conduct);
         self.source.store(Some(Arc::new(source.clone())));
         self.show(Showing::Located(revision)).await;
@@ -297,9 +298,13 @@ impl Run<'_> {
             } else {
                 rand::random_range(LIST_DELAY_SECONDS)
             };
-            let delay = Duration::from_secs_f64(seconds);
-            shared.routes.wait_for_list(kind, delay).await;
-            self.list(&source).await?;
+            if is_large && self.is_list_declined().await {
+                shared.routes.wait_for_list(kind, Duration::ZERO).await;
+            } else {
+                let delay = Duration::from_secs_f64(seconds);
+                shared.routes.wait_for_list(kind, delay).await;
+                self.list(&source).await?;
+            }
             std::future::pending::<Result<Infallible, Failure>>().await
         };
         let outcome = tokio::select! {
@@ -390,6 +395,12 @@ impl Run<'_> {
             }
             recording.changed().await.context("the cache has stopped")?;
         }
+    }
+
+    async fn is_list_declined(&self) -> bool {
+        let (offer, declined) = oneshot::channel();
+        self.show(Showing::ListOffered(offer)).await;
+        declined.await.is_ok()
     }
 
     async fn list(&self, source: &Pinned) -> Result<(), Failure> {

@@ -11,14 +11,13 @@ use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::own_keys::DEFAULTS_OF_0_5;
 use tidemark_mirror::source::Age;
 use tidemark_mirror::{Excerpt, Mirror, Snapshot};
-use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
-use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
-use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use super::record::{Keys, Record};
+use crate::gateway::conditional_put::put_if_written_at;
 use crate::refused_write::is_refused_write;
 
 /// Informers keep the old defaults for this long after the last cache with them has died. A cache
@@ -202,20 +201,8 @@ impl Holder {
 
     /// Returns whether it wrote. A key that does not exist was written at zero.
     async fn put_unless_written_since(&self, at: Revision, put: PutRequest) -> tonic::Result<bool> {
-        let unchanged = Compare {
-            key: put.key.clone(),
-            target: CompareTarget::Mod.into(),
-            result: CompareResult::Equal.into(),
-            target_union: Some(TargetUnion::ModRevision(at.0)),
-            ..Compare::default()
-        };
-        let request = Some(RequestPut(put));
-        let write = TxnRequest {
-            compare: vec![unchanged],
-            success: vec![RequestOp { request }],
-            failure: Vec::new(),
-        };
-        Ok(self.mirror.txn(write).await?.succeeded)
+        let unchanged = [(put.key.clone(), at)];
+        put_if_written_at(&self.mirror, unchanged, put).await
     }
 }
 

@@ -11,6 +11,8 @@ use tidemark_mirror::Snapshot;
 pub struct Keys {
     pub record: String,
     pub record_of_0_5: String,
+    /// This and a resource make the key of that kind's comparison with kube-apiserver.
+    pub comparisons: String,
     /// Each key that starts with this has a lease, and names the defaults that some cache is serving.
     holders: String,
 }
@@ -20,6 +22,7 @@ impl Keys {
         let record = format!("{}{OWN_NAME}defaults", normal_prefix(prefix));
         let flat = prefix.trim_end_matches('/').replace('/', "_");
         Self {
+            comparisons: format!("{}{OWN_NAME}compared-", normal_prefix(prefix)),
             holders: format!("{record}-holder-"),
             record_of_0_5: format!("{DEFAULTS_OF_0_5}{flat}"),
             record,

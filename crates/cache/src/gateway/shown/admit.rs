@@ -94,10 +94,22 @@ impl Admitter {
     /// The record of the version that is stored as `stored`, and was shown as `object`.
     pub fn record(&self, stored: &Arc<Record>, object: &[u8]) -> Arc<Record> {
         let value = self.collection().as_stored(object);
-        match !self.collection().has_null_devices && self.is_served_as(stored, &value) {
+        match self.can_share(stored, &value) {
             true => stored.clone(),
             false => self.own_record(stored.key.clone(), stored.mod_revision, &value),
         }
+    }
+
+    /// The same for a version that has a record already, which may have been made without `stored`.
+    pub fn shared<'a>(&self, stored: &'a Arc<Record>, shown: &'a Arc<Record>) -> &'a Arc<Record> {
+        match Arc::ptr_eq(stored, shown) || self.can_share(stored, &shown.value.to_bytes()) {
+            true => stored,
+            false => shown,
+        }
+    }
+
+    fn can_share(&self, stored: &Record, value: &[u8]) -> bool {
+        !self.collection().has_null_devices && self.is_served_as(stored, value)
     }
 
     /// The record of a version whose stored form is not at hand.
@@ -164,6 +176,11 @@ impl Admitter {
         let items = list.items.into_par_iter().with_min_len(RUN);
         let mut records: Vec<_> = items.map(admit).collect();
         records.sort_by(|one, other| one.key.cmp(&other.key));
+        self.state(Revision(list.revision), records)
+    }
+
+    /// Indexes `records`, which are in key order, on all cores.
+    pub fn state(&self, revision: Revision, records: Vec<Arc<Record>>) -> Listed {
         let parts = records.par_chunks(RUN).map(|run| {
             let mut part = IndexPart::default();
             run.iter()
@@ -172,7 +189,7 @@ impl Admitter {
         });
         Listed {
             index: Index::assemble(self.catalog.clone(), parts.collect()),
-            state: Snapshot::from_sorted(Revision(list.revision), records),
+            state: Snapshot::from_sorted(revision, records),
         }
     }
 }

@@ -18,8 +18,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::admit::{Admitter, Listed};
+use super::comparison::Comparisons;
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past, Sources, Witness};
+use super::recall::recall;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::{Ages, WATCH_CACHE_EVENTS};
 use crate::gateway::defaults::{Keys, Permit};
@@ -53,6 +55,10 @@ struct Follower {
     fetches: FuturesUnordered<BoxFuture<'static, (Want, Result<Version, Unfetched>)>>,
     admitting: Option<BoxFuture<'static, Listed>>,
     looking_back: Option<BoxFuture<'static, Past>>,
+    /// Only for a kind whose form follows from its stored bytes and the name of the defaults.
+    comparisons: Option<Comparisons>,
+    /// The attempt to do without the list, which answers or drops the offer of that.
+    recalling: Option<BoxFuture<'static, Option<Listed>>>,
     /// kube-apiserver is not asked to name the events from below this revision.
     replays_from: Revision,
     /// How many events from before the history's start have been named.
@@ -133,6 +139,11 @@ pub async fn follow(
         true => i64::MAX,
         false => defined_at - 1,
     });
+    let is_comparable = definition.is_none() && is_shown_by_watches && defaults.names_gates();
+    let comparisons = is_comparable.then(|| {
+        let key = defaults_keys.comparisons.clone() + &admitter.collection().resource();
+        Comparisons::new(key, &defaults.name, view.identity, Revision(defined_at))
+    });
     let mut follower = Follower {
         cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
         matcher: Matcher::new(history, admitter.clone(), &view, start),
@@ -155,6 +166,8 @@ pub async fn follow(
         fetches: FuturesUnordered::new(),
         admitting: None,
         looking_back: None,
+        comparisons,
+        recalling: None,
         replays_from: forgotten_below,
         past_events: 0,
         may_change_at_restart,
@@ -233,6 +246,9 @@ impl Follower {
                     self.matcher.take_fetched(want, fetched)?;
                 }
                 listed = outcome(&mut self.admitting) => self.matcher.take_list(listed),
+                recalled = outcome(&mut self.recalling) => {
+                    recalled.into_iter().for_each(|listed| self.matcher.take_list(listed));
+                }
                 past = outcome(&mut self.looking_back) => self.take_past(past),
                 _ = ticks.tick() => self.tick()?,
             }
@@ -296,7 +312,15 @@ impl Follower {
             }
             Showing::Located(revision) => {
                 (self.loss, self.early_list, self.admitting) = (None, None, None);
+                self.recalling = None;
                 self.matcher.await_list(Revision(revision));
+            }
+            Showing::ListOffered(offer) => {
+                self.recalling = self.comparisons.as_mut().map(|comparisons| {
+                    let (shown, sources) = (self.shown.clone(), self.sources.clone());
+                    let recalling = recall(shown, sources, comparisons.begin());
+                    (recalling.map(|listed| listed.inspect(|_| _ = offer.send(())))).boxed()
+                });
             }
             Showing::Watching(after) => self.matcher.watch_after(Some(Revision(after))),
             Showing::Written(version) | Showing::Deleted(version) => {
@@ -307,6 +331,7 @@ impl Follower {
                 (self.loss, self.early_list, self.admitting) = (Some(loss), None, None);
                 let since = self.refused_since.unwrap_or_else(Instant::now);
                 self.refused_since = (loss == Loss::Refused).then_some(since);
+                self.recalling = None;
                 self.matcher.lose_supply();
             }
         }
@@ -410,14 +435,9 @@ impl Follower {
                 break;
             }
             for want in wants.into_iter().flatten() {
-                let (archive, collection) = (
-                    self.sources.archive.clone(),
-                    self.sources.admitter.collection().clone(),
-                );
+                let sources = self.sources.clone();
                 self.fetches.push(Box::pin(async move {
-                    let object = collection.name_of(&want.key);
-                    let namespace = String::from_utf8_lossy(object.namespace);
-                    let fetched = archive.fetch(&namespace, object.name, want.at.0).await;
+                    let fetched = sources.fetch(&want.key, want.at).await;
                     (want, fetched)
                 }));
             }
@@ -472,6 +492,9 @@ impl Follower {
         }
         self.matcher.tick()?;
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
+        if let Some(comparisons) = &mut self.comparisons {
+            comparisons.tick(&self.matcher, &self.shown.mirror);
+        }
         self.trim(limit);
         let is_busy = self.ages.outruns_watch_cache(self.matcher.draft());
         self.shown.has_short_past.store(is_busy, Relaxed);

@@ -17,6 +17,7 @@ use tidemark_kube::Expiry;
 use tidemark_mirror::{Event, Index, Record, Snapshot, Trimmed, View};
 
 use super::admit::{Admitter, Listed};
+use super::comparison::Unlike;
 use super::quiet::Quiet;
 use super::replayed::ShownVersions;
 
@@ -73,6 +74,8 @@ pub struct Matcher {
     lowest: Revision,
     why_no_lower: Expiry,
     quiet: Quiet,
+    /// As of the history's head.
+    unlike: Unlike,
     shown: BTreeMap<Id, Shown>,
     /// The revisions at which the watch has shown an event, until the store has confirmed them.
     claims: VecDeque<Revision>,
@@ -127,6 +130,7 @@ impl Matcher {
             lowest: Revision(0),
             why_no_lower: Expiry::Window,
             quiet: Quiet::after(start),
+            unlike: Unlike::default(),
             shown: BTreeMap::new(),
             claims: VecDeque::new(),
             watched_after: None,
@@ -168,6 +172,10 @@ impl Matcher {
 
     pub fn stored(&self) -> &Snapshot {
         &self.stored
+    }
+
+    pub fn unlike(&self) -> &Unlike {
+        &self.unlike
     }
 
     pub fn quiet(&self) -> Quiet {
@@ -379,6 +387,7 @@ impl Matcher {
         for _ in 0..events().count() {
             let event = self.pending.pop_front().expect("it was counted");
             let (record, previous) = self.admit(&event, !has_state);
+            self.unlike.note(&record, &event.record);
             match has_state {
                 true => drop(self.history.change(record)),
                 false => self.history.pass_on(record, previous, false),
@@ -448,6 +457,10 @@ impl Matcher {
         if !pairs.all(|(held, listed)| self.admitter.are_alike(held, listed)) {
             return Err(Ending::Redefined);
         }
+        // A listed version has not been compared yet if the mirror had a later one by then.
+        let pairs = (state.records().iter().zip(stored.range(&keys)))
+            .map(|(shown, stored)| (self.admitter.shared(stored, shown), stored));
+        self.unlike = Unlike::among(pairs);
         index.era = view.indexes.era;
         index.take_over_window(&view.indexes);
         self.history.set_state(state, index);

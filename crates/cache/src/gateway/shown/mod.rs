@@ -4,6 +4,7 @@
 //! mirror's barrier as usual, and then waits for the kind's history to reach the barrier's revision.
 
 mod admit;
+mod comparison;
 mod definition;
 mod follower;
 mod ip_families;
@@ -11,6 +12,7 @@ mod kinds;
 mod matcher;
 mod past;
 mod quiet;
+mod recall;
 mod replayed;
 #[cfg(test)]
 mod resume_tests;

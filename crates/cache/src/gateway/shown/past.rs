@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidemark_gateway::{Archive, Replayed, replay};
+use tidemark_gateway::{Archive, Replayed, Unfetched, Version, replay};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Index, Mirror};
 use tidemark_net::threads::run_pooled;
@@ -78,6 +78,15 @@ pub async fn if_alike(
 }
 
 impl Sources {
+    /// The version that `key` had at `revision`.
+    pub async fn fetch(&self, key: &[u8], revision: Revision) -> Result<Version, Unfetched> {
+        let object = self.admitter.collection().name_of(key);
+        let namespace = String::from_utf8_lossy(object.namespace);
+        self.archive
+            .fetch(&namespace, object.name, revision.0)
+            .await
+    }
+
     /// The events from after `wanted`, or as far back as `witness` has them, up to `through`.
     pub async fn ask(
         self,
