@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"log"
 	"math"
 	"net"
@@ -46,25 +47,27 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 	for resource, one := range held {
 		keys[resource] = one.keys
 	}
-	for i, members := range shares {
-		if listen == "" {
-			program, err := os.Executable()
-			require.NoError(s, err)
-			// Real clients have machines of their own, so these must not starve the servers or the writer.
-			worker := harness.Background(s, "worker", s.pins.wrap("clients", "nice", program, "worker", listener.Addr().String())...)
-			if s.verbose {
-				s.Cleanup(func() { log.Print(worker.Log()) })
-			}
-		} else {
-			log.Printf("waiting for worker %d of %d", i+1, len(shares))
+	program, err := os.Executable()
+	require.NoError(s, err)
+	for number := 1; listen == "" && number <= len(shares); number++ {
+		// Real clients have machines of their own, so these must not starve the servers or the writer.
+		worker := harness.Background(s, "worker", s.pins.wrap("clients", "nice", program, "worker", listener.Addr().String(), fmt.Sprint(number))...)
+		if s.verbose {
+			s.Cleanup(func() { log.Print(worker.Log()) })
 		}
+	}
+	log.Printf("waiting for workers 1 to %d", len(shares))
+	s.crew.workers = make([]*rpc.Client, len(shares))
+	for range shares {
 		connection, err := listener.Accept()
 		require.NoError(s, err)
-		worker := rpc.NewClient(connection)
+		worker, number := rpc.NewClient(connection), 0
 		s.Cleanup(func() { worker.Close() })
-		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), members, keys, s.verbose}
+		require.NoError(s, worker.Call("Worker.Number", None{}, &number))
+		require.True(s, number <= len(shares) && s.crew.workers[number-1] == nil, "worker %d is one too many", number)
+		share := Share{s.Population, s.servers[0].HTTP, read(s, s.trust.CA), shares[number-1], keys, s.verbose}
 		require.NoError(s, worker.Call("Worker.Take", share, &None{}))
-		s.crew.workers = append(s.crew.workers, worker)
+		s.crew.workers[number-1] = worker
 	}
 }
 

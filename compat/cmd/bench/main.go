@@ -26,16 +26,12 @@ func main() {
 	// client-go spaces a process's error reports 1 ms apart, which would couple informers that are meant to be strangers.
 	// Its first handler logs, and its second waits.
 	utilruntime.ErrorHandlers = utilruntime.ErrorHandlers[:1]
-	if len(os.Args) == 3 && os.Args[1] == "worker" {
-		work(os.Args[2])
+	if len(os.Args) == 4 && os.Args[1] == "worker" {
+		work(os.Args[2], positive(os.Args[3]))
 		return
 	}
 	if len(os.Args) == 3 && os.Args[1] == "slow" {
-		pid, err := strconv.Atoi(os.Args[2])
-		if err != nil || pid < 2 {
-			log.Fatalf("%q is no process id", os.Args[2])
-		}
-		slowDown(pid)
+		slowDown(positive(os.Args[2]))
 		return
 	}
 	if len(os.Args) > 1 && os.Args[1] == "layout" {
@@ -44,7 +40,7 @@ func main() {
 	}
 	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes, "managed": managed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		log.Fatal("usage: compat/bench informers|nodes|managed|layout [flags]   (-h after each lists its flags), worker HOST:PORT, or slow PID")
+		log.Fatal("usage: compat/bench informers|nodes|managed|layout [flags]   (-h after each lists its flags), worker HOST:PORT NUMBER, or slow PID")
 	}
 	var figures table
 	commands[os.Args[1]](os.Args[2:], &figures)
@@ -52,6 +48,14 @@ func main() {
 	if err := figures.saveRestarts(); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func positive(argument string) int {
+	number, err := strconv.Atoi(argument)
+	if err != nil || number < 1 {
+		log.Fatalf("%q is not a positive number", argument)
+	}
+	return number
 }
 
 // workload holds the flags that both commands have.

@@ -67,6 +67,7 @@ type Question struct {
 
 // Worker plays a share of the fleet. The coordinator calls its exported methods, one at a time.
 type Worker struct {
+	number  int
 	share   Share
 	ledgers map[string]*fleet.Ledger
 	balancer
@@ -85,15 +86,21 @@ type Worker struct {
 type None = struct{}
 
 // work serves one coordinator until that hangs up.
-func work(coordinator string) {
+func work(coordinator string, number int) {
 	connection, err := net.Dial("tcp", coordinator)
 	for ; errors.Is(err, syscall.ECONNREFUSED); connection, err = net.Dial("tcp", coordinator) {
 		time.Sleep(time.Second)
 	}
-	if err = errors.Join(err, rpc.Register(&Worker{ledgers: map[string]*fleet.Ledger{}, stop: func() {}})); err != nil {
+	if err = errors.Join(err, rpc.Register(&Worker{number: number, ledgers: map[string]*fleet.Ledger{}, stop: func() {}})); err != nil {
 		log.Fatal(err)
 	}
 	rpc.ServeConn(connection)
+}
+
+// Number says which share the worker was started for, from 1.
+func (w *Worker) Number(_ None, number *int) error {
+	*number = w.number
+	return nil
 }
 
 // Take tells the worker what it is to play.
