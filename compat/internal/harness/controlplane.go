@@ -117,6 +117,9 @@ func (r Release) StartControlPlane(t T, store cluster.Description, count int, fl
 	return c
 }
 
+// serviceNames are in every serving certificate that kubeadm issues.
+var serviceNames = []string{"kubernetes", "kubernetes.default.svc"}
+
 // newControlPlane describes a kube-apiserver at each address, without starting any.
 func (r Release) newControlPlane(t T, store cluster.Description, addresses, flags []string) *ControlPlane {
 	c := &ControlPlane{Release: r, Store: store, Authority: pki.NewAuthority("kubernetes"), t: t, dir: t.TempDir()}
@@ -124,7 +127,7 @@ func (r Release) newControlPlane(t T, store cluster.Description, addresses, flag
 	c.save("ca", c.Authority.Pair)
 	c.save("front-proxy-ca", frontProxies.Pair)
 	c.save("front-proxy-client", frontProxies.Client("front-proxy-client"))
-	c.save("server", c.Authority.Server("kube-apiserver", append(hostsOf(addresses), "kubernetes")...))
+	c.save("server", c.Authority.Server("kube-apiserver", slices.Concat(hostsOf(addresses), serviceNames)...))
 	c.Admin = c.Identity("kubernetes-super-admin", "system:masters")
 	for i, address := range addresses {
 		host, port, _ := net.SplitHostPort(address)

@@ -70,7 +70,7 @@ func (r Release) WriteLayout(t T, dir string, hosts Hosts, firstPort int) {
 	etcds := newEtcdAt(t, "etcd", members, ".")
 	plane := r.newControlPlane(t, requireTLS(t, etcds), at(hosts.APIServers), nil)
 	// The caches show the same certificate.
-	plane.save("server", plane.Authority.Server("kube-apiserver", slices.Concat(hosts.APIServers, hosts.Caches)...))
+	plane.save("server", plane.Authority.Server("kube-apiserver", slices.Concat(hosts.APIServers, hosts.Caches, serviceNames)...))
 	writeScripts := func(servers []*Server) (nodes []cluster.Node) {
 		for _, server := range servers {
 			var quoted []string

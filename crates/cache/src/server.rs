@@ -101,7 +101,13 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         false => Cache::new(settings, catalog, dialers, rand::random())
             .map(|(cache, upkeep)| (cache, upkeep.right_future())),
     }?;
-    let gateway = gateway::start(&options, &security, &cache, clients.clone())?;
+    let gateway = gateway::start(
+        &options,
+        listener.local_addr(),
+        &security,
+        &cache,
+        clients.clone(),
+    )?;
     let oversight = Oversight::new(&options, clients.clone(), gateway.clone())?;
     _ = cache.http().policy.set(oversight.clone());
     let _counting = AbortOnDropHandle::new(tokio::spawn(clients.keep_up()));

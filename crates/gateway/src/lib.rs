@@ -40,7 +40,7 @@ pub use attributes::is_long_running;
 pub use audit::AuditLog;
 pub use body::holding;
 pub use gateway::{Gateway, Report, Withdrawn};
-pub use kinds::{KindReport, Way};
+pub use kinds::{KindReport, LongPast, Way};
 pub use memory::{
     Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, early_prefixes,
 };

@@ -103,6 +103,16 @@ pub trait WatchCache: Send + Sync {
     /// What changed after `after`, asked for once the watch cache has `reached` a revision, if one is
     /// given. It ends after a few seconds, or at any failure.
     fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed>;
+
+    /// The oldest revision to watch from, as its latest refusal named it. It is only the next to try.
+    fn oldest_accepted(&self) -> Option<i64> {
+        None
+    }
+
+    /// How many watches of one replay it can serve at once, each as fast as if it were alone.
+    fn watches_at_once(&self) -> i64 {
+        1
+    }
 }
 
 /// kube-apiserver's answers about the past of one kind.
@@ -132,6 +142,8 @@ pub struct Supply {
     pub showings: mpsc::Receiver<Showing>,
     /// For what the news does not bring.
     pub archive: Arc<dyn Archive>,
+    /// For a past with very many changes.
+    pub long_past: crate::LongPast,
     /// A watcher at an earlier revision may hold objects as an earlier definition or earlier defaults
     /// showed them. It has to list again, as it would at kube-apiserver. The history begins once this
     /// is known, and all of it has these defaults.

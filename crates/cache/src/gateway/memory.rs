@@ -1,5 +1,6 @@
 //! The cache as the gateway sees it: its reads, its kinds and its stored values.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
-use super::shown::{Shown, follow};
+use super::shown::{Shown, Surroundings, follow};
 use crate::Cache;
 use crate::advance::is_single_change;
 use crate::http::error_event;
@@ -140,12 +141,19 @@ pub struct GatewayMemory {
     excerpt: Arc<Excerpt>,
     defaults: HeldDefaults,
     window: Settings,
+    listening: SocketAddr,
     built_in: Vec<Kind>,
 }
 
 impl GatewayMemory {
     /// `window` bounds the past that is kept of each kind.
-    pub fn new(cache: Arc<Cache>, mirror: Arc<Mirror>, root: &str, window: Settings) -> Self {
+    pub fn new(
+        cache: Arc<Cache>,
+        mirror: Arc<Mirror>,
+        root: &str,
+        window: Settings,
+        listening: SocketAddr,
+    ) -> Self {
         let root = format!("{}/", root.trim_end_matches('/'));
         let built_in = kinds_in(&mirror.catalog(), &root);
         // The stored services show whether theirs is a form that a restart of kube-apiserver can change.
@@ -164,6 +172,7 @@ impl GatewayMemory {
             excerpt,
             root: root.into(),
             window,
+            listening,
             cache,
             mirror,
         }
@@ -227,10 +236,13 @@ impl Memory for GatewayMemory {
         run_apart(follow(
             shown,
             history,
-            self.window.clone(),
+            Surroundings {
+                settings: self.window.clone(),
+                excerpt: self.excerpt.clone(),
+                own_keys: self.defaults.keys.clone(),
+                listening: self.listening,
+            },
             is_shown_by_watches,
-            self.excerpt.clone(),
-            self.defaults.keys.clone(),
             supply,
         ))
         .await

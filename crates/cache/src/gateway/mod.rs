@@ -8,6 +8,7 @@ mod outages;
 mod reflected;
 mod shown;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -31,6 +32,7 @@ use crate::{Cache, Options};
 /// The gateway that `options` ask for, if any.
 pub fn start(
     options: &Options,
+    listening: SocketAddr,
     security: &Security,
     cache: &Arc<Cache>,
     clients: Arc<Clients>,
@@ -50,6 +52,7 @@ pub fn start(
             mirror,
             options.root(),
             settings,
+            listening,
         )),
         (None, kinds) => Arc::new(ApiOnlyMemory {
             http: cache.http().clone(),

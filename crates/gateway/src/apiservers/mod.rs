@@ -9,6 +9,7 @@ mod front_proxy;
 mod health;
 mod kubeconfig;
 mod named_authorities;
+mod other_cache;
 mod outer_proxies;
 mod pinned;
 mod probes;

@@ -50,7 +50,7 @@ const MAX_ANSWER_HEADERS: usize = 4096;
 /// A balancer that picks among three at random misses a server this often in a row once in 300 million times.
 const REMEMBERED_DIALS: usize = 48;
 const MAX_IDLE: usize = 64;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each of the cache's own requests.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
@@ -67,7 +67,7 @@ pub struct Server {
     pub(super) last_heard: Mutex<Instant>,
     /// The `Strict-Transport-Security` header that its flags give every answer, if any.
     pub(super) transport_security: ArcSwapOption<HeaderValue>,
-    security: Security,
+    pub(super) security: Security,
     pub(super) credentials: Arc<ArcSwap<Credentials>>,
     named_authorities: Arc<NamedAuthorities>,
     /// Where our own latest dials have led, newest first.

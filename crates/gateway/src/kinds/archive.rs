@@ -1,7 +1,7 @@
 //! Asks kube-apiserver for the versions that a kind's own watch and list do not bring.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -29,9 +29,19 @@ pub struct KindArchive {
     /// The process that shows the kind, whose end is noticed. While there is none any will do,
     /// since a list will replace whatever that shows.
     pub source: Arc<ArcSwapOption<Pinned>>,
+    pub oldest_accepted: Arc<AtomicI64>,
 }
 
 impl KindArchive {
+    pub fn new(kind: Kind, servers: Arc<ApiServers>) -> Self {
+        Self {
+            kind,
+            servers,
+            source: Arc::default(),
+            oldest_accepted: Arc::default(),
+        }
+    }
+
     async fn open(&self, path: &str) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
         let query = Query::get(path, self.kind.accept());
         if let Some(source) = self.source.load_full() {
@@ -172,10 +182,17 @@ impl WatchCache for KindArchive {
             };
             let mut wire = Wire::new(response);
             while let Some(replayed) = wire.replayed().await {
+                if let Replayed::TooOld = replayed {
+                    archive.oldest_accepted.store(wire.oldest_accepted, Relaxed);
+                }
                 yield replayed;
             }
         };
         let limit = tokio::time::sleep(Duration::from_secs(REPLAY_SECONDS + 1));
         replay.take_until(limit).boxed()
+    }
+
+    fn oldest_accepted(&self) -> Option<i64> {
+        Some(self.oldest_accepted.load(Relaxed))
     }
 }

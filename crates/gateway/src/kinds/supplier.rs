@@ -16,13 +16,13 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::Shared;
 use super::archive::KindArchive;
 use super::listing::list;
 use super::location::{Failure, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::wire::{Event, Wire};
+use super::{LongPast, Shared};
 use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
 use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
@@ -123,11 +123,7 @@ impl Supplier {
         let (mut pause, mut is_unrecorded) = (FIRST_RETRIAL, false);
         loop {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
-            let archive = Arc::new(KindArchive {
-                kind: self.kind.clone(),
-                servers: servers.clone(),
-                source: Arc::default(),
-            });
+            let archive = Arc::new(KindArchive::new(self.kind.clone(), servers.clone()));
             let (announcer, defined_at) = oneshot::channel();
             let run = Run {
                 supplier: &self,
@@ -145,6 +141,10 @@ impl Supplier {
             }
             let supply = Supply {
                 showings,
+                long_past: LongPast {
+                    shared: shared.clone(),
+                    archive: archive.clone(),
+                },
                 archive,
                 defined_at,
                 definition: self.definition.clone(),

@@ -38,6 +38,8 @@ pub struct Wire<B> {
     unread: BytesMut,
     /// This much of `unread` is known to hold no line break.
     searched: usize,
+    /// The oldest revision to watch from, if the watch's refusal has named it, and otherwise zero.
+    pub oldest_accepted: i64,
 }
 
 /// One page of a list, whose objects may still be on their way.
@@ -99,6 +101,7 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
             body: response.into_body(),
             unread: BytesMut::new(),
             searched: 0,
+            oldest_accepted: 0,
         }
     }
 
@@ -143,10 +146,14 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
     pub async fn event(&mut self) -> anyhow::Result<Option<Event>> {
         loop {
             if let Some(frame) = self.whole_frame() {
-                return match self.is_protobuf {
-                    true => protobuf_event(frame).map(Some),
-                    false => json_event(frame).map(Some),
+                let event = match self.is_protobuf {
+                    true => protobuf_event(frame.clone())?,
+                    false => json_event(frame.clone())?,
                 };
+                if event == Event::Failure(410) {
+                    self.oldest_accepted = oldest_named_in(&frame).unwrap_or(0);
+                }
+                return Ok(Some(event));
             }
             if !self.read_more().await? {
                 return Ok(None);
@@ -210,6 +217,14 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
         self.unread.extend_from_slice(&data);
         Ok(true)
     }
+}
+
+/// The 7 of "too old resource version: 5 (7)".
+fn oldest_named_in(refusal: &[u8]) -> Option<i64> {
+    let text = String::from_utf8_lossy(refusal);
+    let (_, numbers) = text.split_once("too old resource version: ")?;
+    let oldest = numbers.split(['(', ')']).nth(1)?.parse().ok()?;
+    (0..i64::MAX / 2).contains(&oldest).then_some(oldest)
 }
 
 fn version(metadata: Metadata, object: Bytes) -> anyhow::Result<Version> {

@@ -10,13 +10,15 @@
 //!   starts one revision early, and only once the watch cache has passed the segment's end.
 //! - The result reaches back only to the newest revision that could not be read.
 //!
+//! kube-apiserver ends a watch once 1,000 live events queue behind it, and it copies every event from a
+//! watch's start to the present, even after the watch has ended. So a replay opens as few as it can.
 //! journal/past-from-kube-apiserver.md has the figures.
 
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -26,11 +28,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::showing::{Change, Replayed, WatchCache};
 
-/// One core of kube-apiserver writes each watch, which it ends once 1,000 live events queue behind it.
-const MAX_SEGMENTS: i64 = 8;
 const MIN_SEGMENT_REVISIONS: i64 = 8192;
-/// How often a refused segment is halved, to find where kube-apiserver's memory begins.
-const HALVINGS: u32 = 4;
+/// Where a refusal does not say how far back the watch cache reaches, a replay finds that in steps of
+/// this fraction of its range. A refusal costs kube-apiserver little.
+const STEPS: i64 = 128;
+/// A busy kind's watch cache has forgotten more by the next watch. So from the second refusal on, each
+/// watch starts this much later than the last one did, beyond what it was told.
+const SLACK_REVISIONS: i64 = 128;
 /// A segment is given up after so many watches in a row that got no further. A time would not do, since
 /// an overloaded kube-apiserver takes seconds to refuse one.
 const MAX_FRUITLESS_WATCHES: u32 = 4;
@@ -48,7 +52,8 @@ pub struct Replay {
 }
 
 impl Replay {
-    fn empty(floor: i64) -> Self {
+    /// That of the empty range at `floor`.
+    pub fn empty(floor: i64) -> Self {
         Self {
             floor,
             ..Self::default()
@@ -56,118 +61,145 @@ impl Replay {
     }
 
     /// `older` must end at this one's floor.
-    fn prepend(&mut self, mut older: Self) {
+    pub fn prepend(&mut self, mut older: Self) {
         older.changes.append(&mut self.changes);
         (self.floor, self.changes) = (older.floor, older.changes);
     }
+
+    /// What its objects take.
+    pub fn bytes(&self) -> usize {
+        self.changes.iter().map(|it| it.version.object.len()).sum()
+    }
 }
 
-/// The changes after `after` and up to `through`, or as many of the newest as can be had. The store
-/// must have passed `through`. Reading stops once the objects take more than `max_bytes`.
+/// The changes after `after` and up to `through`, or as many of the newest as can be had and fit into
+/// `max_bytes`. The store must have passed `through`.
 pub async fn replay(
-    archive: Arc<dyn WatchCache>,
+    source: Arc<dyn WatchCache>,
     after: i64,
     through: i64,
     max_bytes: usize,
 ) -> Replay {
-    let room = AtomicIsize::new(max_bytes.try_into().unwrap_or(isize::MAX));
-    let reader = Arc::new(Reader { archive, room });
-    let count = ((through - after) / MIN_SEGMENT_REVISIONS).clamp(1, MAX_SEGMENTS);
+    let count = ((through - after) / MIN_SEGMENT_REVISIONS).clamp(1, source.watches_at_once());
     let cut = |nth: i64| {
         after + (i128::from(through - after) * i128::from(nth) / i128::from(count)) as i64
     };
     let segments = (0..count).map(|nth| {
-        let (reader, after, through) = (reader.clone(), cut(nth), cut(nth + 1));
-        let reading = async move { (through, reader.read_newest(after, through, HALVINGS).await) };
-        AbortOnDropHandle::new(tokio::spawn(reading))
+        let segment = Segment {
+            // A watch from revision 0 would begin with the present objects instead.
+            floor: cut(nth).max(2),
+            through: cut(nth + 1),
+            step: ((through - after) / STEPS).max(1),
+            changes: VecDeque::new(),
+            bytes: 0,
+            max_bytes: max_bytes / count as usize,
+        };
+        AbortOnDropHandle::new(tokio::spawn(segment.read(source.clone())))
     });
-    let mut segments = join_all(segments)
-        .await
-        .into_iter()
-        .map(|it| it.expect("a replay does not panic"));
-    let (_, mut whole) = segments.next_back().expect("there is a segment");
-    for (end, older) in segments.rev() {
-        if whole.floor == end {
+    let segments = join_all(segments).await.into_iter();
+    let mut segments = segments.map(|it| it.expect("a replay does not panic"));
+    let mut whole = segments.next_back().expect("there is a segment");
+    for (nth, older) in segments.enumerate().rev() {
+        if whole.floor == cut(nth as i64 + 1) {
             whole.prepend(older);
         }
     }
     whole
 }
 
-struct Reader {
-    archive: Arc<dyn WatchCache>,
-    /// The bytes that all segments together may still take.
-    room: AtomicIsize,
+/// A part of a replay, which is read from its oldest change on, since that is forgotten first.
+struct Segment {
+    floor: i64,
+    through: i64,
+    step: i64,
+    changes: VecDeque<Change>,
+    bytes: usize,
+    max_bytes: usize,
 }
 
-enum Unread {
-    Forgotten,
-    Failed,
+/// How one watch ended.
+enum End {
+    /// With the first change after the segment, if that came before a bookmark.
+    Complete(Option<Change>),
+    Refused,
+    /// The changes up to this revision are whole.
+    BrokenOff(i64),
+    Disordered,
 }
 
-impl Reader {
-    async fn read_newest(&self, after: i64, through: i64, halvings: u32) -> Replay {
-        match self.read(after, through).await {
-            Ok(replay) => replay,
-            Err(Unread::Forgotten) if halvings > 0 && through - after > 1 => {
-                let middle = after.midpoint(through);
-                // Both at once, since kube-apiserver goes on forgetting meanwhile.
-                let (older, mut newer) = tokio::join!(
-                    Box::pin(self.read_newest(after, middle, halvings - 1)),
-                    Box::pin(self.read_newest(middle, through, halvings - 1))
-                );
-                if newer.floor == middle {
-                    newer.prepend(older);
+impl Segment {
+    async fn read(mut self, source: Arc<dyn WatchCache>) -> Replay {
+        let (mut whole, mut fruitless, mut slack) = (self.floor, 0, 0);
+        while whole <= self.through && fruitless < MAX_FRUITLESS_WATCHES {
+            match self.watch(&*source, whole).await {
+                End::Complete(next) => {
+                    let (floor, changes) = (self.floor, self.changes.into());
+                    return Replay {
+                        floor,
+                        changes,
+                        next,
+                    };
                 }
-                newer
+                End::Refused => {
+                    let hint = source.oldest_accepted().filter(|it| *it >= whole);
+                    whole = hint.map_or(whole + self.step, |oldest| oldest + 1 + slack);
+                    slack += SLACK_REVISIONS;
+                    self.raise_floor(whole);
+                }
+                End::BrokenOff(reached) if reached > whole => (whole, fruitless) = (reached, 0),
+                End::BrokenOff(_) => {
+                    fruitless += 1;
+                    sleep(RETRY_PAUSE).await;
+                }
+                End::Disordered => break,
             }
-            Err(_) => Replay::empty(through),
+        }
+        Replay::empty(self.through)
+    }
+
+    async fn watch(&mut self, source: &dyn WatchCache, began: i64) -> End {
+        let (mut watch, mut whole) = (
+            source.replay(source.start_for(began), Some(self.through + 1)),
+            began,
+        );
+        while let Some(replayed) = watch.next().await {
+            match replayed {
+                Replayed::TooOld => return End::Refused,
+                Replayed::Through(revision) if revision >= self.through => {
+                    return End::Complete(None);
+                }
+                Replayed::Through(revision) => whole = whole.max(revision),
+                Replayed::Change(change) => match change.version.revision {
+                    revision if revision > self.through => return End::Complete(Some(change)),
+                    revision if revision <= began => {}
+                    revision if revision <= whole => return End::Disordered,
+                    revision => {
+                        whole = revision - 1;
+                        self.push(change);
+                    }
+                },
+            }
+        }
+        while let Some(partial) = self.changes.pop_back_if(|it| it.version.revision > whole) {
+            self.bytes -= partial.version.object.len();
+        }
+        End::BrokenOff(whole)
+    }
+
+    fn push(&mut self, change: Change) {
+        if change.version.revision > self.floor {
+            self.bytes += change.version.object.len();
+            self.changes.push_back(change);
+        }
+        while self.bytes > self.max_bytes {
+            self.raise_floor(self.changes[0].version.revision);
         }
     }
 
-    async fn read(&self, after: i64, through: i64) -> Result<Replay, Unread> {
-        // A watch from revision 0 would begin with the present objects instead.
-        if after <= 1 {
-            return Err(Unread::Forgotten);
-        }
-        let (mut replay, mut whole, mut fruitless) = (Replay::empty(after), after, 0);
-        loop {
-            let began = whole;
-            let mut watch = self
-                .archive
-                .replay(self.archive.start_for(began), Some(through + 1));
-            while let Some(replayed) = watch.next().await {
-                match replayed {
-                    Replayed::TooOld => return Err(Unread::Forgotten),
-                    Replayed::Through(revision) if revision >= through => return Ok(replay),
-                    Replayed::Through(revision) => whole = whole.max(revision),
-                    Replayed::Change(change) if change.version.revision > through => {
-                        replay.next = Some(change);
-                        return Ok(replay);
-                    }
-                    Replayed::Change(change) if change.version.revision <= began => {}
-                    Replayed::Change(change) => {
-                        let (revision, bytes) = (
-                            change.version.revision,
-                            change.version.object.len() as isize,
-                        );
-                        if revision <= whole || self.room.fetch_sub(bytes, Relaxed) < bytes {
-                            return Err(Unread::Failed);
-                        }
-                        whole = revision - 1;
-                        replay.changes.push(change);
-                    }
-                }
-            }
-            while (replay.changes.pop_if(|it| it.version.revision > whole)).is_some() {}
-            fruitless += 1;
-            if whole > began {
-                fruitless = 0;
-            } else if fruitless < MAX_FRUITLESS_WATCHES {
-                sleep(RETRY_PAUSE).await;
-            } else {
-                return Err(Unread::Failed);
-            }
+    fn raise_floor(&mut self, floor: i64) {
+        self.floor = floor;
+        while let Some(old) = self.changes.pop_front_if(|it| it.version.revision <= floor) {
+            self.bytes -= old.version.object.len();
         }
     }
 }

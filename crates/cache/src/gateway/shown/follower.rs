@@ -1,6 +1,7 @@
 //! Feeds a kind's [`Matcher`] from the mirror and from kube-apiserver, and fetches what it lacks.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use super::comparison::Comparisons;
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
 use super::past::{self, Past, Sources, Witness};
 use super::recall::recall;
+use super::replayer::Replayer;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::{Ages, WATCH_CACHE_EVENTS};
 use crate::gateway::defaults::{Keys, Permit};
@@ -75,17 +77,31 @@ struct Follower {
     ages: Ages,
 }
 
-/// Writes `history` for as long as it can be continued. `settings` bound its window.
+/// What the followers of all kinds have in common.
+pub struct Surroundings {
+    /// They bound each kind's window.
+    pub settings: Settings,
+    pub excerpt: Arc<Excerpt>,
+    pub own_keys: Arc<Keys>,
+    /// The address of the cache's port.
+    pub listening: SocketAddr,
+}
+
+/// Writes `history` for as long as it can be continued.
 pub async fn follow(
     shown: Arc<Shown>,
     history: History<Index>,
-    settings: Settings,
+    Surroundings {
+        settings,
+        excerpt,
+        own_keys,
+        listening,
+    }: Surroundings,
     is_shown_by_watches: bool,
-    excerpt: Arc<Excerpt>,
-    defaults_keys: Arc<Keys>,
     Supply {
         mut showings,
         archive,
+        long_past,
         defined_at,
         definition,
         is_converted_by_webhook,
@@ -141,8 +157,15 @@ pub async fn follow(
     });
     let is_comparable = definition.is_none() && is_shown_by_watches && defaults.names_gates();
     let comparisons = is_comparable.then(|| {
-        let key = defaults_keys.comparisons.clone() + &admitter.collection().resource();
+        let key = own_keys.comparisons.clone() + &admitter.collection().resource();
         Comparisons::new(key, &defaults.name, view.identity, Revision(defined_at))
+    });
+    let replayer = is_comparable.then(|| Replayer {
+        mirror: mirror.clone(),
+        past: long_past,
+        key: own_keys.replayers.clone() + &admitter.collection().resource(),
+        defaults: defaults.name.clone(),
+        listening,
     });
     let mut follower = Follower {
         cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
@@ -158,9 +181,10 @@ pub async fn follow(
             admitter,
             keys,
             is_shown_by_watches,
+            replayer,
         },
         definition,
-        permit: Permit::new(defaults_keys, defaults),
+        permit: Permit::new(own_keys, defaults),
         held_ticks: None,
         failed_fetches: 0,
         fetches: FuturesUnordered::new(),

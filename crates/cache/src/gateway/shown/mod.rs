@@ -14,6 +14,7 @@ mod past;
 mod quiet;
 mod recall;
 mod replayed;
+mod replayer;
 #[cfg(test)]
 mod resume_tests;
 #[cfg(test)]
@@ -34,7 +35,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub use self::admit::{Admitter, Listed};
-pub use self::follower::follow;
+pub use self::follower::{Surroundings, follow};
 pub use self::kinds::ShownKinds;
 pub use self::replayed::Unlinked;
 

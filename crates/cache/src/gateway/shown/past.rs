@@ -15,8 +15,13 @@ use tokio::time::Instant;
 
 use super::admit::Admitter;
 use super::replayed::{ShownVersions, Unlinked};
+use super::replayer::Replayer;
 
 const RETRY: Duration = Duration::from_millis(250);
+/// kube-apiserver replays about this many events in one watch, before it ends that.
+const CHEAP_REPLAY_EVENTS: i64 = 8000;
+/// A kind's share of the store's changes is judged by so many of the latest revisions.
+const SAMPLE_REVISIONS: i64 = 1000;
 
 /// What was found out about the revisions after `floor`.
 pub enum Past {
@@ -57,6 +62,8 @@ pub struct Sources {
     pub keys: KeyRange,
     /// Otherwise a replay only names the versions, and each has to be fetched.
     pub is_shown_by_watches: bool,
+    /// Only for a kind that looks the same wherever the defaults have the same name.
+    pub replayer: Option<Replayer>,
 }
 
 /// The outcome of `looking`, if a watcher at `wanted` holds objects as they are shown now. It does if
@@ -149,6 +156,15 @@ impl Sources {
         shown
     }
 
+    /// How many of the kind's events so many revisions hold, if those were like the latest.
+    fn likely_events(&self, revisions: i64) -> i64 {
+        let view = self.mirror.history().view();
+        let after = view.floor.max(view.revision() - SAMPLE_REVISIONS);
+        let sample = view.events(after, view.revision());
+        let own = sample.filter(|event| self.keys.contains(&event.record.key));
+        revisions.saturating_mul(own.count() as i64) / (view.revision().0 - after.0).max(1)
+    }
+
     /// The events by kube-apiserver's word. The store adds what the first change of each key replaced.
     async fn replayed(
         &self,
@@ -156,7 +172,15 @@ impl Sources {
         through: Revision,
         max_bytes: usize,
     ) -> Option<(Revision, Vec<Event>, ShownVersions)> {
-        let replay = replay(self.archive.clone(), wanted.0, through.0, max_bytes).await;
+        let began = Instant::now();
+        let replay = match &self.replayer {
+            Some(replayer) if self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS => {
+                replayer.replay(wanted.0, through.0, max_bytes).await
+            }
+            _ => replay(self.archive.clone(), wanted.0, through.0, max_bytes).await,
+        };
+        let resource = self.admitter.collection().resource();
+        tracing::debug!(resource, took = ?began.elapsed(), "replayed");
         let (admitter, floor) = (self.admitter.clone(), Revision(replay.floor));
         let (unlinked, shown) =
             run_pooled(async move { Unlinked::new(&admitter, replay.changes) }).await;
@@ -174,7 +198,6 @@ impl Sources {
             unlinked.link(&index, before.into_iter().flatten(), written)
         });
         let Some(events) = linking.await else {
-            let resource = self.admitter.collection().resource();
             tracing::warn!(
                 resource,
                 "kube-apiserver's past lacks a change that etcd has, and is not used"

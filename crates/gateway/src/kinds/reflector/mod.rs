@@ -208,6 +208,7 @@ impl Reflector {
         let (sender, news) = mpsc::channel(MAX_UNREAD_NEWS);
         let upstream = Arc::new(KindUpstream {
             archive: KindArchive {
+                oldest_accepted: Arc::default(),
                 kind: kind.clone(),
                 servers: servers.clone(),
                 source: Arc::new(Some(Arc::new(release.clone())).into()),

@@ -1,0 +1,121 @@
+//! Has one cache replay a busy kind's long past for all that start together.
+//!
+//! The first to need it writes its address into the store, and the others watch it there as any client
+//! would. Whatever they do not get from it they replay themselves, so the key decides only who does the
+//! work. See journal/one-replay.md.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_gateway::{LongPast, Replay, replay};
+use tidemark_history::Revision;
+use tidemark_mirror::Mirror;
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tokio::time::timeout;
+
+use crate::gateway::conditional_put::put_if_written_at;
+
+/// kube-apiserver goes on forgetting while the store is asked.
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
+/// How often a cache reads the key: first, after losing the race for it, and after its holder has failed.
+const LOOKS: usize = 4;
+
+/// The value of the key, which is JSON.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Offer {
+    address: SocketAddr,
+    /// The name of the defaults that it shows the kind with.
+    defaults: String,
+}
+
+#[derive(Clone)]
+pub struct Replayer {
+    pub mirror: Arc<Mirror>,
+    pub past: LongPast,
+    pub key: String,
+    pub defaults: String,
+    pub listening: SocketAddr,
+}
+
+enum Role {
+    Replay,
+    Ask(SocketAddr),
+    LookAgain,
+}
+
+impl Replayer {
+    /// As [`replay`].
+    pub async fn replay(&self, after: i64, through: i64, max_bytes: usize) -> Replay {
+        let (mut found, mut failed) = (Replay::empty(through), Vec::new());
+        for _ in 0..LOOKS {
+            let role = timeout(STORE_PATIENCE, self.role(after, &failed)).await;
+            match role.ok().flatten().unwrap_or(Role::Replay) {
+                Role::Replay => break,
+                Role::LookAgain => {}
+                Role::Ask(address) => {
+                    found = replay(self.past.at_cache(address), after, through, max_bytes).await;
+                    if found.floor < through {
+                        let events = found.changes.len();
+                        tracing::info!(%address, events, "took a kind's past from another cache");
+                        break;
+                    }
+                    failed.push(address);
+                }
+            }
+        }
+        if after < found.floor {
+            let room = max_bytes - found.bytes();
+            found.prepend(replay(self.past.at_apiservers(), after, found.floor, room).await);
+        }
+        found
+    }
+
+    /// `None` if the store does not answer.
+    async fn role(&self, after: i64, failed: &[SocketAddr]) -> Option<Role> {
+        let mut own = Offer {
+            address: self.listening,
+            defaults: self.defaults.clone(),
+        };
+        if own.address.ip().is_unspecified() {
+            own.address.set_ip(self.past.own_address().await?);
+        }
+        let request = RangeRequest {
+            key: self.key.clone().into(),
+            ..RangeRequest::default()
+        };
+        let stored = self
+            .mirror
+            .range_beside_probes(request)
+            .await
+            .ok()?
+            .kvs
+            .pop()
+            .unwrap_or_default();
+        // An offer from before the past began is that of an earlier outage.
+        if let Ok(offer) = serde_json::from_slice::<Offer>(&stored.value)
+            && stored.mod_revision > after
+            && offer.defaults == own.defaults
+            && !failed.contains(&offer.address)
+        {
+            return Some(if offer == own {
+                Role::Replay
+            } else {
+                Role::Ask(offer.address)
+            });
+        }
+        let put = PutRequest {
+            key: self.key.clone().into(),
+            value: serde_json::to_vec(&own).expect("it is plain data").into(),
+            ..PutRequest::default()
+        };
+        let unchanged = [(put.key.clone(), Revision(stored.mod_revision))];
+        let has_won = put_if_written_at(&self.mirror, unchanged, put).await.ok()?;
+        Some(if has_won {
+            Role::Replay
+        } else {
+            Role::LookAgain
+        })
+    }
+}
