@@ -6,6 +6,7 @@
 
 mod barrier;
 mod change;
+mod cuts;
 mod definitions;
 mod era;
 mod excerpt;

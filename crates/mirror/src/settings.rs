@@ -31,6 +31,9 @@ pub struct Settings {
     /// Whether etcd's clients read it too. They need no collection to hold their keys.
     #[arg(skip)]
     pub serves_etcd: bool,
+    /// Whether it stands in front of kube-apiserver, where every node waits for the copy.
+    #[arg(skip)]
+    pub is_copy_awaited: bool,
     /// How long changes are kept for watchers that resume or fall behind
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub window_age: Duration,

@@ -28,6 +28,9 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(watch_for_restores(upstream.clone()));
     tasks.spawn(crate::definitions::keep_recorded(mirror.clone()));
     tasks.spawn(crate::peers::keep_exchanging(mirror.clone()));
+    if upstream.settings.is_copy_awaited {
+        tasks.spawn(crate::cuts::keep_noted(mirror.clone()));
+    }
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });
     tasks.spawn(crate::ingest::run(mirror, history));

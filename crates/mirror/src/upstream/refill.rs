@@ -26,6 +26,7 @@ use super::replaced::ReplacedVersions;
 use super::source::Source;
 use super::unsuitable::check_live;
 use crate::barrier::Probed;
+use crate::cuts::{self, MAX_PART_KEYS};
 use crate::index::{Index, IndexPart, Record, Snapshot, admit};
 use crate::throttle::Throttle;
 use crate::timing::THROTTLE_INTERVAL;
@@ -40,9 +41,6 @@ const MIN_PARTS: u64 = 96;
 /// As many as a member will cut a range into.
 const MAX_PARTS: u32 = 4096;
 const MIN_PART_KEYS: u64 = 64;
-/// A stream gives way to waiting clients only between parts. And etcd counts the rest of a part
-/// again for every page.
-const MAX_PART_KEYS: u64 = 2048;
 /// etcd holds several copies of a page while it sends it, and tells no sizes beforehand. So a stream's
 /// pages start small, and grow towards [`ETCD_PAGE_BYTES`] as far as the values so far allow.
 const ETCD_PAGE_KEYS: RangeInclusive<usize> = 8..=500;
@@ -199,6 +197,12 @@ async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
             .skip(stride - 1)
             .step_by(stride)
             .collect());
+    }
+    if source.upstream.settings.is_copy_awaited {
+        let key = KeyRange::key(&cuts::note_key(&source.upstream.settings));
+        if let Some(note) = page(source, &key, 1, false).await?.kvs.first() {
+            return Ok(cuts::decode(&note.value, &rest));
+        }
     }
     let (mut cuts, mut page_keys) = (Vec::new(), MAX_PART_KEYS);
     loop {
