@@ -36,6 +36,8 @@ use crate::upstream::Upstream;
 /// A small machine needs this many to fill its link. More only take memory, since each thread keeps
 /// partly used pages of every size.
 const STREAMS: usize = 12;
+/// A copy that every node waits for gives way to nothing, so it has few enough to leave etcd room.
+const STEADY_STREAMS: usize = 6;
 /// Several for each stream, so that a slow member ends up with fewer.
 const MIN_PARTS: u64 = 96;
 /// As many as a member will cut a range into.
@@ -83,9 +85,13 @@ pub async fn refill(upstream: Arc<Upstream>, start: Probed) -> Copy {
     let ends = cuts.into_iter().map(Some).chain([range.end.clone()]);
     let ranges = starts.zip(ends).map(|(start, end)| KeyRange { start, end });
     let queue = Vec::from_iter(ranges.enumerate());
-    let streams = queue.len().min(STREAMS);
+    let is_awaited = upstream.settings.is_copy_awaited;
+    let streams = queue
+        .len()
+        .min(if is_awaited { STEADY_STREAMS } else { STREAMS });
     // A short copy is over before it could hold anyone up, and everyone waits for a later one.
-    let is_throttled = queue.len() as u64 > MIN_PARTS && !upstream.history.view().has_state;
+    let is_throttled =
+        !is_awaited && queue.len() as u64 > MIN_PARTS && !upstream.history.view().has_state;
     let throttle = Arc::new(Throttle::new(
         if is_throttled { 0 } else { streams },
         streams,
