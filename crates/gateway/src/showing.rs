@@ -109,6 +109,11 @@ pub trait WatchCache: Send + Sync {
         None
     }
 
+    /// How many kube-apiservers its watches go to in turn.
+    fn apiservers(&self) -> usize {
+        1
+    }
+
     /// How many watches of one replay it can serve at once, each as fast as if it were alone.
     fn watches_at_once(&self) -> i64 {
         1

@@ -21,8 +21,6 @@ use super::wire::Wire;
 use crate::apiservers::{Pinned, Query};
 use crate::showing::{Replayed, WatchCache};
 
-/// Each watch keeps several of kube-apiserver's cores busy.
-const MAX_WATCHES_AT_ONCE: usize = 4;
 /// How long another kube-apiserver may take to name its defaults.
 const NAMING_PATIENCE: Duration = Duration::from_secs(1);
 /// One core of the other cache compresses each.
@@ -106,13 +104,9 @@ impl WatchCache for InTurn {
         self.0.archive.oldest_accepted()
     }
 
-    fn watches_at_once(&self) -> i64 {
-        self.0
-            .shared
-            .servers
-            .all()
-            .count()
-            .clamp(2, MAX_WATCHES_AT_ONCE) as i64
+    fn apiservers(&self) -> usize {
+        let all = self.0.shared.servers.all();
+        all.filter(|it| it.is_ready.load(Relaxed)).count().max(1)
     }
 }
 
@@ -175,6 +169,10 @@ impl WatchCache for OtherCache {
     fn oldest_accepted(&self) -> Option<i64> {
         let named = self.oldest_accepted.load(Relaxed);
         Some(if named > 0 { named } else { i64::MAX / 2 })
+    }
+
+    fn apiservers(&self) -> usize {
+        0
     }
 
     fn watches_at_once(&self) -> i64 {

@@ -14,6 +14,7 @@
 //! watch's start to the present, even after the watch has ended. So a replay opens as few as it can.
 //! journal/past-from-kube-apiserver.md has the figures.
 
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -23,9 +24,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::pace::Pace;
 use crate::showing::{Change, Replayed, WatchCache};
 
 const MIN_SEGMENT_REVISIONS: i64 = 8192;
@@ -122,14 +124,15 @@ enum End {
     /// With the first change after the segment, if that came before a bookmark.
     Complete(Option<Change>),
     Refused,
-    /// The changes up to this revision are whole.
-    BrokenOff(i64),
+    /// The changes up to this revision are whole, and took this long to come.
+    BrokenOff(i64, Duration),
     Disordered,
 }
 
 impl Segment {
     async fn read(mut self, source: Arc<dyn WatchCache>) -> Replay {
         let (mut whole, mut fruitless, mut slack) = (self.floor, 0, 0);
+        let mut pace = Pace::new(source.apiservers());
         while whole <= self.through && fruitless < MAX_FRUITLESS_WATCHES {
             match self.watch(&*source, whole).await {
                 End::Complete(next) => {
@@ -146,8 +149,12 @@ impl Segment {
                     slack += SLACK_REVISIONS;
                     self.raise_floor(whole);
                 }
-                End::BrokenOff(reached) if reached > whole => (whole, fruitless) = (reached, 0),
-                End::BrokenOff(_) => {
+                End::BrokenOff(reached, took) if reached > whole => {
+                    let (read, rest) = (reached - whole, self.through - reached);
+                    sleep_until(pace.next_watch(Instant::now(), took, read, rest)).await;
+                    (whole, fruitless) = (reached, 0);
+                }
+                End::BrokenOff(..) => {
                     fruitless += 1;
                     sleep(RETRY_PAUSE).await;
                 }
@@ -162,7 +169,9 @@ impl Segment {
             source.replay(source.start_for(began), Some(self.through + 1)),
             began,
         );
+        let mut first = None;
         while let Some(replayed) = watch.next().await {
+            first.get_or_insert_with(Instant::now);
             match replayed {
                 Replayed::TooOld => return End::Refused,
                 Replayed::Through(revision) if revision >= self.through => {
@@ -183,7 +192,7 @@ impl Segment {
         while let Some(partial) = self.changes.pop_back_if(|it| it.version.revision > whole) {
             self.bytes -= partial.version.object.len();
         }
-        End::BrokenOff(whole)
+        End::BrokenOff(whole, first.map_or(Duration::ZERO, |it| it.elapsed()))
     }
 
     fn push(&mut self, change: Change) {
