@@ -217,7 +217,9 @@ impl Routes {
         if needs_webhook || !read.fits_scope(entry.namespaced) {
             return NEVER_OURS;
         }
-        if read.is_wide() {
+        // kube-apiserver uses no index for a streamed list, so a few dozen nodes' cost as much as ours.
+        let scans_kind = read.lists_objects && read.verb == Verb::Watch && read.name.is_empty();
+        if read.is_wide() || scans_kind {
             entry.list_delay.cancel();
         } else if entry.conduct.is_large && !entry.list_delay.is_cancelled() {
             match read.verb {
