@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -13,7 +13,8 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use http::Response;
 use http::header::CONTENT_ENCODING;
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
 use super::archive::KindArchive;
@@ -23,6 +24,8 @@ use crate::showing::{Replayed, WatchCache};
 
 /// How long another kube-apiserver may take to name its defaults.
 const NAMING_PATIENCE: Duration = Duration::from_secs(1);
+/// Above that of any kube-apiserver, in events a second, so that each gets a watch.
+const UNTRIED_SPEED: f64 = 1e6;
 /// One core of the other cache compresses each.
 const WATCHES_AT_A_CACHE: i64 = 3;
 /// The other cache holds a watch for up to 10 s, while it gets the past itself.
@@ -36,12 +39,16 @@ pub struct LongPast {
 }
 
 impl LongPast {
-    /// All kube-apiservers that show the kind as the one does which is followed, in turn.
+    /// All kube-apiservers that show the kind as the one does which is followed.
     pub fn at_apiservers(&self) -> Arc<dyn WatchCache> {
-        Arc::new(InTurn(
-            self.clone(),
-            AtomicUsize::new(rand::random::<u16>().into()),
-        ))
+        let loads = self.shared.servers.all().map(|_| Load {
+            watches: 0,
+            speed: UNTRIED_SPEED,
+        });
+        Arc::new(ApiServers {
+            past: self.clone(),
+            loads: Arc::new(Mutex::new(loads.collect())),
+        })
     }
 
     /// The cache at `address`, which must show the kind with the same defaults.
@@ -59,18 +66,17 @@ impl LongPast {
         self.shared.servers.own_address().await
     }
 
-    /// The archive at the ready server whose `turn` it is, if that is another process with our defaults.
-    async fn alike(&self, turn: usize) -> Option<KindArchive> {
+    /// The archive at one of the servers, if its process has the defaults of the followed one.
+    async fn alike(&self, position: usize) -> Option<KindArchive> {
         let Shared {
             servers, defaults, ..
         } = &*self.shared;
         let own = self.archive.source.load_full()?;
-        let ready = Vec::from_iter(servers.all().filter(|it| it.is_ready.load(Relaxed)));
-        let other = Pinned::to(servers, ready[turn.checked_rem(ready.len())?])
+        let other = Pinned::to(servers, servers.all().nth(position)?)
             .await
             .ok()?;
         let is_alike = defaults.of(&other).await.ok()? == defaults.of(&own).await.ok()?;
-        (is_alike && !other.is_same_process(&own)).then(|| {
+        is_alike.then(|| {
             let archive = KindArchive::new(self.archive.kind.clone(), servers.clone());
             archive.source.store(Some(other.into()));
             archive
@@ -78,15 +84,77 @@ impl LongPast {
     }
 }
 
-struct InTurn(LongPast, AtomicUsize);
+struct ApiServers {
+    past: LongPast,
+    /// In the order of the servers.
+    loads: Arc<Mutex<Vec<Load>>>,
+}
 
-impl WatchCache for InTurn {
+struct Load {
+    /// Those of this replay that are open.
+    watches: usize,
+    /// That of its latest watch, in events a second.
+    speed: f64,
+}
+
+impl ApiServers {
+    /// Counts a new watch at the ready server that promises to serve it fastest.
+    fn choose(&self) -> OpenWatch {
+        let mut loads = self.loads.lock();
+        let promises = (self.past.shared.servers.all().zip(&*loads)).map(|(server, load)| {
+            (
+                server.is_ready.load(Relaxed),
+                load.speed as usize / (load.watches + 1),
+            )
+        });
+        let (_, position) = promises.zip(0..).max().expect("there is a server");
+        loads[position].watches += 1;
+        OpenWatch {
+            loads: self.loads.clone(),
+            position,
+            began: Instant::now(),
+            events: Some(0),
+        }
+    }
+}
+
+/// Notes a watch's speed when it is dropped.
+struct OpenWatch {
+    loads: Arc<Mutex<Vec<Load>>>,
+    position: usize,
+    began: Instant,
+    /// `None` after a refusal, which says nothing of the speed.
+    events: Option<usize>,
+}
+
+impl OpenWatch {
+    fn count(&mut self, replayed: &Replayed) {
+        self.events = self
+            .events
+            .filter(|_| !matches!(replayed, Replayed::TooOld))
+            .map(|it| it + 1);
+    }
+}
+
+impl Drop for OpenWatch {
+    fn drop(&mut self) {
+        let load = &mut self.loads.lock()[self.position];
+        load.watches -= 1;
+        if let Some(events) = self.events {
+            load.speed = events as f64 / self.began.elapsed().as_secs_f64();
+        }
+    }
+}
+
+impl WatchCache for ApiServers {
     fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
-        let (past, turn) = (self.0.clone(), self.1.fetch_add(1, Relaxed));
+        let (past, mut open) = (self.past.clone(), self.choose());
         let opening = async move {
-            if let Ok(Some(other)) = timeout(NAMING_PATIENCE, past.alike(turn)).await {
-                let mut watch = other.replay(after, reached);
-                // It may have restarted lately, and so remember less.
+            if let Ok(Some(chosen)) = timeout(NAMING_PATIENCE, past.alike(open.position)).await {
+                let mut watch = chosen
+                    .replay(after, reached)
+                    .inspect(move |it| open.count(it));
+                // It may have restarted lately, and so remember less than the followed one.
                 if let Some(first) = watch
                     .next()
                     .await
@@ -101,12 +169,16 @@ impl WatchCache for InTurn {
     }
 
     fn oldest_accepted(&self) -> Option<i64> {
-        self.0.archive.oldest_accepted()
+        self.past.archive.oldest_accepted()
     }
 
     fn apiservers(&self) -> usize {
-        let all = self.0.shared.servers.all();
+        let all = self.past.shared.servers.all();
         all.filter(|it| it.is_ready.load(Relaxed)).count().max(1)
+    }
+
+    fn watches_at_once(&self) -> i64 {
+        self.apiservers() as i64
     }
 }
 

@@ -15,32 +15,27 @@
 //! journal/past-from-kube-apiserver.md has the figures.
 
 mod pace;
+mod segment;
+mod shares;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pace::Pace;
-use crate::showing::{Change, Replayed, WatchCache};
+use self::segment::Segment;
+use self::shares::{Share, take_over};
+use crate::showing::{Change, WatchCache};
 
 const MIN_SEGMENT_REVISIONS: i64 = 8192;
 /// Where a refusal does not say how far back the watch cache reaches, a replay finds that in steps of
 /// this fraction of its range. A refusal costs kube-apiserver little.
 const STEPS: i64 = 128;
-/// A busy kind's watch cache has forgotten more by the next watch. So from the second refusal on, each
-/// watch starts this much later than the last one did, beyond what it was told.
-const SLACK_REVISIONS: i64 = 128;
-/// A segment is given up after so many watches in a row that got no further. A time would not do, since
-/// an overloaded kube-apiserver takes seconds to refuse one.
-const MAX_FRUITLESS_WATCHES: u32 = 4;
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// All of a kind's changes in a range of revisions.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -86,129 +81,65 @@ pub async fn replay(
     let cut = |nth: i64| {
         after + (i128::from(through - after) * i128::from(nth) / i128::from(count)) as i64
     };
-    let segments = (0..count).map(|nth| {
-        let segment = Segment {
-            // A watch from revision 0 would begin with the present objects instead.
-            floor: cut(nth).max(2),
-            through: cut(nth + 1),
-            step: ((through - after) / STEPS).max(1),
-            changes: VecDeque::new(),
-            bytes: 0,
-            max_bytes: max_bytes / count as usize,
-        };
-        AbortOnDropHandle::new(tokio::spawn(segment.read(source.clone())))
+    let first =
+        Vec::from_iter((0..count).map(|nth| Share::new(cut(nth), cut(nth + 1), Instant::now())));
+    let readers = Arc::new(Readers {
+        pace: Pace::new(source.apiservers(), through).into(),
+        shares: first.clone().into(),
+        step: ((through - after) / STEPS).max(1),
+        source,
     });
-    let segments = join_all(segments).await.into_iter();
-    let mut segments = segments.map(|it| it.expect("a replay does not panic"));
-    let mut whole = segments.next_back().expect("there is a segment");
-    for (nth, older) in segments.enumerate().rev() {
-        if whole.floor == cut(nth as i64 + 1) {
+    let reading = first.into_iter().map(|share| {
+        AbortOnDropHandle::new(tokio::spawn(
+            readers.clone().read(share, max_bytes / count as usize),
+        ))
+    });
+    let read = join_all(reading).await.into_iter();
+    let mut segments = Vec::from_iter(read.flat_map(|it| it.expect("a replay does not panic")));
+    segments.sort_by_key(|(end, _)| *end);
+    let (_, mut whole) = segments.pop().expect("there is a segment");
+    for (end, older) in segments.into_iter().rev() {
+        if whole.floor == end {
             whole.prepend(older);
         }
     }
     whole
 }
 
-/// A part of a replay, which is read from its oldest change on, since that is forgotten first.
-struct Segment {
-    floor: i64,
-    through: i64,
+/// What the readers of one replay have in common.
+struct Readers {
+    source: Arc<dyn WatchCache>,
+    pace: Mutex<Pace>,
+    shares: Mutex<Vec<Arc<Mutex<Share>>>>,
     step: i64,
-    changes: VecDeque<Change>,
-    bytes: usize,
-    max_bytes: usize,
 }
 
-/// How one watch ended.
-enum End {
-    /// With the first change after the segment, if that came before a bookmark.
-    Complete(Option<Change>),
-    Refused,
-    /// The changes up to this revision are whole, and took this long to come.
-    BrokenOff(i64, Duration),
-    Disordered,
-}
-
-impl Segment {
-    async fn read(mut self, source: Arc<dyn WatchCache>) -> Replay {
-        let (mut whole, mut fruitless, mut slack) = (self.floor, 0, 0);
-        let mut pace = Pace::new(source.apiservers());
-        while whole <= self.through && fruitless < MAX_FRUITLESS_WATCHES {
-            match self.watch(&*source, whole).await {
-                End::Complete(next) => {
-                    let (floor, changes) = (self.floor, self.changes.into());
-                    return Replay {
-                        floor,
-                        changes,
-                        next,
-                    };
-                }
-                End::Refused => {
-                    let hint = source.oldest_accepted().filter(|it| *it >= whole);
-                    whole = hint.map_or(whole + self.step, |oldest| oldest + 1 + slack);
-                    slack += SLACK_REVISIONS;
-                    self.raise_floor(whole);
-                }
-                End::BrokenOff(reached, took) if reached > whole => {
-                    let (read, rest) = (reached - whole, self.through - reached);
-                    sleep_until(pace.next_watch(Instant::now(), took, read, rest)).await;
-                    (whole, fruitless) = (reached, 0);
-                }
-                End::BrokenOff(..) => {
-                    fruitless += 1;
-                    sleep(RETRY_PAUSE).await;
-                }
-                End::Disordered => break,
-            }
+impl Readers {
+    /// One reader's segments, each with its last revision. Together they take at most `room` bytes.
+    async fn read(
+        self: Arc<Self>,
+        first: Arc<Mutex<Share>>,
+        mut room: usize,
+    ) -> Vec<(i64, Replay)> {
+        let (mut next, mut segments) = (Some(first), Vec::new());
+        while let Some(share) = next {
+            let segment = Segment::new(share.clone(), self.step, room);
+            let (end, replay) = segment.read(&*self.source, &self.pace).await;
+            let now = Instant::now();
+            // Refusals are quick, but say nothing of how fast it reads.
+            let (after, speed) = {
+                let share = share.lock();
+                (share.after, share.speed(now))
+            };
+            let speed = speed * (end - replay.floor) as f64 / (end - after).max(1) as f64;
+            room -= replay.bytes();
+            // It must not take over what it has no room for.
+            let has_room = room > replay.bytes();
+            next = has_room
+                .then(|| take_over(&mut self.shares.lock(), speed, now))
+                .flatten();
+            segments.push((end, replay));
         }
-        Replay::empty(self.through)
-    }
-
-    async fn watch(&mut self, source: &dyn WatchCache, began: i64) -> End {
-        let (mut watch, mut whole) = (
-            source.replay(source.start_for(began), Some(self.through + 1)),
-            began,
-        );
-        let mut first = None;
-        while let Some(replayed) = watch.next().await {
-            first.get_or_insert_with(Instant::now);
-            match replayed {
-                Replayed::TooOld => return End::Refused,
-                Replayed::Through(revision) if revision >= self.through => {
-                    return End::Complete(None);
-                }
-                Replayed::Through(revision) => whole = whole.max(revision),
-                Replayed::Change(change) => match change.version.revision {
-                    revision if revision > self.through => return End::Complete(Some(change)),
-                    revision if revision <= began => {}
-                    revision if revision <= whole => return End::Disordered,
-                    revision => {
-                        whole = revision - 1;
-                        self.push(change);
-                    }
-                },
-            }
-        }
-        while let Some(partial) = self.changes.pop_back_if(|it| it.version.revision > whole) {
-            self.bytes -= partial.version.object.len();
-        }
-        End::BrokenOff(whole, first.map_or(Duration::ZERO, |it| it.elapsed()))
-    }
-
-    fn push(&mut self, change: Change) {
-        if change.version.revision > self.floor {
-            self.bytes += change.version.object.len();
-            self.changes.push_back(change);
-        }
-        while self.bytes > self.max_bytes {
-            self.raise_floor(self.changes[0].version.revision);
-        }
-    }
-
-    fn raise_floor(&mut self, floor: i64) {
-        self.floor = floor;
-        while let Some(old) = self.changes.pop_front_if(|it| it.version.revision <= floor) {
-            self.bytes -= old.version.object.len();
-        }
+        segments
     }
 }

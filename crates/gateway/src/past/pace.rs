@@ -3,6 +3,7 @@
 //! One core goes on copying events up to the present for each watch that has ended. Once those take
 //! all cores, each new watch brings fewer events for the same cost, and the replay never ends.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -16,21 +17,25 @@ const LONGEST_COPYING: Duration = Duration::from_secs(3);
 
 pub struct Pace {
     cores: usize,
+    /// The revision at which the replay ends.
+    present: i64,
     /// When the copying for each earlier watch will probably end.
     ends: Vec<Instant>,
 }
 
 impl Pace {
     /// For watches that go to so many kube-apiservers in turn. With none, they need no pauses.
-    pub fn new(apiservers: usize) -> Self {
+    pub fn new(apiservers: usize, present: i64) -> Self {
         Self {
             cores: apiservers * CORES_PER_SERVER,
+            present,
             ends: Vec::new(),
         }
     }
 
-    /// When to go on after a watch that `took` this long to bring `read` revisions, and left `rest`.
-    pub fn next_watch(&mut self, now: Instant, took: Duration, read: i64, rest: i64) -> Instant {
+    /// When to go on after a watch that `took` this long to bring the revisions `read`.
+    pub fn next_watch(&mut self, now: Instant, took: Duration, read: Range<i64>) -> Instant {
+        let (rest, read) = (self.present - read.end, read.end - read.start);
         let copying = took.as_secs_f64() * COPYING_SHARE * rest as f64 / read as f64;
         self.ends
             .push(now + Duration::from_secs_f64(copying.min(LONGEST_COPYING.as_secs_f64())));
@@ -45,11 +50,10 @@ impl Pace {
 
 #[test]
 fn a_watch_waits_only_while_earlier_ones_keep_the_cores_of_every_server_busy() {
-    let waits = |apiservers, rest| {
-        let (mut pace, now) = (Pace::new(apiservers), Instant::now());
-        [(); 4].map(|()| {
-            (pace.next_watch(now, Duration::from_millis(250), 5000, rest) - now).as_secs()
-        })
+    let waits = |apiservers, rest: i64| {
+        let (mut pace, now) = (Pace::new(apiservers, 5000 + rest), Instant::now());
+        [(); 4]
+            .map(|()| (pace.next_watch(now, Duration::from_millis(250), 0..5000) - now).as_secs())
     };
     assert_eq!(waits(1, 80_000), [0, 0, 2, 2]);
     assert_eq!(

@@ -1,11 +1,14 @@
 //! Replays from a model of the watch cache, which breaks watches off and forgets single changes.
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::showing::Replayed;
 use crate::showing::Version;
 
 const HEAD: i64 = 100_000;
@@ -16,6 +19,10 @@ struct Model {
     forgotten: Mutex<usize>,
     forgets: usize,
     random: Mutex<SmallRng>,
+    watches_at_once: i64,
+    names_oldest: bool,
+    /// Watches from before this revision are a hundred times slower.
+    slow_below: i64,
 }
 
 impl Model {
@@ -37,6 +44,9 @@ impl Model {
             changes: changes.collect(),
             forgotten: forgotten.into(),
             forgets,
+            watches_at_once: random.random_range(1..5),
+            names_oldest: forgets == 0 && random.random(),
+            slow_below: random.random_range(0..HEAD),
             random: random.into(),
         })
     }
@@ -61,11 +71,24 @@ impl WatchCache for Model {
             .cloned();
         let all = later.map(Replayed::Change).chain([Replayed::Through(HEAD)]);
         let sent = Vec::from_iter(all.take(self.random.lock().random_range(8..40)));
-        futures::stream::iter(sent).boxed()
+        let pause = Duration::from_millis(if after < self.slow_below { 100 } else { 1 });
+        let late = move |replayed| async move {
+            tokio::time::sleep(pause).await;
+            replayed
+        };
+        futures::stream::iter(sent).then(late).boxed()
+    }
+
+    fn oldest_accepted(&self) -> Option<i64> {
+        (self.names_oldest).then(|| self.changes[*self.forgotten.lock()].version.revision - 1)
+    }
+
+    fn watches_at_once(&self) -> i64 {
+        self.watches_at_once
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn whatever_breaks_off_or_is_forgotten_a_replay_has_every_change_after_its_floor_once() {
     for seed in 0..600 {
         let (forgotten, forgets) = (
@@ -85,17 +108,61 @@ async fn whatever_breaks_off_or_is_forgotten_a_replay_has_every_change_after_its
             let oldest = cache.changes[*cache.forgotten.lock()].version.revision;
             let highest = match forgotten + forgets {
                 0 => after,
-                _ => oldest + ((HEAD / MAX_SEGMENTS) >> HALVINGS),
+                _ => oldest + HEAD / STEPS,
             };
             assert!((after..=highest).contains(&replayed.floor), "seed {seed}");
         }
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_replay_that_does_not_fit_ends_early_and_says_so() {
     let cache = Model::new(1, 0, 0);
     let replayed = replay(cache.clone(), 10, 99_000, 1000).await;
     assert!(replayed.changes.len() <= 100);
     assert_eq!(replayed.changes, cache.between(replayed.floor, 99_000));
+}
+
+/// A change in every revision. Its first watch brings 1,000 a second, and every other 10,000.
+#[derive(Default)]
+struct OneSlowServer(Mutex<usize>);
+
+impl WatchCache for OneSlowServer {
+    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        let mut watches = self.0.lock();
+        *watches += 1;
+        let pause = Duration::from_millis(if *watches == 1 { 100 } else { 10 });
+        let change = move |revision| async move {
+            if revision % 100 == 0 {
+                tokio::time::sleep(pause).await;
+            }
+            let (namespace, name, object) = Default::default();
+            let version = Version {
+                namespace,
+                name,
+                revision,
+                object,
+            };
+            Replayed::Change(Change {
+                version,
+                is_deletion: false,
+            })
+        };
+        futures::stream::iter(after + 1..).then(change).boxed()
+    }
+
+    fn watches_at_once(&self) -> i64 {
+        3
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quick_readers_take_over_from_a_slow_one_with_few_more_watches() {
+    let (servers, began) = (Arc::<OneSlowServer>::default(), Instant::now());
+    let replayed = replay(servers.clone(), 10_000, HEAD, usize::MAX).await;
+    let revisions = replayed.changes.iter().map(|it| it.version.revision);
+    assert!(revisions.eq(10_001..=HEAD));
+    // This is virtual time. The slow one's own share would take 30 s.
+    assert!(began.elapsed() < Duration::from_secs(6));
+    assert!(*servers.0.lock() <= 8);
 }

@@ -1,0 +1,148 @@
+//! Reads one part of a replay, from its oldest change on, since that is forgotten first.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Replay;
+use super::pace::Pace;
+use super::shares::Share;
+use crate::showing::{Change, Replayed, WatchCache};
+
+/// A busy kind's watch cache has forgotten more by the next watch. So from the second refusal on, each
+/// watch starts this much later than the last one did, beyond what it was told.
+const SLACK_REVISIONS: i64 = 128;
+/// A segment is given up after so many watches in a row that got no further. A time would not do, since
+/// an overloaded kube-apiserver takes seconds to refuse one.
+const MAX_FRUITLESS_WATCHES: u32 = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub struct Segment {
+    /// Its end is lowered when another reader takes over the rest.
+    share: Arc<Mutex<Share>>,
+    floor: i64,
+    /// How much later it starts after a refusal that names no revision.
+    step: i64,
+    changes: VecDeque<Change>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+/// How one watch ended.
+enum End {
+    /// With the first change after the segment, if that came before a bookmark.
+    Complete(Option<Change>),
+    Refused,
+    /// The changes up to this revision are whole, and took this long to come.
+    BrokenOff(i64, Duration),
+    Disordered,
+}
+
+impl Segment {
+    pub fn new(share: Arc<Mutex<Share>>, step: i64, max_bytes: usize) -> Self {
+        // A watch from revision 0 would begin with the present objects instead.
+        let floor = share.lock().after.max(2);
+        Self {
+            share,
+            floor,
+            step,
+            changes: VecDeque::new(),
+            bytes: 0,
+            max_bytes,
+        }
+    }
+
+    /// Returns the segment's last revision too.
+    pub async fn read(mut self, source: &dyn WatchCache, pace: &Mutex<Pace>) -> (i64, Replay) {
+        let (mut whole, mut fruitless, mut slack) = (self.floor, 0, 0);
+        while whole <= self.advance(whole) && fruitless < MAX_FRUITLESS_WATCHES {
+            match self.watch(source, whole).await {
+                End::Complete(next) => {
+                    let through = self.advance(i64::MAX);
+                    let (floor, changes) = (self.floor, self.changes.into());
+                    return (
+                        through,
+                        Replay {
+                            floor,
+                            changes,
+                            next,
+                        },
+                    );
+                }
+                End::Refused => {
+                    let hint = source.oldest_accepted().filter(|it| *it >= whole);
+                    whole = hint.map_or(whole + self.step, |oldest| oldest + 1 + slack);
+                    slack += SLACK_REVISIONS;
+                    self.raise_floor(whole);
+                }
+                End::BrokenOff(reached, took) if reached > whole => {
+                    let next = pace.lock().next_watch(Instant::now(), took, whole..reached);
+                    sleep_until(next).await;
+                    (whole, fruitless) = (reached, 0);
+                }
+                End::BrokenOff(..) => {
+                    fruitless += 1;
+                    sleep(RETRY_PAUSE).await;
+                }
+                End::Disordered => break,
+            }
+        }
+        let through = self.advance(i64::MAX);
+        (through, Replay::empty(through))
+    }
+
+    fn advance(&self, revision: i64) -> i64 {
+        self.share.lock().advance(revision)
+    }
+
+    async fn watch(&mut self, source: &dyn WatchCache, began: i64) -> End {
+        let mut watch = source.replay(source.start_for(began), Some(self.advance(began) + 1));
+        let (mut whole, mut first) = (began, None);
+        while let Some(replayed) = watch.next().await {
+            first.get_or_insert_with(Instant::now);
+            match replayed {
+                Replayed::TooOld => return End::Refused,
+                Replayed::Through(revision) if revision >= self.advance(revision) => {
+                    return End::Complete(None);
+                }
+                Replayed::Through(revision) => whole = whole.max(revision),
+                Replayed::Change(change) => match change.version.revision {
+                    revision if revision > self.advance(revision) => {
+                        return End::Complete(Some(change));
+                    }
+                    revision if revision <= began => {}
+                    revision if revision <= whole => return End::Disordered,
+                    revision => {
+                        whole = revision - 1;
+                        self.push(change);
+                    }
+                },
+            }
+        }
+        while let Some(partial) = self.changes.pop_back_if(|it| it.version.revision > whole) {
+            self.bytes -= partial.version.object.len();
+        }
+        End::BrokenOff(whole, first.map_or(Duration::ZERO, |it| it.elapsed()))
+    }
+
+    fn push(&mut self, change: Change) {
+        if change.version.revision > self.floor {
+            self.bytes += change.version.object.len();
+            self.changes.push_back(change);
+        }
+        while self.bytes > self.max_bytes {
+            self.raise_floor(self.changes[0].version.revision);
+        }
+    }
+
+    fn raise_floor(&mut self, floor: i64) {
+        self.floor = floor;
+        while let Some(old) = self.changes.pop_front_if(|it| it.version.revision <= floor) {
+            self.bytes -= old.version.object.len();
+        }
+    }
+}
