@@ -20,7 +20,7 @@ use tidemark_kube::{
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
 use tidemark_mirror::source::Age;
-use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, View};
+use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, Unproven, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
@@ -283,7 +283,9 @@ impl Memory for GatewayMemory {
     }
 
     async fn await_whole_state(&self) {
-        _ = self.mirror.any_view(Need::Everything).await;
+        while let Err(Unproven::Filling) = self.mirror.any_view(Need::Everything).await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     async fn store_revision(&self) -> anyhow::Result<i64> {

@@ -28,8 +28,8 @@ const NAMING_PATIENCE: Duration = Duration::from_secs(1);
 const UNTRIED_SPEED: f64 = 1e6;
 /// One core of the other cache compresses each.
 const WATCHES_AT_A_CACHE: i64 = 3;
-/// The other cache holds a watch for up to 10 s, while it gets the past itself.
-const CACHE_WATCH_SECONDS: u64 = 15;
+/// The other cache holds a watch for up to 25 s, while it gets the past itself.
+const CACHE_WATCH_SECONDS: u64 = 30;
 
 /// The ways to one kind's long past.
 #[derive(Clone)]

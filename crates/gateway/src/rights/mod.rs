@@ -42,7 +42,7 @@ const PROOF_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How long a right that rests on a pod waits for the cache's copy. Reviews in its place would hand
 /// kube-apiserver several requests for each node.
-const COPY_PATIENCE: Duration = Duration::from_secs(10);
+const COPY_PATIENCE: Duration = Duration::from_secs(25);
 
 /// The directories of the stored keys that rights rest on, but for the pods.
 pub fn read_prefixes() -> impl Iterator<Item = String> {

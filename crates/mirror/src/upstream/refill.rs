@@ -37,7 +37,7 @@ use crate::upstream::Upstream;
 /// partly used pages of every size.
 const STREAMS: usize = 12;
 /// A copy that every node waits for gives way to nothing, so it has few enough to leave etcd room.
-const STEADY_STREAMS: usize = 6;
+const STEADY_STREAMS: usize = 4;
 /// Several for each stream, so that a slow member ends up with fewer.
 const MIN_PARTS: u64 = 96;
 /// As many as a member will cut a range into.

@@ -16,7 +16,7 @@ use crate::timing::MAX_SILENCE;
 
 /// Half of what etcd allows in one transaction by default.
 const KEYS_PER_CALL: usize = 64;
-const MAX_STREAMS: usize = 6;
+const MAX_STREAMS: usize = 15;
 const MIN_KEYS_PER_STREAM: usize = 1024;
 const MAX_FAILURES: u32 = 3;
 

@@ -29,7 +29,7 @@ use tidemark_history::{History, HistoryId, Reader, Revision};
 use tidemark_kube::{Catalog, Expiry, Read, Verb};
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
-use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Mirror, Need, Trimmed, View, Watch};
+use tidemark_mirror::{Hold, Holds, Index, Mirror, Need, Trimmed, View, Watch};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -41,6 +41,8 @@ pub use self::replayed::Unlinked;
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A refused client backs off, while a busy kind's replay goes on and can take longer than that.
+const PATIENCE_FOR_THE_PAST: Duration = Duration::from_secs(25);
 /// A get costs kube-apiserver little, so it does not wait out a long list.
 const PATIENCE_OF_A_GET: Duration = Duration::from_secs(1);
 /// How long kube-apiserver has to show the last changes of a kind that is gone.
@@ -244,7 +246,7 @@ impl Shown {
         }
         let era = view.indexes.era;
         drop(view);
-        match timeout(BACKFILL_TIMEOUT, self.reach_back(revision)).await {
+        match timeout(PATIENCE_FOR_THE_PAST, self.reach_back(revision)).await {
             Ok(view) if view.indexes.era == era => Ok(view),
             // It was abandoned meanwhile, and its empty window would pass for a quiet one.
             Ok(_) => Err(Refusal::NotYet("the cache is listing this kind again")),
