@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Memory;
 use crate::attributes::{Attributes, Verb, is_true, option};
+use crate::caller::Credential;
 use crate::refusal::Refusal;
 
 /// How long an urgent read waits for the cache alone. A kubelet allows 1 s for a secret.
@@ -62,6 +63,13 @@ impl Fallback {
 /// that for a watch that resumes.
 pub fn is_urgent(read: &Attributes) -> bool {
     !read.name.is_empty() && (read.verb == Verb::Get || read.lists_objects)
+}
+
+/// Whether a person lists one namespace. People make no storms, and Kubernetes' own users have `system:` names.
+pub fn is_persons_list(caller: &Credential, read: &Attributes) -> bool {
+    let is_person =
+        matches!(caller, Credential::Certified(user) if !user.name.starts_with("system:"));
+    is_person && read.verb == Verb::List && !read.namespace.is_empty()
 }
 
 /// Completes when a watch should go back to memory. Ending it any sooner would only make

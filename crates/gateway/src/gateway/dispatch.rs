@@ -17,7 +17,7 @@ use crate::attributes::{Attributes, Verb, continue_token, option};
 use crate::body::observed;
 use crate::caller::Credential;
 use crate::fallback::{
-    URGENT_PATIENCE, as_consistent_read, has_reached, is_streamed_list, is_urgent,
+    URGENT_PATIENCE, as_consistent_read, has_reached, is_persons_list, is_streamed_list, is_urgent,
     takes_cached_state, wait_for_return,
 };
 use crate::form;
@@ -249,17 +249,20 @@ impl Gateway {
         caller: &Credential,
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
-        let is_urgent = is_urgent(read);
+        let may_fall_back = is_urgent(read) || is_persons_list(caller, read);
         let was_starting = self.servers.is_none_ready();
         let take_turn = || Box::pin(self.fallback.turn(caller.flow(), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
+            while !is_urgent(read) && !self.routes.awaits_large_list(read) {
+                sleep(URGENT_PATIENCE / 4).await;
+            }
             take_turn().await
         };
         let outcome = tokio::select! {
             biased;
             outcome = self.try_memory(visit, caller, read) => outcome,
-            Some(turn) = overdue, if is_urgent => return Ok(Outcome::fall_back(Why::Late, turn)),
+            Some(turn) = overdue, if may_fall_back => return Ok(Outcome::fall_back(Why::Late, turn)),
         };
         let Err(refusal) = &outcome else {
             return outcome;

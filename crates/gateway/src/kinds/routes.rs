@@ -98,6 +98,8 @@ struct Entry {
     conduct: Conduct,
     /// Cancelled once the kind's first list may begin.
     list_delay: CancellationToken,
+    /// Whether the cache has had all its objects since it was last located.
+    has_objects: bool,
     /// How many lists of one name or one node have come before then.
     unlisted_reads: AtomicUsize,
     served: CancellationToken,
@@ -270,6 +272,19 @@ impl Routes {
         Some(state.revision_of(&[prefix, name].concat()))
     }
 
+    /// Whether a read's kind is large, and the cache does not have all its objects yet.
+    pub fn awaits_large_list(&self, read: &Attributes) -> bool {
+        let has_copy = self.memory.last_state().is_some_and(|it| it.is_whole());
+        self.entry(&read.kind()).is_some_and(|entry| {
+            let entry = entry.borrow();
+            entry.conduct.is_large && !(entry.has_objects && has_copy)
+        })
+    }
+
+    pub(super) fn note_objects(&self, kind: &Kind) {
+        self.modify(kind, |entry| entry.has_objects = true);
+    }
+
     /// The revision before which the objects of a read's kind may have had another form.
     pub fn defined_at(&self, read: &Attributes) -> i64 {
         (self.entry(&read.kind())).map_or(0, |entry| entry.borrow().defined_at)
@@ -344,6 +359,7 @@ impl Routes {
                 defined_at: 0,
                 conduct: Conduct::default(),
                 list_delay: CancellationToken::new(),
+                has_objects: false,
                 unlisted_reads: 0.into(),
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
@@ -395,7 +411,7 @@ impl Routes {
 
     pub(super) fn note_location(&self, kind: &Kind, revision: i64, conduct: Conduct) {
         self.modify(kind, |entry| {
-            (entry.located_at, entry.conduct) = (revision, conduct)
+            (entry.located_at, entry.conduct, entry.has_objects) = (revision, conduct, false)
         });
     }
 

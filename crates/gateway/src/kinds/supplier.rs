@@ -305,6 +305,7 @@ impl Run<'_> {
                 shared.routes.wait_for_list(kind, delay).await;
                 self.list(&source).await?;
             }
+            shared.routes.note_objects(kind);
             std::future::pending::<Result<Infallible, Failure>>().await
         };
         let outcome = tokio::select! {
