@@ -74,23 +74,52 @@ func eventsUntil(t *testing.T, api kubernetes.Interface, after int64, last strin
 	return events
 }
 
+func requireSameEvents(t *testing.T, expected, got [][]string) {
+	for i, events := range got {
+		require.Equal(t, len(expected[i]), len(events), outageSelectors[i])
+		for nth := range events {
+			require.Equal(t, expected[i][nth], events[nth], outageSelectors[i])
+		}
+	}
+}
+
+func (z *zoo) podClient(url string) kubernetes.Interface {
+	config := fleet.Observed(z.AdminConfig(url))
+	config.ContentType = runtime.ContentTypeProtobuf
+	return kubernetes.NewForConfigOrDie(config)
+}
+
+// loadedWriter has put the objects straight into the store.
+func (z *zoo) loadedWriter(objects fleet.Objects, seed uint64) *fleet.Writer {
+	z.t.Log("seed", seed)
+	protobuf, _ := runtime.SerializerInfoForMediaType(scheme.Codecs.SupportedMediaTypes(), runtime.ContentTypeProtobuf)
+	writer := fleet.NewWriter(objects, seed, harness.EtcdClient(z.t, z.Store, z.Store.Endpoints()...), protobuf.Serializer)
+	require.NoError(z.t, writer.Load(z.t.Context()))
+	return writer
+}
+
+// writeMore writes at the peak rate until the store has gone on by more than so many revisions.
+func (z *zoo) writeMore(writer *fleet.Writer, revisions int64) {
+	goal, stop := writer.Ledger.Newest()+revisions, writer.Churn(z.t.Context(), 3000)
+	require.Eventually(z.t, func() bool { return writer.Ledger.Newest() > goal }, harness.Patience, 20*time.Millisecond)
+	_, err := stop()
+	require.NoError(z.t, err)
+}
+
+// mark creates a pod that all of outageSelectors select.
+func (z *zoo) mark(name string) {
+	z.write("POST", inDefault+"pods", `{"metadata":{"name":"`+name+`","labels":{"tier":"web"}},"spec":{"containers":[{"name":"c","image":"i"}]}}`)
+}
+
 // Watchers get exactly what kube-apiserver sends, and informers see every write once, whoever names the past.
 func TestGatewayResumesAfterALongOutage(t *testing.T) {
 	for name, forgets := range map[string]bool{"that kube-apiserver remembers": false, "of which kube-apiserver has forgotten half": true} {
 		t.Run(name, func(t *testing.T) {
 			// The watch cache keeps events for this long too, however slowly the writes go.
 			z, server := startShown(t, "--request-timeout=15m")
-			clientOf := func(url string) kubernetes.Interface {
-				config := fleet.Observed(z.AdminConfig(url))
-				config.QPS, config.ContentType = -1, runtime.ContentTypeProtobuf
-				return kubernetes.NewForConfigOrDie(config)
-			}
-			direct, through := clientOf(z.URL()), clientOf(z.cache)
+			direct, through := z.podClient(z.URL()), z.podClient(z.cache)
 			pods := movingPods{fleet.Population{Seed: uint64(time.Now().UnixNano()), Pods: 3000, Nodes: 30}}
-			t.Log("seed", pods.Seed)
-			protobuf, _ := runtime.SerializerInfoForMediaType(scheme.Codecs.SupportedMediaTypes(), runtime.ContentTypeProtobuf)
-			writer := fleet.NewWriter(pods, pods.Seed, harness.EtcdClient(t, z.Store, z.Store.Endpoints()...), protobuf.Serializer)
-			require.NoError(t, writer.Load(t.Context()))
+			writer := z.loadedWriter(pods, pods.Seed)
 			var readers []*fleet.Reader
 			_, byNode := pods.Keys()
 			for node, keys := range byNode {
@@ -115,11 +144,8 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 			server.Stop(syscall.SIGKILL)
 			expected, revision := make([][]string, len(outageSelectors)), first
 			for _, mark := range []string{"middle", "last"} {
-				stop := writer.Churn(t.Context(), 3000)
-				require.Eventually(t, func() bool { return writer.Ledger.Newest() > revision+22_000 }, harness.Patience, 20*time.Millisecond)
-				_, err := stop()
-				require.NoError(t, err)
-				z.write("POST", inDefault+"pods", `{"metadata":{"name":"`+mark+`","labels":{"tier":"web"}},"spec":{"containers":[{"name":"c","image":"i"}]}}`)
+				z.writeMore(writer, revision+22_000-writer.Ledger.Newest())
+				z.mark(mark)
 				for i, events := range eventsUntil(t, direct, revision, mark) {
 					expected[i] = append(expected[i], events...)
 				}
@@ -128,18 +154,14 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 					z.APIServers[0].Launch().Await()
 					z.awaitOK(z.URL() + inDefault + "pods?resourceVersion=0")
 				}
+				var err error
 				revision, err = strconv.ParseInt(z.revision(), 10, 64)
 				require.NoError(t, err)
 			}
 
 			stop := writer.Churn(t.Context(), 300)
 			server.Launch().Await()
-			for i, events := range eventsUntil(t, through, first, "last") {
-				require.Equal(t, len(expected[i]), len(events), outageSelectors[i])
-				for nth := range events {
-					require.Equal(t, expected[i][nth], events[nth], outageSelectors[i])
-				}
-			}
+			requireSameEvents(t, expected, eventsUntil(t, through, first, "last"))
 			_, err := stop()
 			require.NoError(t, err)
 			requireExact(stopped)

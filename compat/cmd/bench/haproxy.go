@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidemark/compat/internal/harness"
 )
 
@@ -45,5 +47,9 @@ func startHAProxy(servers []string, balancers int, pins pins) (*haproxy, error) 
 func (h *haproxy) dial(ctx context.Context, node int) (net.Conn, error) {
 	source := &net.TCPAddr{IP: net.IPv4(127, byte(1+node>>16), byte(node>>8), byte(node))}
 	dialer := net.Dialer{Timeout: 30 * time.Second, KeepAlive: 30 * time.Second, LocalAddr: source}
+	// A real node binds to nothing, and so gets rising ports.
+	dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+	}
 	return dialer.DialContext(ctx, "tcp", h.address)
 }
