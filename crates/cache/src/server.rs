@@ -89,7 +89,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     // A gateway checks for each kind that kube-apiserver's objects lie under the prefix.
     settings.mirror.allow_empty_prefix |= options.gateway.is_on();
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
-    settings.mirror.is_copy_awaited = options.gateway.kubeconfig.is_some();
+    settings.mirror.is_copy_awaited = options.gateway.is_on();
     // Strangers may reach the port, or the store would not take a local program's own writes.
     let is_guarded = options.security.insecure || options.upstream_cert.is_some();
     if is_guarded && settings.anonymous_writes == AnonymousWrites::Local {

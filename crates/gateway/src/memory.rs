@@ -137,6 +137,11 @@ pub trait Memory: Send + Sync + 'static {
     /// Waits until the state holds every write that was acknowledged before this call.
     async fn prove_fresh(&self) -> anyhow::Result<()>;
 
+    /// Whether an earlier cache has found the pods to be a large kind.
+    async fn has_many_pods(&self) -> bool {
+        false
+    }
+
     /// Waits until the state [is whole](State::is_whole).
     async fn await_whole_state(&self) {}
 

@@ -26,6 +26,7 @@ use tidemark_net::{Identity, Peer};
 use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
+use super::own_keys;
 use super::shown::{Shown, Surroundings, follow};
 use crate::Cache;
 use crate::advance::is_single_change;
@@ -280,6 +281,12 @@ impl Memory for GatewayMemory {
     async fn prove_fresh(&self) -> anyhow::Result<()> {
         self.excerpt.view(Age::Fresh).await?;
         Ok(())
+    }
+
+    async fn has_many_pods(&self) -> bool {
+        let key = self.defaults.keys.comparisons.clone() + "pods";
+        self.store_revision().await.is_ok()
+            && (own_keys::read(&self.mirror, &key).await).is_some_and(|it| it.mod_revision > 0)
     }
 
     async fn await_whole_state(&self) {

@@ -1,10 +1,10 @@
 //! Puts a cache behind a gateway, in front of kube-apiserver.
 
 mod ages;
-mod conditional_put;
 mod defaults;
 mod memory;
 mod outages;
+mod own_keys;
 mod reflected;
 mod shown;
 

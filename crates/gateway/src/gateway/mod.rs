@@ -126,6 +126,7 @@ impl Gateway {
             routes.clone(),
             api_only,
         ));
+        upkeep.spawn(routes.clone().prepare_pods());
         let watch_timeouts = Arc::<WatchTimeouts>::default();
         upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));
         let flow_control = Arc::<FlowControl>::default();

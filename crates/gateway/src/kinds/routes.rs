@@ -175,6 +175,21 @@ impl Routes {
         Some(route)
     }
 
+    /// Puts a large cluster's pods in use before the first client does, since kube-apiserver is forgetting
+    /// their past.
+    pub async fn prepare_pods(self: Arc<Self>) {
+        if self.memory.has_many_pods().await {
+            // Like a resume, it needs no list.
+            let resume = Attributes {
+                verb: Verb::Watch,
+                version: "v1".into(),
+                plural: "pods".into(),
+                ..Attributes::default()
+            };
+            _ = self.find(&resume).await;
+        }
+    }
+
     /// Waits until it is known whether kube-apiserver keeps a built-in kind where the cache looks.
     pub async fn is_in_store(&self, group: &str, plural: &str) -> Result<bool, Refusal> {
         let read = Attributes {

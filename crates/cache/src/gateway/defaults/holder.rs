@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use super::record::{Keys, Record};
-use crate::gateway::conditional_put::put_if_written_at;
+use crate::gateway::own_keys::put_if_written_at;
 use crate::refused_write::is_refused_write;
 
 /// Informers keep the old defaults for this long after the last cache with them has died. A cache

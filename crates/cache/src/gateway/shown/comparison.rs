@@ -13,7 +13,7 @@ use tidemark_proto::etcdserverpb::PutRequest;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::matcher::Matcher;
-use crate::gateway::conditional_put::put_if_written_at;
+use crate::gateway::own_keys::{put_if_written_at, read};
 
 /// Keeps a note to some tens of kilobytes. A kind with more, such as an encrypted one, has none.
 const MAX_UNLIKE_KEYS: usize = 500;
@@ -58,7 +58,7 @@ pub struct Comparison {
     /// What it holds for: kube-apiserver's defaults, our release, and the store's history.
     scope: String,
     /// Every version that was live at this revision was shown as it is stored, but for those of `unlike`.
-    revision: i64,
+    pub revision: i64,
     unlike: BTreeSet<String>,
 }
 
@@ -87,8 +87,18 @@ pub struct NoteKey {
 impl NoteKey {
     pub fn read(&self, state: &Snapshot) -> Option<Comparison> {
         let note = state.get(self.key.as_bytes())?;
-        let found: Comparison = serde_json::from_slice(&note.value.read()).ok()?;
-        let is_in_range = (self.defined_at..note.mod_revision).contains(&Revision(found.revision));
+        self.decode(&note.value.read(), note.mod_revision)
+    }
+
+    /// Asks the store itself, for a mirror that has no copy yet.
+    pub async fn fetch(&self, mirror: &Mirror) -> Option<Comparison> {
+        let note = read(mirror, &self.key).await?;
+        self.decode(&note.value, Revision(note.mod_revision))
+    }
+
+    fn decode(&self, note: &[u8], written_at: Revision) -> Option<Comparison> {
+        let found: Comparison = serde_json::from_slice(note).ok()?;
+        let is_in_range = (self.defined_at..written_at).contains(&Revision(found.revision));
         (found.scope == self.scope && is_in_range).then_some(found)
     }
 }

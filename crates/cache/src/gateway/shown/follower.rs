@@ -427,6 +427,7 @@ impl Follower {
             Some(Loss::Unanswered) if view.has_state => Standing::Served,
             _ => Standing::Loading,
         };
+        (self.shown.is_recalling).store(self.recalling.is_some(), Relaxed);
         // Under the lock, so that nobody sees the view without what is known of its past.
         self.shown.reach.send_if_modified(|known| {
             self.matcher.publish();

@@ -41,8 +41,8 @@ pub use self::replayed::Unlinked;
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A refused client backs off, while a busy kind's replay goes on and can take longer than that.
-const PATIENCE_FOR_THE_PAST: Duration = Duration::from_secs(25);
+/// A large kind's past and copy can take longer than that, and a refused client backs off meanwhile.
+const LONG_PATIENCE: Duration = Duration::from_secs(25);
 /// A get costs kube-apiserver little, so it does not wait out a long list.
 const PATIENCE_OF_A_GET: Duration = Duration::from_secs(1);
 /// How long kube-apiserver has to show the last changes of a kind that is gone.
@@ -108,6 +108,8 @@ pub struct Shown {
     wanted_past: Mutex<Option<Revision>>,
     is_window_wanted: AtomicBool,
     has_short_past: AtomicBool,
+    /// Whether its state is being made [with no list](recall).
+    is_recalling: AtomicBool,
     holds: Holds,
     /// See [`tidemark_gateway::Supply::defined_at`].
     defined_at: Mutex<Revision>,
@@ -145,6 +147,7 @@ impl Shown {
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
             has_short_past: false.into(),
+            is_recalling: false.into(),
             holds: Holds::default(),
             defined_at: Mutex::default(),
             trimmed: Mutex::default(),
@@ -231,6 +234,9 @@ impl Shown {
             Wanted::Object => timeout(PATIENCE_OF_A_GET, waiting)
                 .await
                 .or(Err(Refusal::PassOn))?,
+            Wanted::State if self.is_recalling.load(Relaxed) => {
+                timeout(LONG_PATIENCE, waiting).await.or(Err(NOT_YET))?
+            }
             _ => timeout(PATIENCE, waiting).await.or(Err(NOT_YET))?,
         }
     }
@@ -246,7 +252,7 @@ impl Shown {
         }
         let era = view.indexes.era;
         drop(view);
-        match timeout(PATIENCE_FOR_THE_PAST, self.reach_back(revision)).await {
+        match timeout(LONG_PATIENCE, self.reach_back(revision)).await {
             Ok(view) if view.indexes.era == era => Ok(view),
             // It was abandoned meanwhile, and its empty window would pass for a quiet one.
             Ok(_) => Err(Refusal::NotYet("the cache is listing this kind again")),

@@ -4,6 +4,8 @@
 //! window, or in its past, which a fleet's resumes need anyway. The few others are fetched.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,9 +21,12 @@ use super::Shown;
 use super::admit::Listed;
 use super::comparison::{CHANGES_PER_NOTE, Comparison, NoteKey};
 use super::past::Sources;
+use crate::gateway::ages::WATCH_CACHE_EVENTS;
 
 /// A fetch costs kube-apiserver as much as some tens of a list's objects.
 const OBJECTS_PER_FETCH: usize = 50;
+/// In revisions. etcd names a shorter past for each client, and kube-apiserver has forgotten a longer one.
+const REPLAYED_OUTAGES: Range<i64> = 20_000..130_000;
 const MIN_FETCHES: usize = 1000;
 const FETCHES_AT_ONCE: usize = 16;
 /// After this, kube-apiserver is asked for the list after all, which also shows whether it refuses the kind.
@@ -31,7 +36,12 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub async fn recall(shown: Arc<Shown>, sources: Sources, key: NoteKey) -> Option<Listed> {
     run_pooled(async move {
         let copy = shown.mirror.history().wait_until(|it| it.has_state);
-        let (stored, began) = (copy.await.head.clone(), Instant::now());
+        let stored = tokio::select! {
+            biased;
+            copy = copy => copy.head.clone(),
+            never = fetch_past_early(&shown, &key) => match never {},
+        };
+        let began = Instant::now();
         let comparison = key.read(&stored)?;
         let showing = show_uncovered(&shown, &sources, &stored, &comparison);
         let uncovered = timeout(PATIENCE, showing).await.ok()??;
@@ -47,6 +57,17 @@ pub async fn recall(shown: Arc<Shown>, sources: Sources, key: NoteKey) -> Option
         Some(listed)
     })
     .await
+}
+
+/// The note says when the outage began, so the replay need not wait for a client to say so.
+async fn fetch_past_early(shown: &Shown, key: &NoteKey) -> Infallible {
+    if let Some(Comparison { revision, .. }) = key.fetch(&shown.mirror).await
+        && REPLAYED_OUTAGES.contains(&(shown.mirror.probed_revision().0 - revision))
+    {
+        shown.is_window_wanted.store(true, Relaxed);
+        shown.reach_back(Revision(revision)).await;
+    }
+    std::future::pending().await
 }
 
 /// As shown, each of the kind's versions in `stored` that `comparison` does not cover.
@@ -71,6 +92,9 @@ async fn show_uncovered(
     let mut lacking: HashMap<Key, Revision> =
         (uncovered.iter().map(|it| (it.key.clone(), it.mod_revision))).collect();
 
+    if in_past.len() > WATCH_CACHE_EVENTS {
+        return None;
+    }
     shown.is_window_wanted.store(true, Relaxed);
     shown.nudge.notify_one();
     if let Some(oldest) = in_past

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use tidemark_gateway::{LongPast, Replay, replay};
 use tidemark_history::Revision;
 use tidemark_mirror::Mirror;
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_proto::etcdserverpb::PutRequest;
 use tokio::time::timeout;
 
-use crate::gateway::conditional_put::put_if_written_at;
+use crate::gateway::own_keys::{put_if_written_at, read};
 
 /// kube-apiserver goes on forgetting while the store is asked.
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
@@ -81,18 +81,7 @@ impl Replayer {
         if own.address.ip().is_unspecified() {
             own.address.set_ip(self.past.own_address().await?);
         }
-        let request = RangeRequest {
-            key: self.key.clone().into(),
-            ..RangeRequest::default()
-        };
-        let stored = self
-            .mirror
-            .range_beside_probes(request)
-            .await
-            .ok()?
-            .kvs
-            .pop()
-            .unwrap_or_default();
+        let stored = read(&self.mirror, &self.key).await?;
         // An offer from before the past began is that of an earlier outage.
         if let Ok(offer) = serde_json::from_slice::<Offer>(&stored.value)
             && stored.mod_revision > after

@@ -1,11 +1,22 @@
-//! Writes one of the cache's own keys, if the store is as the cache has seen it.
+//! Reads and writes the keys that the gateway keeps in the store.
 
 use bytes::Bytes;
 use tidemark_history::Revision;
 use tidemark_mirror::Mirror;
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
-use tidemark_proto::etcdserverpb::{Compare, PutRequest, RequestOp, TxnRequest};
+use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_proto::mvccpb::KeyValue;
+
+/// `None` if the store does not answer. A key that does not exist is empty, and was written at zero.
+pub async fn read(mirror: &Mirror, key: &str) -> Option<KeyValue> {
+    let request = RangeRequest {
+        key: key.to_owned().into(),
+        ..RangeRequest::default()
+    };
+    let mut answer = mirror.range_beside_probes(request).await.ok()?;
+    Some(answer.kvs.pop().unwrap_or_default())
+}
 
 /// Writes if each of `keys` was last written at its revision, and returns whether it did. A key that
 /// does not exist was written at zero.
