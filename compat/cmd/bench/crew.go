@@ -98,7 +98,7 @@ func (c *crew) shareLedgers() time.Time {
 // await returns each class's sorted answers in seconds, which are infinite for members that gave up.
 func (c *crew) await(question Question) (byClass map[string][]float64) {
 	began := time.Now()
-	for waiting := true; waiting && time.Since(began) < giveUpAfter; {
+	for waiting, reported := true, began; waiting && time.Since(began) < giveUpAfter; {
 		time.Sleep(time.Second)
 		question.Now, byClass, waiting = c.shareLedgers(), map[string][]float64{}, false
 		for _, answers := range ask[map[string][]float64](c, "Seconds", question) {
@@ -107,11 +107,27 @@ func (c *crew) await(question Question) (byClass map[string][]float64) {
 				waiting = waiting || slices.Contains(seconds, math.Inf(1))
 			}
 		}
+		if waiting && time.Since(reported) > 10*time.Second {
+			reported = time.Now()
+			log.Print("not fresh yet: ", countInfinite(byClass))
+		}
 	}
 	for _, seconds := range byClass {
 		slices.Sort(seconds)
 	}
 	return byClass
+}
+
+func countInfinite(byClass map[string][]float64) map[string]int {
+	counts := map[string]int{}
+	for class, all := range byClass {
+		for _, seconds := range all {
+			if math.IsInf(seconds, 1) {
+				counts[class]++
+			}
+		}
+	}
+	return counts
 }
 
 // percentRelisted is the share of all informers that have listed since start, and of those of pods.

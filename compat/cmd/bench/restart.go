@@ -117,9 +117,6 @@ func (s *storm) restart(scenario string) {
 	}
 	seconds := s.crew.await(question)
 	fresh := time.Now()
-	stopReading()
-	whenFresh()
-	writes := slices.DeleteFunc(stopWrites(), func(write fleet.Timing) bool { return write.Due.After(fresh) })
 	if !s.isRolling {
 		s.noteRestart(scenario, question.Start, seconds)
 	}
@@ -132,10 +129,16 @@ func (s *storm) restart(scenario string) {
 		ofAll, ofPods := s.crew.percentRelisted(stopped)
 		s.record(scenario+": informers that listed again: all, of pods, %", "%.2f %.2f", ofAll, ofPods)
 	}
+	stopReading()
+	whenFresh()
+	writes := slices.DeleteFunc(stopWrites(), func(write fleet.Timing) bool { return write.Due.After(fresh) })
 	sinceStart := millisecondsSince(question.Start, writes)
 	s.record(scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))
 	s.record(scenario+": writes from the start on, p99 last, ms", "%.0f %.0f", quantile(sinceStart, 0.99), quantile(sinceStart, 1))
+	refused := slices.DeleteFunc(writes, func(write fleet.Timing) bool { return !write.WasRefused })
+	s.record(scenario+": writes that the store refused at first", "%d", len(refused))
 	s.crew.check()
+	log.Print("every informer holds what was written")
 }
 
 // churn starts the writes. The function that it returns stops them.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -70,6 +72,8 @@ func (w *Writer) Load(ctx context.Context) error {
 type Timing struct {
 	Due  time.Time
 	Took time.Duration
+	// WasRefused says that a member was too far behind to take it, so that it was sent again.
+	WasRefused bool
 }
 
 // Churn offers writes as a Poisson stream of the given rate until stop is called. Keys follow Zipf's law with
@@ -103,11 +107,16 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]T
 			w.slots[number].busy.Store(true)
 			remove := random.IntN(20) == 0 && number >= permanent
 			writes.Go(func() error {
-				err := w.write(ctx, number, remove)
+				refusals, err := 0, w.write(ctx, number, remove)
+				// etcd has not proposed a write that it refuses like this, so the ledger stays complete.
+				for ; errors.Is(err, rpctypes.ErrTooManyRequests); refusals++ {
+					time.Sleep(100 * time.Millisecond)
+					err = w.write(ctx, number, remove)
+				}
 				w.slots[number].busy.Store(false)
 				mutex.Lock()
 				defer mutex.Unlock()
-				timings = append(timings, Timing{due, time.Since(due)})
+				timings = append(timings, Timing{due, time.Since(due), refusals > 0})
 				return err
 			})
 		}
