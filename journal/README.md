@@ -52,6 +52,9 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [stray-members](stray-members.md) | Which history a cache believes, and following members that move |
 | [long-outages-on-etcd](long-outages-on-etcd.md) | Reading a long past from etcd, for a fleet and not for one client |
 | [past-from-kube-apiserver](past-from-kube-apiserver.md) | Replaying a long past from kube-apiserver, and why the joined past is exact |
+| [one-replay](one-replay.md) | What a replay really costs kube-apiserver, and making it once for all caches |
+| [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
+| [kubernetes-at-full-size](kubernetes-at-full-size.md) | 8,000 and 20,000 stock nodes between machines, and the copy of etcd |
 | [api-only](api-only.md) | A barrier, resumes and an installation that need only the Kubernetes API |
 | [serving-before-the-copy](serving-before-the-copy.md) | Resumes in front of kube-apiserver while etcd is still being copied |
 | [sparing-etcd](sparing-etcd.md) | Mass deletes and old resumes in front of etcd |

@@ -1,7 +1,7 @@
 # The past from kube-apiserver
 
 **Result.** In front of kube-apiserver, a past of over 20,000 revisions is replayed from its watch cache, and holds up no write in etcd. etcd names only what kube-apiserver has forgotten. The decision stands.
-**It missed its goal:** under 3,000 writes of pods a second, no fleet [got fresh](#under-load) after an outage of 30 or 60 s.
+Under 3,000 writes of pods a second no fleet [got fresh](#under-load) with it at first. [One replay](one-replay.md) found why, and supersedes its segments and its guesses.
 
 ## The problem
 

@@ -50,7 +50,7 @@ One list is bound by one core of kube-apiserver: 6.0 s over HTTP/2, and 3.8 s ov
 begins with the token of the next, which arrives after 25 ms for 5,000 pods. So eight pages run at once, each on an HTTP/1.1 connection.
 A control plane with few cores gains less, and so does a custom kind, whose JSON has the token last.
 
-A stored record of which versions a process has shown to be equal would spare the list when only caches restart. It was not built. It needs
+A stored record of which versions a process has shown to be equal would spare the list when only caches restart. It was [built later](comparisons-in-the-store.md). It needs
 a right to write and constant updates, and helps neither encrypted kinds nor a restart of both. With both killed, kube-apiserver's own start
 was most of the time: a relist took 22 s, against 30 s for stored bytes, and a resume 18 s.
 

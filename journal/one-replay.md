@@ -1,0 +1,58 @@
+# One replay
+
+**Result.** One cache replays a busy kind's past, with one watch at a time on each kube-apiserver, and the others take it from that cache. 95,000 events took 4.1 s from three kube-apiservers under 5,000 writes a second.
+Before, no fleet got fresh after 30 s at 3,000 writes a second. The decision stands, and supersedes the eight segments of [the past from kube-apiserver](past-from-kube-apiserver.md).
+
+## The problem
+
+We had put that failure down to the fetches of forgotten versions. But with none of those, and no list, one cache's replay still kept ten of kube-apiserver's cores busy for nine seconds, five of them after it had ended. The source of 1.37 says why:
+
+- A watch is ended once 1,000 live events queue behind its past.
+- **The loop over that past does not stop then.** It deep-copies every event up to the present, and drops it.
+
+So a watch costs its whole distance, however little it brings. Sending an event costs about 42 µs and 9 KB of garbage, so the floor for 100,000 is 4.2 core-seconds and the collection of 0.9 GB.
+Eight segments, their halves and their reopenings made 56 watches, and about 70 core-seconds for each cache.
+
+A second cost is not ours. With 12.6 GB of live objects, a collection takes all 8 cores for 8 to 12 s. A watch then brings 1,300 to 4,000 events a second, and otherwise 7,000 to 22,000.
+
+## What was tried
+
+Each row is one run. The first three ran on 16 cores of a busy machine, which was saturated. The others ran [between machines](kubernetes-at-full-size.md), with 400,000 pods and three kube-apiservers of 8 cores.
+
+| Design | The replay | Outcome |
+| --- | --- | --- |
+| Eight segments for each cache, with one cache and one kube-apiserver | 4.9 s | About 70 core-s. Six caches would need 420 |
+| One cache for all, with two watches at once | 9.6 s, and lost the oldest quarter | All informers of pods relisted |
+| The same, with one paced watch | 12.2 s, and lost the oldest sixth | The same |
+| One watch at a time, at the servers in turn | 18.5 s | 9 s of it went to servers that were collecting |
+| Three at once, with a fixed third each | 6.6 s | The quickest third was done after about 2 s |
+| **Three at once, each at the quickest server, and a finished reader takes over from a slow one** | 4.1 s | Chosen |
+
+We misread the second row. kube-apiserver counted 129 watches, so we thought that each had brought 700 events, and added the pacing. Most of those were add-ons' streamed lists of one node's pods, which the caches forwarded
+while they put off their own list. kube-apiserver uses no index for a streamed list, so those starved the replay in both rows. They are no longer forwarded. The pacing stays as a bound, and **no run has shown its gain.**
+
+A refusal names the oldest revision that would be accepted. That replaced the halving. It is only the next revision to try, so no answer rests on that text.
+
+## Not built
+
+| Way | Why not |
+| --- | --- |
+| A watch for each namespace, which is never ended and copies only its own events | Each still passes over all events, and nothing proves that we know every namespace |
+| Partitions by `shardSelector` | It would be the exact tool, but is alpha and off |
+| etcd names the events, and each version is fetched | About a millisecond for each, and etcd's writes stall |
+
+## Sharing it
+
+The first cache that needs a long past of a busy kind writes its address into etcd, and the others watch the kind there, as clients, in gzip. They had it 1.3 to 2.7 s after the first could serve it.
+If that cache fails, another takes the key over. Whatever is still missing a cache asks kube-apiserver for, so the key decides only who works. The offer names its defaults, and a cache with others ignores it.
+A cache that starts later also gets a past that kube-apiserver has forgotten by then.
+
+Each cache still reads the replaced versions from etcd itself, which takes 1.3 to 3.8 s beside the copies, and twice in a row for all but the first. Sending those along would need a protocol of our own.
+
+## Fitting into 34 s
+
+kube-apiserver keeps 102,400 events of a kind, which is 34 s at 3,000 a second. The outage, the age of a client's bookmark and the cache's start all have to fit.
+
+- A kind with over 1,365 events a second gets a bookmark each second, and not every fourth.
+- A replay goes a quarter further back than its first client asks, and begins before that client comes.
+- **Where a full watch cache ends, the past ends.** etcd would have to read the whole distance, and each older version costs a fetch, for a few more seconds of outage. Those informers list from memory instead.
