@@ -21,6 +21,9 @@ pub struct Ages {
     heads: VecDeque<(Instant, Revision)>,
     /// The latest revision that has left `heads`.
     aged: Revision,
+    /// The window's floor at the last call, and when it was last found lower than before.
+    floor: Revision,
+    extended_at: Option<Instant>,
     clock: WindowClock,
 }
 
@@ -45,7 +48,12 @@ impl Ages {
         holds: &Holds,
     ) -> Revision {
         let (now, view) = (self.clock.now(), history.draft());
-        let is_old = |(at, _): &mut (Instant, Revision)| now - *at >= settings.window_age;
+        if view.floor < std::mem::replace(&mut self.floor, view.floor) {
+            self.extended_at = Some(now);
+        }
+        // A fetched past ages from when it came, since nobody could read it before.
+        let since = |at: Instant| self.extended_at.map_or(at, |extended| extended.max(at));
+        let is_old = |(at, _): &mut (Instant, Revision)| now - since(*at) >= settings.window_age;
         while let Some((_, aged)) = self.heads.pop_front_if(is_old) {
             self.aged = aged;
         }
@@ -57,4 +65,27 @@ impl Ages {
         self.heads.push_back((now, view.revision()));
         floor_by_size(history, limit, old).max(aged)
     }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_past_that_came_late_is_kept_for_the_whole_age_of_the_window() {
+    use clap::Parser;
+
+    let settings =
+        crate::Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]).mirror;
+    let catalog = tidemark_kube::Catalog::new("/registry/", "").unwrap();
+    let index = Index::assemble(catalog.into(), Vec::new());
+    let mut history = History::without_state(tidemark_history::HistoryId(1), Revision(10), index);
+    let (mut ages, holds, mut kept_seconds) = (Ages::default(), Holds::default(), 0);
+    for tick in 0..500 {
+        if tick == 160 {
+            history.prepend(Revision(5), std::iter::empty());
+        }
+        if ages.floor(&history, &settings, usize::MAX, &holds) < Revision(10) {
+            kept_seconds += usize::from(tick % 4 == 0);
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+    }
+    assert_eq!(kept_seconds, 40 + 60);
 }
