@@ -39,6 +39,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [one-way-to-read](one-way-to-read.md) | One source for each read, and pure functions for a resume and for the route of a gateway |
 | [edges-in-trouble](edges-in-trouble.md) | Keeping one slice, one index or one full cache from stopping an edge |
 | [prefix-check](prefix-check.md) | Telling a mistyped prefix from an empty one |
+| [writes-over-http](writes-over-http.md) | One compare-and-swap from a copy that may be stale, unknown outcomes, and the cost of a heartbeat |
 | [schemas](schemas.md) | Checking objects by their CRD with a JSON Schema library, what `tidemark put` keeps, and what kubectl needs |
 | [write-permissions](write-permissions.md) | What a node may write, who judges a list of writers, and revoking one certificate |
 | [definitions-in-the-feed](definitions-in-the-feed.md) | One record of collections under the prefix, in place of leases between caches |

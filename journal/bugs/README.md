@@ -494,6 +494,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An edge refused a kind of another group that is called `secrets`](edge_refuses_kind_named_secrets.md)
 - [A failed pod was shown as `Completed`](failed_pod_shown_completed.md)
 - [`kubectl describe configmap` fails on a cache on its own, unless events are declared](describe_configmap_fails.md)
+- [A write that was refused before its body broke the client's next request](early_refusal_breaks_next_request.md)
 - [Four small differences from kube-apiserver's answers](small_differences.md)
 - [A deployment's metadata had an annotation that kube-apiserver leaves out](deployment_metadata_keeps_rollback.md)
 - [After a damaged value was mended, kube-rs stayed stale for minutes](healed_value_holds_kube_rs.md)

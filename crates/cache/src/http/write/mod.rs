@@ -13,15 +13,16 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use http::Response;
-use http::header::{ACCEPT, CONTENT_TYPE};
+use futures::TryStreamExt;
+use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE};
 use http::request::Parts;
+use http::{HeaderValue, Response, Version};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tidemark_clients::verb_and_resource;
 use tidemark_kube::write::{MAX_BODY_BYTES, Write};
 use tidemark_kube::{Collection, Status};
 use tidemark_net::{Peer, Permit, Queue};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::anonymous::AnonymousWrites;
 use self::contention::ContendedKeys;
@@ -44,6 +45,8 @@ const BYTES_PER_WRITE: usize = 32 << 10;
 const COPIES: usize = 8;
 /// The longest that a write takes, as in kube-apiserver.
 const TIMEOUT: Duration = Duration::from_secs(34);
+/// How long a refusal waits for the body, which would otherwise cost the client its connection.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What all writes share.
 pub struct Writes {
@@ -112,7 +115,7 @@ impl HttpApi {
         };
         let code =
             (outcome.as_ref()).map_or_else(|refusal| refusal.code, |it| it.status().as_u16());
-        let (transfer, collection) = request.admitted.unzip();
+        let (transfer, collection) = request.admitted.take().unzip();
         (self.metrics.tallies).count_response(verb, collection.as_deref(), code);
         match transfer {
             Some(transfer) => {
@@ -120,11 +123,30 @@ impl HttpApi {
             }
             None => self.count_unserved(peer, head, &outcome),
         }
-        self.deliver(peer, head, outcome)
+        let is_last =
+            outcome.is_err() && head.version < Version::HTTP_2 && !request.discard_body().await;
+        let mut response = self.deliver(peer, head, outcome);
+        if is_last {
+            (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
     }
 }
 
 impl Request<'_> {
+    /// Says whether the body has been read to its end. HTTP/1.1 can take another request only then.
+    async fn discard_body(&mut self) -> bool {
+        let Some(body) = self.unread.take() else {
+            return self.received.is_some();
+        };
+        let pieces = Limited::new(body, MAX_BODY_BYTES).into_data_stream();
+        let reading = timeout(
+            DISCARD_TIMEOUT,
+            pieces.try_for_each(|_| std::future::ready(Ok(()))),
+        );
+        matches!(Box::pin(reading).await, Ok(Ok(())))
+    }
+
     /// False once reading it has failed.
     fn has_body(&self) -> bool {
         self.unread.is_some() || self.received.is_some()

@@ -377,3 +377,20 @@ async fn a_large_object_is_written_and_a_larger_body_is_refused() {
     let patched = expect_object(http.write("PATCH", MAP, &setting("b", "1")).await, 200);
     assert_eq!(patched["data"]["a"].as_str().unwrap().len(), 2 << 20);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_before_the_body_keeps_the_connection_or_says_that_it_does_not() {
+    let cluster = Cluster::start(1, 1).await;
+    let address = cluster.caches[0].url.trim_start_matches("http://");
+    let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
+    let head = format!("POST {MAP} HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\n");
+    // Python sends a body after its head. The second body never comes.
+    for piece in [head.clone(), format!("{{}}{head}")] {
+        client.write_all(piece.as_bytes()).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    let mut answers = String::new();
+    client.read_to_string(&mut answers).await.unwrap();
+    let closes = (answers.split("HTTP/1.1 405").skip(1)).map(|it| it.contains("connection: close"));
+    assert_eq!(Vec::from_iter(closes), [false, true], "{answers}");
+}
