@@ -37,7 +37,7 @@ pub struct Config {
     /// followers that a majority does not need. With zero, every command goes to all at once.
     /// See journal/rounds.md.
     pub commit_delay: Duration,
-    /// A snapshot is taken once the log has grown by this much, or by the size of the last snapshot
+    /// A snapshot is taken once the log has grown by this much, or by twice the size of the last one
     /// if that is more. A command counts for at least 1 KiB and a quarter of its length.
     ///
     /// Segment and cache sizes derive from it.

@@ -36,7 +36,7 @@ pub struct Options {
     /// Refuse writes that would grow the live data beyond this
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     quota_bytes: ByteSize,
-    /// Write a snapshot once the log has grown by this, or by the size of the last snapshot if that is more
+    /// Write a snapshot once the log has grown by this, or by twice the size of the last snapshot if that is more
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     snapshot_log_bytes: ByteSize,
     /// The least silence from a leader before an election [default: 840ms]

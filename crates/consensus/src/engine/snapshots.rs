@@ -27,6 +27,9 @@ use crate::wire::snapshot_piece::Body;
 use crate::wire::{Membership, SnapshotHeader, SnapshotPiece, SnapshotRequest};
 use crate::{Chunks, Disk, MayRest, MemberId};
 
+/// The log grows to this many times the last snapshot's size. Writing a snapshot takes about as long as
+/// replaying that much log, and is done far more often. See journal/rounds.md.
+const LOG_PER_SNAPSHOT: u64 = 2;
 const RETRY_TICKS: u64 = 5 * ELECTION_TICKS;
 /// How long the receiver of a transfer waits for one part.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(5);
@@ -75,9 +78,8 @@ impl<R: Send + 'static> Engine<R> {
             self.segments.bytes_after(0) + snapshots.bytes,
             Ordering::Relaxed,
         );
-        // The log may grow to the size of the last snapshot, so that snapshots never take more
-        // writing than the log does.
-        let threshold = self.shared.config.snapshot_log_bytes.max(snapshots.bytes);
+        let least = self.shared.config.snapshot_log_bytes;
+        let threshold = least.max(LOG_PER_SNAPSHOT * snapshots.bytes);
         let grown = growth(&self.shared, &self.segments, snapshots.index);
         let is_due = (snapshots.retry_at).map_or(grown >= threshold, |at| self.now >= at);
         let has_news = self.raft.raft_log.applied > snapshots.index && self.membership.history != 0;
@@ -87,7 +89,7 @@ impl<R: Send + 'static> Engine<R> {
             self.save_snapshot((threshold + threshold / 2).saturating_sub(grown));
         }
         if !self.snapshots.trimming {
-            self.trim_log(threshold);
+            self.trim_log(4 * least.max(self.snapshots.bytes));
         }
         self.watch_invited_followers();
     }
@@ -161,7 +163,7 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    fn trim_log(&mut self, threshold: u64) {
+    fn trim_log(&mut self, max_bytes: u64) {
         let followers = self.raft.prs().iter().filter(|_| self.is_leader());
         let followers = followers.filter_map(|(id, it)| Some((it, self.live_report(*id)?.last?)));
         let held = followers.map(|(progress, last)| match progress.state {
@@ -175,7 +177,7 @@ impl<R: Send + 'static> Engine<R> {
             snapshot_index: self.snapshots.index.min(log.applied).min(log.persisted),
             min_bytes: self.shared.config.snapshot_log_bytes / 2,
             follower_index: held.min().unwrap_or(u64::MAX),
-            max_bytes: 4 * threshold,
+            max_bytes,
         });
         if names.is_empty() {
             return;
