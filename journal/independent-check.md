@@ -581,13 +581,55 @@ Its twelve loads ran once on `fc924a3b`, beside a full test run. **None lost a c
 | Load | What was flagged | What the logs show |
 | --- | --- | --- |
 | Restores of etcd, in front of kube-apiserver | One node's informer lacked the store's state 60 s after a restore with a bump, which followed one without | A cache that had started over [held resumes for a minute](bugs/refilled_cache_holds_resumes.md), where it should have answered 410. That is fixed |
-| Overrules | Two etcd watches were cancelled, and one continue token expired, with no need | That record was not kept. Such cancellations showed again, and were the check's mistake E below. The token did not, but is judged by the same rule |
+| Overrules | Two etcd watches were cancelled, and one continue token expired, with no need | That record was not kept. Such cancellations showed again, and were the check's mistake E below. The token did not, and stays unexplained |
 | Changes of collections | A chained cache was unready 40 s after the faults | Its feed lagged while it filled. The shedder took that for sickness, and gave back its full weight after 51 s. [That is fixed](bugs/refilling_cache_counts_as_sick.md) |
 
-The model that made those two fixes then ran the load of overrules seven times, six of them on `3df4bc53`. Five runs passed. It read the flags of the other two as mistakes of the check, which it left unchanged. Nobody else has read them.
+The model that made those two fixes then ran the load of overrules seven times, six of them on `3df4bc53`. Five runs passed. A model that wrote none of the servers judged the other two from their records.
+**Neither lost a confirmed write. The records prove that E and F were mistakes of the check. G very likely was too, but its record cannot prove it.**
 
-| Flag | What the record shows |
-| --- | --- |
-| E. Four needless cancellations, and a 504 for a revision that the store had | Each named a revision of the overrule, while both histories served. The cancellations came from servers of the old history, and so did the 504. The check does not ask which history the server had |
-| F. Two keys were lost when the old history was kept | Each had a deletion that timed out at the member of the discarded history, while that was paused. Its other waiting writes took effect in the kept history after `resolve`, in revisions that the oracle never saw. So did the puts in one of those two transactions. The check allows such a write only 1 s |
-| G. A lease ended early | It expired in the old history. It was renewed 3 s later, just after the overrule had begun, whose state still had it |
+| Flag | What the record shows | The check now |
+| --- | --- | --- |
+| E. Four needless cancellations, and a 504 for a revision that the store had | Each request named a revision of the overrule. Each refusal names a revision of the old history, which was still confirming writes | Excuses a refusal only on that evidence |
+| F. Two keys were lost when the old history was kept | Each had a deletion that timed out. Its member had just joined the kept history, which was waiting for a majority. A client's watch saw the first deletion. The puts of the second's transaction are in the kept state. The oracle missed those revisions | Excuses a late deletion only if a client saw it, or its transaction's put survives |
+| G. A lease ended early | It was granted before the cut, and expired in the old history. A renewal succeeded 4 s later, 1.2 s into the overrule, which would still have had the lease. Both histories were serving, and the record does not say which answered | Records which history answers each renewal. The old record still fails |
+
+The first reading of F said that the member was paused. Its log shows that `resolve` had reached it 0.1 and 0.3 s before the deletions.
+
+Two new runs, with 18 overrules, pass the mended check. In them the other history renewed a lease ten times. The check catches all 27 planted faults, three of which are aimed at the excuses for E and G.
+
+To test the excuse for F, each key was dropped in turn from each history's first state in the two flagged records. **The comparison of histories noticed only 2,995 of those 4,339 losses,** with or without the new excuse.
+It let any later deletion in the old history excuse a missing key, and even one that was never sent. It now notices 3,575. Of the rest, 257 are keys with leases, 32 were written after the revision that had to be kept,
+and 475 have a deletion that may have taken effect. This trial left out the other checks.
+
+## Floods that someone else wrote
+
+The same model wrote floods for [fair sharing](fair-queue.md), without reading its code. **Three shapes missed the goals: patches of many objects, a leak of watches, and resumes in a loop.**
+Two more missed them only in their slowest sync. The goals are a controller's sync and an administrator's read within 1 s, and 99% of events within 100 ms. No other client's request failed, and no event was missing.
+
+One cache on 3 cores served 20,000 pods of 3 KB over TLS. The members, the other clients and the flood each had cores of their own. The build already took writes over HTTP, and its commit was not noted. Each flood ran for 9 s.
+Times are in ms, from the best run to the worst. Syncs and the administrator's table of 1,000 pods show each run's slowest. Every flood with several runs also ran with 100 certificates of one kind.
+
+| Flood | Runs | Streamed sync | Sync in pages of 500 | Events, p99 | Heartbeats, p99 | Administrator |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 8 | 68-125 | 148-212 | 0-4 | 3-64 | 25-41 |
+| 1,000 loops of pages of 2 | 2 | 118-157 | 238-261 | 2-3 | 6-10 | 54-73 |
+| 1,000 loops of a label selector that matches nothing | 1 | 135 | 271 | 2 | 7 | 87 |
+| 300 tables of all pods | 2 | 238-299 | 302-382 | 2-4 | 6-7 | 54-55 |
+| 5,000 loops of gets on one connection | 1 | 91 | 170 | 1 | 10 | 42 |
+| 10,000 on 200 connections | 3 | 306-619 | **1,017-1,843** | 3-4 | 16-24 | 334-997 |
+| 100 loops of etcd ranges of all pods | 4 | 212-524 | 522-**1,153** | 6-11 | 29-96 | 93-224 |
+| 300 of one namespace | 1 | 185 | 526 | 9 | 27 | 95 |
+| 1,000 of a namespace's newest key | 1 | 106 | 195 | 2 | 6 | 38 |
+| 500 loops of patches of one pod | 1 | 84 | 183 | 1 | 6 | 31 |
+| 3,000 of any pod | 3 | 774-**1,196** | **1,666-3,112** | 67-**129** | 371-486 | 287-417 |
+| 3,000 that change nothing | 3 | **1,157-1,745** | **2,685-4,734** | **154-227** | 427-665 | 465-822 |
+| 500 loops that resume 20,000 events back, for 200 ms | 3 | 174-189 | **1,050-1,297** | 3-4 | 5-14 | 296-431 |
+| The same, with selectors that match nothing | 3 | 260-293 | **1,997-2,235** | 2-3 | 5-8 | 583-638 |
+| 4,000 new watches a second, with distinct selectors, never closed | 3 | **2,572-3,816** | **4,410-4,829** | 21-26 | 79-169 | 863-**4,333** |
+| The same, for 16 s | 1 | **5,691** | **7,691** | 58 | 292 | **6,621** |
+| 30,000 such watches, already open | 1 | 471 | 917 | 22 | 77 | 300 |
+
+A cache also started under the pages, the tables and the resumes with selectors, three times each. Alone, a controller was fresh after 0.36 to 0.39 s, and ten nodes after 0.12 s.
+Under a flood the controller took 0.23 to 0.90 s, and the nodes 0.04 to 0.60 s. That missed the goal of 1.5 times in three runs for the controller, and in five for the nodes. An administrator's get took at most 0.35 s.
+
+From the manual alone, `tidemark top` named an add-on that listed 148 times a second, and `tidemark limit` held it to one.
