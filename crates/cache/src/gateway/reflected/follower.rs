@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -95,41 +96,42 @@ async fn write(
             }
         }
         tokio::select! {
-                    listed = &mut listing => {
-                        writer.begin(listed.ok_or(Ending::Broken)?);
-                        let objects = writer.history.draft().head.records().len();
-                        tracing::info!(resource, objects, took = ?began.elapsed(), "listed a kind");
-                        metrics.refills.inc();
-                        give_up_below(Revision(0));
-                    }
-                    1.. = news.recv_many(&mut batch, NEWS_AT_ONCE), if is_listed => {
-                        writer.apply(batch.drain(..))?;
-                        let view = writer.history.draft();
-                        for event in view.events(head, view.revision()) {
-                            metrics.events.inc();
-                            metrics.replaced_bytes.inc_by(event.bytes() as u64);
-                        }
-                    }
-                    past = &mut looking_back, if is_listed => {
-                        let Past { floor, events, lowest } = past.expect("a look back does not panic");
-                                metrics.backfilled.inc_by(events.len() as u64);
-                        writer.history.prepend_events(floor, events);
-                        writer.history.publish();
-                        give_up_below(lowest);
-                    }
-                    () = kind.past_is_wanted.notified() => {}
-                    // The older events have to join the window where it began when they were asked for.
-                    _ = ticks.tick(), if is_listed && looking_back.is_terminated() => {
-                        let limit = settings.window_limit(writer.history.draft().head.bytes());
-        let new_floor = ages.floor(&writer.history, settings, limit, &kind.holds).min(head);
-                        if new_floor > floor {
-                            kind.trimmed.lock().note(writer.history.draft(), new_floor);
-                            writer.history.trim(new_floor);
-                            writer.history.publish();
-                            give_up_below(new_floor);
-                        }
-                    }
+            listed = &mut listing => {
+                writer.begin(listed.ok_or(Ending::Broken)?);
+                let objects = writer.history.draft().head.records().len();
+                tracing::info!(resource, objects, took = ?began.elapsed(), "listed a kind");
+                metrics.refills.inc();
+                give_up_below(Revision(0));
+            }
+            1.. = news.recv_many(&mut batch, NEWS_AT_ONCE), if is_listed => {
+                writer.apply(batch.drain(..))?;
+                let view = writer.history.draft();
+                for event in view.events(head, view.revision()) {
+                    metrics.events.inc();
+                    metrics.replaced_bytes.inc_by(event.bytes() as u64);
                 }
+            }
+            past = &mut looking_back, if is_listed => {
+                let Past { floor, events, lowest } = past.expect("a look back does not panic");
+                metrics.backfilled.inc_by(events.len() as u64);
+                writer.history.prepend_events(floor, events);
+                writer.history.publish();
+                give_up_below(lowest);
+            }
+            () = kind.past_is_wanted.notified() => {}
+            // The older events have to join the window where it began when they were asked for.
+            _ = ticks.tick(), if is_listed && looking_back.is_terminated() => {
+                let limit = settings.window_limit(writer.history.draft().head.bytes());
+                kind.has_short_past.store(ages.outruns_watch_cache(writer.history.draft()), Relaxed);
+                let new_floor = ages.floor(&writer.history, settings, limit, &kind.holds).min(head);
+                if new_floor > floor {
+                    kind.trimmed.lock().note(writer.history.draft(), new_floor);
+                    writer.history.trim(new_floor);
+                    writer.history.publish();
+                    give_up_below(new_floor);
+                }
+            }
+        }
     }
 }
 

@@ -9,12 +9,13 @@ use tidemark_gateway::{Upstream, replay};
 use tidemark_history::Revision;
 use tidemark_mirror::{Event, Index};
 use tidemark_net::threads::run_pooled;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::gateway::shown::{Admitter, Unlinked};
 
 /// A replay finds where kube-apiserver's memory begins to within this part of its range, or better.
-const PRECISION: i64 = 16;
+const PRECISION: i64 = 128;
+/// More than lie between two bookmarks of a busy kind.
+const MARGIN_REVISIONS: i64 = 8192;
 
 /// The events after `floor`, up to where the window begins.
 pub struct Past {
@@ -34,25 +35,12 @@ pub async fn look_back(
     let (resource, began) = (admitter.collection().resource(), std::time::Instant::now());
     // Others of the fleet come later and from a little further back. By then kube-apiserver may have
     // forgotten their changes, and each step back would cost it another list.
-    let further = lowest.max(wanted - (known - wanted) / 2);
-    let margin = (further < wanted).then(|| {
-        AbortOnDropHandle::new(tokio::spawn(replay(
-            upstream.clone(),
-            further,
-            wanted,
-            max_bytes / 2,
-        )))
-    });
-    let mut found = replay(upstream.clone(), wanted, known, max_bytes).await;
+    let further = lowest.max(wanted - MARGIN_REVISIONS.min(known - wanted));
+    let found = replay(upstream.clone(), further, known, max_bytes).await;
     let mut lowest = match found.floor > wanted {
-        true => (wanted + 1).max(found.floor - (known - wanted) / PRECISION),
+        true => (wanted + 1).max(found.floor - (known - further) / PRECISION),
         false => lowest,
     };
-    if let Some(margin) = margin.filter(|_| found.floor == wanted && !found.changes.is_empty()) {
-        let mut older = margin.await.expect("a replay does not panic");
-        older.changes.append(&mut found.changes);
-        found = older;
-    }
     let (replayed_from, mut floor, mut events) = (found.floor, found.floor, Vec::new());
     if let Some(last) = found.changes.last().map(|it| it.version.revision) {
         // As late as possible, since etcd may have compacted the floor itself.

@@ -1,7 +1,7 @@
 //! The waits of those who read a reflected kind.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ pub struct Reflected {
     /// The lowest revision that a reader waits for the window to reach back to.
     pub wanted_past: Mutex<Option<Revision>>,
     pub past_is_wanted: Notify,
+    pub has_short_past: AtomicBool,
     pub holds: Holds,
     pub trimmed: Mutex<Trimmed>,
     pub ended: CancellationToken,
@@ -58,6 +59,7 @@ impl Reflected {
             lowest: watch::Sender::new(defined_at),
             wanted_past: Mutex::default(),
             past_is_wanted: Notify::new(),
+            has_short_past: false.into(),
             holds: Holds::default(),
             trimmed: Mutex::default(),
             ended: CancellationToken::new(),
@@ -182,6 +184,10 @@ impl Source for Reflected {
 
     fn hold_window(&self, revision: Revision) -> Hold {
         self.holds.hold(revision)
+    }
+
+    fn has_short_past(&self) -> bool {
+        self.has_short_past.load(Relaxed)
     }
 
     fn abilities(&self) -> Abilities {

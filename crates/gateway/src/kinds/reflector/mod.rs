@@ -215,6 +215,7 @@ impl Reflector {
             },
             prover: Prover::new(kind.clone(), self.api_only.spread.clone(), revision),
             news: sender,
+            oldest_accepted: Arc::default(),
             release,
         });
         routes.note_location(kind, revision, conduct);

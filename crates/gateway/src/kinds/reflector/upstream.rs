@@ -1,5 +1,7 @@
 //! What the cache may ask about a reflected kind: its objects, its past, and a proof of freshness.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::RETRY;
 use super::prover::Prover;
 use super::requests::{SHORT_WATCH_LIMIT, dial_and_probe, short_watch_path};
-use crate::apiservers::{Pinned, Query};
+use crate::apiservers::{Pinned, Query, SPREAD};
 use crate::kinds::archive::KindArchive;
 use crate::kinds::listing::list;
 use crate::kinds::wire::Wire;
@@ -27,6 +29,8 @@ pub struct KindUpstream {
     /// All the kind's objects come from this release, or they could differ in their defaults.
     pub release: Pinned,
     pub prover: Prover,
+    /// The lowest revision that the refusals of the latest replay named.
+    pub oldest_accepted: Arc<AtomicI64>,
     pub news: mpsc::Sender<Replayed>,
 }
 
@@ -60,12 +64,22 @@ impl WatchCache for KindUpstream {
         revision
     }
 
+    /// A replay goes on one revision later, which other sources need.
+    fn oldest_accepted(&self) -> Option<i64> {
+        Some(self.oldest_accepted.load(Relaxed) - 1)
+    }
+
+    fn apiservers(&self) -> usize {
+        SPREAD
+    }
+
     /// The probe brings the watch cache up to the store.
     fn replay(&self, after: i64, _reached: Option<i64>) -> BoxStream<'static, Replayed> {
         let (KindArchive { kind, servers, .. }, release) =
             (self.archive.clone(), self.release.clone());
+        let oldest_accepted = self.oldest_accepted.clone();
         let replay = async_stream::stream! {
-            let (path, mut was_refused) = (short_watch_path(&kind, after), false);
+            let (path, mut refusals) = (short_watch_path(&kind, after), Vec::new());
             for _ in 0..ATTEMPTS {
                 let dialed = dial_and_probe(servers.next(), &kind).await.ok();
                 let Some((mut connection, _)) = dialed.filter(|it| release.is_reached_by(&it.0)) else {
@@ -78,7 +92,7 @@ impl WatchCache for KindUpstream {
                 };
                 let mut next = timeout_at(deadline, wire.replayed()).await;
                 if let Ok(Some(Replayed::TooOld)) = next {
-                    was_refused = true;
+                    refusals.push(wire.oldest_accepted);
                     continue;
                 }
                 while let Ok(Some(replayed)) = next {
@@ -87,7 +101,8 @@ impl WatchCache for KindUpstream {
                 }
                 return;
             }
-            if was_refused {
+            if let Some(lowest) = refusals.into_iter().min() {
+                oldest_accepted.store(lowest, Relaxed);
                 yield Replayed::TooOld;
             }
         };
