@@ -1,5 +1,14 @@
 # A cache with only the Kubernetes API
 
+**Result.** A cache with no `--upstream` proves freshness through the Kubernetes API alone, and broke no promise in any record. When 2,000 pods start at once, kube-apiserver
+does about a fiftieth to a ninetieth of the work. A consistent list of a quiet resource takes 0.3 s, against 4 ms with etcd. The decision stands. **Two goals were missed in one run of four each:** a tenth of
+kube-apiserver's growth in memory, and the last pod fresh five times sooner. It took 2,400 lines of source, where 2,000 were planned. No provider was tested.
+
+## The problem
+
+Most clusters are managed, and give nobody etcd's keys, a front proxy's certificate, or `/metrics`. Their outages come from daemon sets and controllers, which can be pointed elsewhere.
+But a watch cannot be asked for progress, so [shown-versions](shown-versions.md) had rejected this design for its wait of a second. That still holds for gets. It matters little to an informer's first list, and a resume needs no barrier.
+
 ## The barrier
 
 **The rule.** A consistent read of a resource may be answered once the resource's *position* has reached the revision of a *probe* that was sent after the read arrived.
@@ -19,3 +28,92 @@
 5. kube-apiserver writes one object in a revision. So the event at *r* is all of *r*. Only Events, which expire together, and programs that write to etcd themselves break this.
 
 No step uses a clock, or knows which process answered. Timers decide only when to ask, so if kube-apiserver changes when it sends bookmarks, reads get slow and not wrong.
+`kinds/reflector/barrier.rs` is the rule alone, and its test runs it against a model in which probes and watches lag by any amount.
+
+**Getting a bookmark.** A busy resource's next event passes the probe's revision. A quiet one needs a bookmark, which kube-apiserver sends 2 s before a watch's timeout, on a timer of 1 to 1.25 s.
+So once a read has waited 50 ms, the cache opens a watch with a timeout of 3 s every 0.9 s. The bookmark is recent only if a probe has made that same process ask etcd for progress, so both use one connection.
+There are three such connections, and the address that `/api` advertises tells whether they lead to different processes. A resource with watchers is also proven after 5 s of silence, which finds a frozen server.
+
+### Options
+
+A prototype in Go tried these, with 508 informers, on a machine at a load of 50 to 450. Each answer was checked against etcd.
+
+| Option | Outcome |
+| --- | --- |
+| Answer when the probe returns | 19 of 1,191 answers stale with no fault, and 708 of 765 with the watch 1.5 s late |
+| Compare `remainingItemCount` | 701 of 767 stale with the late watch, since it misses updates |
+| The bookmark of a filtered streamed list | 676 of 722 stale. It says nothing of another watch |
+| The clean end of a watch of 1 s | 75 of 5,389 stale while kube-apiserver was paused for 1.6 s at a time |
+| Ordinary bookmarks alone | Every read of a quiet resource timed out at 5 s |
+| Compare a list of metadata | 302 ms of kube-apiserver's time for 20,000 objects, and its revision is below etcd's |
+| Write a marker object and wait for its event | Right, and 27 ms at p99. But it needs a permission to write each resource, and every watcher sees 70 writes a second |
+| Probes and short watches on one connection | Right. 1,301 ms at p99 |
+| **The same on three** | Right in over 32,000 answers. 913 ms at p99 |
+
+A probe costs kube-apiserver 1 ms. Without the namespace it costs 24 ms, and `limit=1` costs 12.
+
+The prototype applied the events of its short watches too. On a busy resource that lagged, those brought 300,000 duplicates, and during an upgrade they would mix two releases' defaults.
+Here a short watch only names empty ranges, and is dropped after 32 events.
+
+## Other decisions
+
+| Question | Choice, and why |
+| --- | --- |
+| Reuse the history that is matched against etcd? | No. Nearly all of it waits for the second source. The list, the replay, the records and the window's rule are shared, and the HTTP side has no branch on the mode |
+| Which process is that? | `/metrics/slis` is forbidden, so all processes of one release count as one. The long watch moves freely among them. After 12 dials that find none which resumes it, watchers get 410. So an upgrade costs one relist, at its end |
+| A second change at a published revision | The history ends with 410. kube-apiserver itself gave lists of 2,982, 2,583 and 2,134 objects at the revision that deleted all 3,000, so no API shows that a revision is whole |
+| Resumes from before the cache's start | [The replay](past-from-kube-apiserver.md), and one exact list from before its first change for the replaced versions. The first resume reaches up to 8,192 revisions further, because the rest of a fleet comes later |
+| Gets, and lists of one name | Forwarded with no review. Two reviews cost kube-apiserver more than the read |
+| Counting a forwarded resume | Not done. A cache that writes nothing could not [get its client past](counting-a-resume.md) a revision that fails |
+| How a pod gets the CA | In an annotation, which the token's volume projects. The prototype's config map had to exist in every namespace. A webhook would work before Kubernetes 1.36, but each new pod of a storm would wait for a cache |
+
+## Figures
+
+`compat/bench managed`, on one quiet machine with 32 cores, which ran one etcd, three kube-apiservers, three caches and all clients. There are 20,000 config maps of 1 KB.
+**Each figure is one run.** Storms and barrier on 1.37, and the faults, ran on 4cfb84ca just before it was rebased. The rest ran on 0fd0917f, likewise.
+
+**2,000 pods start at once,** and each reads every config map. The caches had not listed them yet. The goals were a tenth, a tenth and a fifth.
+
+| Through caches / directly | kube-apiservers' core-seconds | Their growth in MB | The last pod is fresh, s |
+| --- | --- | --- | --- |
+| 1.37, streamed lists | 15 / 1,355 | 213 / 1,830, **a miss** | 10.3 / 53.8 |
+| 1.37, a list and a watch | 14 / 658 | 198 / 2,640 | 4.6 / 28.6 |
+| 1.34, streamed lists | 15 / 1,274 | 171 / 2,187 | 12.5 / 49.2, **a miss** |
+| 1.34, a list and a watch | 13 / 758 | 201 / 4,405 | 4.7 / 31.5 |
+
+What is left at kube-apiserver is reviews. The caches reset 1,100 to 1,200 of the streamed lists, which then began again. That is probably their rule for a response that is left unread for 2 s while others wait,
+since one process played all pods. It was not profiled.
+
+**A small consistent list,** with its reviews, at p50 and p99 in ms. Another key of etcd is written 100 times a second.
+
+| | Goal at p99 | 1.37 | 1.34 | 1.37 with `--keep-reviews 5s` |
+| --- | --- | --- | --- | --- |
+| 3,000 writes a second, 930 reads | 50 | 15, 38 | 16, 45 | 11, 31 |
+| Quiet, 580 steady reads | 1,000 | 275, 963 | 334, 710 | 297, 699 |
+| Quiet, the first read. The second figure is the worst of five or six | 2,500 | 655, 1,195 | 507, 1,091 | 643, 1,307 |
+
+By kube-apiserver's timers, a first read can take about 2.3 s.
+
+**Keeping reviews** saves a client that polls about 4 ms a read, and took the kube-apiservers from 0.30 cores to 0.23 at 33 reads a second. In a storm it can save only one review in four, since each pod has its own token and
+asks each question once. That run was in fact the worst: 866 lists began again, and it took 11.5 s and 21 core-seconds. So the flag is off. `--cache-secrets` is off for safety alone, and was not measured.
+
+**All caches away for 25 s** at 3,000 writes a second, under 2,000 stock informers. kube-apiserver then remembers 34 s.
+
+| Replay | Listed again | Fresh at p50, and the last |
+| --- | --- | --- |
+| 4cfb84ca: eight segments at once, and the margin as a second replay | 652 on 1.37 | 16 s, 71 s |
+| 0fd0917f: one replay with the margin, oldest first, and a bookmark each second | 0 on both releases | 14 s, 24 s |
+
+We had guessed that more parallel watches would finish sooner. They slowed each other, so kube-apiserver forgot the oldest changes before they were read, and clients that were 1,000 revisions behind the first got 410.
+The replay's own change and the bookmarks were not measured apart. It still takes 8 to 11 s, and each cache makes its own.
+
+**Faults,** from 1.34, with 3,000 and 2 writes a second by turns. The checker compares with a watch on etcd.
+
+| | Relists of 15 watchers |
+| --- | --- |
+| Each kube-apiserver frozen for 5 s | 0 |
+| Each killed and replaced by 1.37 | 15 |
+| All killed at once | 15 |
+
+No promise was broken in 779 lists and 182,880 events. 79 responses did not come from memory, and 16 were refusals. A restore of etcd is tested only against the barrier's model.
+

@@ -22,8 +22,9 @@ pub struct Options {
     pub cache_secrets: bool,
     /// How long a review that accepts a token or allows a read is used again, up to 5s. A revoked
     /// permission then goes on working for that long
-    // It spares a client that polls both reviews of nearly every read. It is off because revoking a permission should take effect at once. Turn it on for clients
-    // that poll with small lists. See journal/api-only.md.
+    // It saves a client that polls 4 ms a read, and kube-apiserver 2 ms of processor time. It is off
+    // because revoking a permission should take effect at once. Turn it on for clients that
+    // poll with small lists. See journal/api-only.md.
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = a_few_seconds, conflicts_with = "upstream")]
     pub keep_reviews: Duration,
     /// A certificate from kube-apiserver's --requestheader-client-ca-file, with which the cache
