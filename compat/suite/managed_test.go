@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,6 +110,22 @@ func TestManagedClusterNeedsOnlyTheRightsToListAndWatch(t *testing.T) {
 			status := harness.MustRun(t, "", harness.TidemarkProgram(), "status", "--cache-urls", cache.HTTP, "--ca", files.CA, "--cert", files.Cert, "--key", files.Key)
 			assert.Regexp(t, `roles.rbac.authorization.k8s.io/v1 +not-permitted`, status)
 			assert.NotContains(t, status, "PROBLEM")
+		})
+
+		run("the rights to one resource are enough", func(t *testing.T, reader managedReader, cache *harness.Server, kubectl func(string, string) string) {
+			kubectl("", "create serviceaccount narrow")
+			kubectl("", "create clusterrole narrow --verb=list,watch --resource=secrets")
+			kubectl("", "create clusterrolebinding narrow --clusterrole=narrow --serviceaccount=default:narrow")
+			cache.Crash()
+			cache.Argv[slices.Index(cache.Argv, "--kubeconfig")+1] = harness.TokenKubeconfig(t, cluster.Balancer, cluster.File("ca.crt"), kubectl("", "create token narrow"))
+			cache.Argv = append(cache.Argv, "--cache-secrets")
+			cache.Launch().Await()
+			reader.fromMemory("/api/v1/secrets")
+			kubectl("", "create secret generic asked-for")
+			items, _ := reader.fromMemory("/api/v1/secrets")
+			assert.Contains(t, items, "asked-for")
+			_, isFromMemory := reader.get("/api/v1/pods")
+			assert.False(t, isFromMemory)
 		})
 
 		run("callers keep their own rights", func(t *testing.T, _ managedReader, cache *harness.Server, kubectl func(string, string) string) {
