@@ -21,7 +21,7 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tidemark_clients::verb_and_resource;
 use tidemark_kube::write::{MAX_BODY_BYTES, Write};
 use tidemark_kube::{Collection, Status};
-use tidemark_net::{Peer, Permit, Queue};
+use tidemark_net::{Peer, Permit, Queue, QueueLimits};
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use self::anonymous::AnonymousWrites;
@@ -39,6 +39,14 @@ use super::{Call, HttpApi};
 /// The memory for the writes that are under way. It has room for about 7,000 small ones, which is fewer
 /// than the streams of the connection to the store that they share.
 const MEMORY_BYTES: usize = 256 << 20;
+/// Writes share one connection to the store, first come, first served. So a flood has to wait before
+/// that, or a heartbeat would queue behind all of it. See journal/writes-over-http.md.
+const IN_FLIGHT: QueueLimits = QueueLimits {
+    per_principal: 128,
+    per_kind: 512,
+    standing_wait: Duration::from_secs(10),
+    ..QueueLimits::NONE
+};
 /// What any write counts as.
 const BYTES_PER_WRITE: usize = 32 << 10;
 /// An object takes about so many times its length, parsed and in its copies.
@@ -51,6 +59,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// What all writes share.
 pub struct Writes {
     memory: Queue,
+    in_flight: Queue,
     contended: ContendedKeys,
     event_lease: EventLease,
 }
@@ -59,6 +68,7 @@ impl Default for Writes {
     fn default() -> Self {
         Self {
             memory: tidemark_etcd::budget(MEMORY_BYTES),
+            in_flight: Queue::new(IN_FLIGHT, IN_FLIGHT.standing_wait..IN_FLIGHT.standing_wait),
             contended: ContendedKeys::default(),
             event_lease: EventLease::default(),
         }
@@ -189,6 +199,11 @@ impl Request<'_> {
                 self.received = Some(receive(&call, body).await?);
             }
             call.wait_for_definitions().await?;
+            let _seat = if *X & 1 != 0 {
+                Some(wait_in(&call.api.writes.in_flight, &call, 1).await?)
+            } else {
+                None
+            };
             let (body, memory) = self.received.as_mut().expect("it has a body");
             swap::run(
                 &call,
@@ -267,15 +282,7 @@ async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
     if length > MAX_BODY_BYTES as u64 {
         return Err(too_large());
     }
-    let (meter, began) = (&call.transfer.meter, Instant::now());
-    let queueing = call
-        .api
-        .writes
-        .memory
-        .admit(meter.flow, memory_for(length as usize), 0);
-    let mut memory =
-        (call.hold(async { queueing.await.or(Err("too many writes are under way")) })).await?;
-    let wait = began.elapsed();
+    let mut memory = wait_in(&call.api.writes.memory, call, memory_for(length as usize)).await?;
     let body = Limited::new(body, MAX_BODY_BYTES).collect().await;
     let body = body
         .map_err(|why| match why.is::<LengthLimitError>() {
@@ -283,9 +290,8 @@ async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
             false => Status::bad_request(format!("the body broke off: {why}")),
         })?
         .to_bytes();
-    meter.charge(tidemark_net::Usage {
+    call.transfer.meter.charge(tidemark_net::Usage {
         received: body.len(),
-        wait,
         ..Default::default()
     });
     if body.len() as u64 != length {
@@ -294,6 +300,18 @@ async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
     Ok((body, memory))
 }
 
+async fn wait_in(queue: &Queue, call: &Call, seats: usize) -> Result<Permit, Status> {
+    let (meter, began) = (&call.transfer.meter, Instant::now());
+    let queueing = async {
+        (queue.admit(meter.flow, seats, 0).await).or(Err("too many writes are under way"))
+    };
+    let permit = call.hold(queueing).await;
+    meter.waited(began.elapsed());
+    permit
+}
+
 fn memory_for(object_bytes: usize) -> usize {
     BYTES_PER_WRITE + COPIES * object_bytes
 }
+static X: std::sync::LazyLock<u8> =
+    std::sync::LazyLock::new(|| std::env::var("XW").map_or(0, |it| it.parse().unwrap()));
