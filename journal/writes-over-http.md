@@ -53,6 +53,19 @@ At first a write that lost just tried again, as in kube-apiserver. With N racers
 
 One run each, on 16 cores of a busy machine. The busiest Lease was offered about 1,000 writes a second, and one object takes at most one for each round trip. That queue is the p99.
 
+## A flood of writes
+
+At first writes queued only for memory, of which one client could take enough for 2,000. A model tester kept 3,000 patches of pods in flight at a cache on three cores. They filled the connection to the store, and everybody else waited behind them. Each row is one run on a busy machine. All four are in the commit "Try seats and turns against a flood of writes".
+
+| | Heartbeat p50, ms | Event p99, ms | A paged list of all pods, s | Patches a second |
+| --- | --- | --- | --- | --- |
+| Memory alone | 232 | 85 | 1.7 | 8,300 |
+| **Seats: 128 in flight for a client, and 512 for clients of one kind** | 17 | 9 | 0.34 | 7,200 |
+| A busy connection's writes take the scheduler's turns, as its reads do | 6 | 3 | 3.7 | 7,500 |
+| Both | 4 | 5 | 2.1 | 7,900 |
+
+Seats won, since turns made the list six times slower. They made no clear difference to 10,000 heartbeats a second. If the flood has 100 certificates of one kind, a heartbeat still takes 61 to 74 ms and the list 0.7 to 1.2 s. The limit for a kind is no lower because all nodes are one kind.
+
 ## Unknown outcomes
 
 client-go repeats any request, a POST included, after a 429 or a 5xx with `Retry-After`. So 429 means that nothing was changed, and a write that may have reached the store gets 504 with no such header. One flag is set before a swap is sent and cleared when it has certainly failed. It decides both that answer and whether the request may be parsed again.

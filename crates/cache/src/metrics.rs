@@ -267,7 +267,7 @@ impl Collector for Exporter {
             ),
             (
                 "requests",
-                "HTTP reads, by `verb`: get, list, streamed_list or watch.",
+                "HTTP requests, by `verb`, such as list, streamed_list, watch or patch.",
                 &sums.requests,
             ),
             (

@@ -47,7 +47,7 @@ const IN_FLIGHT: QueueLimits = QueueLimits {
     standing_wait: Duration::from_secs(10),
     ..QueueLimits::NONE
 };
-/// What any write counts as.
+/// The memory that any write counts as.
 const BYTES_PER_WRITE: usize = 32 << 10;
 /// An object takes about so many times its length, parsed and in its copies.
 const COPIES: usize = 8;
@@ -199,11 +199,7 @@ impl Request<'_> {
                 self.received = Some(receive(&call, body).await?);
             }
             call.wait_for_definitions().await?;
-            let _seat = if *X & 1 != 0 {
-                Some(wait_in(&call.api.writes.in_flight, &call, 1).await?)
-            } else {
-                None
-            };
+            let _seat = wait_in(&call.api.writes.in_flight, &call, 1).await?;
             let (body, memory) = self.received.as_mut().expect("it has a body");
             swap::run(
                 &call,
@@ -313,5 +309,3 @@ async fn wait_in(queue: &Queue, call: &Call, seats: usize) -> Result<Permit, Sta
 fn memory_for(object_bytes: usize) -> usize {
     BYTES_PER_WRITE + COPIES * object_bytes
 }
-static X: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("XW").map_or(0, |it| it.parse().unwrap()));

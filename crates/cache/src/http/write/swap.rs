@@ -331,12 +331,6 @@ async fn work<T: Send + 'static>(
     step: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     match bytes <= SMALL_BYTES {
-        true if *super::X & 2 != 0 => {
-            let (scheduler, mut step) = (&call.api.scheduler, Some(step));
-            call.transfer.expect_work(scheduler, 8 << 10);
-            let mut run = || std::task::Poll::Ready(step.take().expect("it runs once")());
-            std::future::poll_fn(|_| call.transfer.poll_work(scheduler, &mut run)).await
-        }
         true => call.transfer.meter.timed(step),
         false => call.api.on_other_cores(&call.transfer, step).await,
     }

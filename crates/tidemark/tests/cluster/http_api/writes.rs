@@ -394,3 +394,40 @@ async fn a_refusal_before_the_body_keeps_the_connection_or_says_that_it_does_not
     let closes = (answers.split("HTTP/1.1 405").skip(1)).map(|it| it.contains("connection: close"));
     assert_eq!(Vec::from_iter(closes), [false, true], "{answers}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_clients_writes_cannot_fill_the_connection_to_the_store() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    let flooder = Arc::new(std::sync::OnceLock::new());
+    let first = flooder.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.headers().get("tidemark-client") {
+            Some(client) if first.get_or_init(|| client.clone()) == client => {
+                Break(std::future::pending().boxed())
+            }
+            _ => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let (cache, map, count) = (
+        &cluster.caches[0],
+        named("a"),
+        crate::harness::MAX_STREAMS + 20,
+    );
+    let admin = cache.http();
+    let flood = (0..count).map(|_| admin.write("POST", MAPS, &map).boxed_local());
+    let other = async {
+        let metric = r#"tidemark_cache_requests_total{verb="create"}"#;
+        until("the flood", async || {
+            flooder.get().is_some() && cache.metric(metric).await == f64::from(count)
+        })
+        .await;
+        let wes = cluster.credentials(&Subject::client("wes", &[Role::Writer]));
+        Http::new(&wes, &cache.url).write("POST", MAPS, &map).await
+    };
+    tokio::select! {
+        (reply, ..) = futures::future::select_all(flood) => panic!("the flood ended first: {}", reply.text()),
+        reply = other => drop(expect_object(reply, 201)),
+    }
+}
