@@ -393,6 +393,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a proxy, one passed-on watch too many silenced its whole stream](watch_beyond_proxy_limit_silences_stream.md)
 - [After starting over in front of etcd, a cache held resumes for a minute](refilled_cache_holds_resumes.md)
 - [A cache that took longer than its peers to start over counted as sick](refilling_cache_counts_as_sick.md)
+- [A cache on a busy host left its link nearly idle](stalls_idle_the_link.md)
 
 ## Needless "too old"
 
@@ -444,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore to before a change of defaults, every second page got 410](restore_before_new_defaults.md)
 - [A watch that resumed just as the collections changed got 410](resume_during_apply_expires.md)
 - [In a quiet store that is not the cache's, watches from new lists get 410 after a write of several keys](quiet_other_store_expires_watches.md) (**open**)
+- [A crowd that was catching up had to list again when its cache died](backlog_rests_at_split_revision.md)
 
 ## Smaller
 
