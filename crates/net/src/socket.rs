@@ -142,7 +142,10 @@ impl Socket {
         poll: Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         while poll.is_pending() && self.is_check_due(cx) {
-            if where_supported(kernel::peer_is_silent(&self.stream))? {
+            // While many connections lose packets, some live ones lose several in a row. The limit
+            // on stalls still ends those that are dead.
+            let is_network_well = || crate::link_delay::of_acknowledgements().is_zero();
+            if where_supported(kernel::peer_is_silent(&self.stream))? && is_network_well() {
                 self.stream.set_zero_linger()?;
                 return Poll::Ready(Err(io::Error::new(
                     io::ErrorKind::TimedOut,
