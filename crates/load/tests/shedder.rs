@@ -144,6 +144,7 @@ impl Cache {
             utilization: done / processor,
             speed,
             waiting_watches: 0,
+            weight_requests: 0,
             connections: self.connections,
             is_ready: true,
             is_starting_over: false,
@@ -517,6 +518,7 @@ fn relist(speeds: &[usize]) -> (u32, usize) {
                 speed: 1.0,
                 connections: CLIENTS,
                 waiting_watches: waiting[own],
+                weight_requests: 0,
                 is_ready: true,
                 is_starting_over: false,
             };
@@ -548,4 +550,27 @@ fn caches_of_unequal_speed_finish_a_relist_together() {
         steps < 500 && moved < 16_000,
         "{steps} steps, {moved} moved"
     );
+}
+
+#[test]
+fn a_cache_on_a_bad_link_moves_nobody_until_its_balancer_has_asked_a_few_times() {
+    let steps_from_cut_to_move = |steps_between_requests: u32| {
+        let mut fleet = fleets(&HEEDING[..1], 3, 0.4).remove(0);
+        let reports = Vec::from_iter(fleet.caches[1..].iter().map(|it| it.past[0].report));
+        let cache = &mut fleet.caches[0];
+        let advices = (1..300).map(|step| {
+            let mut load = cache.work(fleet.capacity, &mut fleet.random);
+            load.pressure.link_delay = Duration::from_secs(1);
+            load.weight_requests = u64::from(1 + step / steps_between_requests);
+            let (as_of, reports) = (fleet.now + STEP * step, reports.clone());
+            cache.shedder.step(as_of, &load, &Peers { as_of, reports })
+        });
+        let after_cut = advices.skip_while(|it| it.report.weight == 1.0);
+        after_cut
+            .take_while(|it| it.connections_to_move == 0)
+            .count()
+    };
+    assert!(steps_from_cut_to_move(1) <= 7);
+    assert!((12..=18).contains(&steps_from_cut_to_move(6)));
+    assert!((23..=25).contains(&steps_from_cut_to_move(1000)));
 }

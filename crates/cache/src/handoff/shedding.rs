@@ -23,6 +23,7 @@ pub struct Shedding {
     latest: Mutex<Option<Step>>,
     /// When a balancer last asked for the weight.
     weighed: Mutex<Option<Instant>>,
+    weight_requests: Counter,
     pub(crate) moved: Counter,
 }
 
@@ -45,6 +46,7 @@ impl Shedding {
             pool: format!("{role}\0{prefix}\0{}", settings.pool),
             latest: Mutex::default(),
             weighed: Mutex::default(),
+            weight_requests: Counter::default(),
             moved: Counter::default(),
         }
     }
@@ -56,6 +58,7 @@ impl Shedding {
     /// Answers a balancer. It is never zero, so that one whose caches are all unready can still use them.
     pub fn percent_for_balancer(&self) -> u8 {
         *self.weighed.lock() = Some(Instant::now());
+        self.weight_requests.inc();
         let weight = self
             .latest()
             .map_or(1.0, |it| it.advice.weight_for_balancer);
@@ -134,6 +137,7 @@ impl Cache {
             },
             utilization: utilization.since_last_call(),
             speed: speed.get(),
+            weight_requests: cache.shedding.weight_requests.get(),
             waiting_watches: cache.http().scheduler.joining_watches(),
             connections,
             is_ready: (cache.mirror.as_ref())

@@ -38,6 +38,10 @@ const CHANCE: f64 = 20.0;
 const GIVING_WAY: f64 = 1.0 / 8.0;
 /// The same while it passes its queue on. One idle peer has to outweigh dozens that do so.
 const PASSING_ON: f64 = 0.01;
+/// A bad link also loses the answers to a balancer, which would send the clients back. So they are
+/// moved only once it has asked this often for the lower weight, or has had this long to.
+const WEIGHT_REQUESTS: u64 = 3;
+const LONGEST_ANNOUNCEMENT: Duration = Duration::from_millis(2500);
 /// Clients are moved to even out the load only while the peers' reports are this recent.
 const RECENT: Duration = Duration::from_secs(2);
 
@@ -90,6 +94,8 @@ pub struct Shedder {
     being_filled: Vec<u64>,
     /// When it left a crowd to its peers. It does so only once.
     outpaced: Option<Instant>,
+    /// When it last had its full weight, and [`Load::weight_requests`] by then.
+    last_full: (Instant, u64),
     started: Instant,
     stepped: Instant,
 }
@@ -124,6 +130,7 @@ impl Shedder {
             unreached: Vec::new(),
             being_filled: Vec::new(),
             outpaced: None,
+            last_full: (now, 0),
             started: now,
             stepped: now,
         }
@@ -181,7 +188,13 @@ impl Shedder {
         let lacking = Vec::from_iter(peers.iter().filter(is_lacking).copied());
         let on_trial = peers.iter().filter(|it| it.weight < 1.0);
         self.being_filled = on_trial.chain(&lacking).map(|it| it.id).collect();
-        let (urgency, receivers) = if is_outpaced || self.weight.must_shed(now) {
+        if weight == 1.0 {
+            self.last_full = (now, load.weight_requests);
+        }
+        let is_announced = self.sickness != Some(Cause::Link)
+            || !(1..self.last_full.1 + WEIGHT_REQUESTS).contains(&load.weight_requests)
+            || now - self.last_full.0 >= LONGEST_ANNOUNCEMENT;
+        let (urgency, receivers) = if is_outpaced || (self.weight.must_shed(now) && is_announced) {
             (Urgency::AtOnce, &peers)
         } else if lacking.iter().any(is_refuge) {
             (Urgency::AtOnce, &lacking)

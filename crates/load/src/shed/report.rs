@@ -53,6 +53,8 @@ pub struct Load {
     pub connections: usize,
     /// The watches that wait for their copy of a collection that many clients read alike.
     pub waiting_watches: usize,
+    /// How often balancers have asked for its weight so far.
+    pub weight_requests: u64,
     /// Whether it could serve any read, however late.
     pub is_ready: bool,
     /// Whether it is starting over, so that its feed lags until the new copy is whole.
