@@ -124,8 +124,19 @@ func (p platform) testExamples(t *testing.T) {
 		impostor.AwaitOutput("leases.coordination.k8s.io is forbidden")
 		assert.NotContains(t, impostor.Log(), "run default/")
 	}
-	p.must(t, "delete", "task", "web")
+
+	// With no scheduler, a task stays where it is put.
+	standby.Terminate()
+	for name, node := range map[string]string{"foreign": "elsewhere", "moving": "worker-2"} {
+		task := object{"apiVersion": "example.com/v1", "kind": "Task", "metadata": object{"name": name}, "spec": object{"image": "nginx", "node": node}}
+		p.must(t, "create", "-f", harness.WriteFile(t, toJSON(t, task)))
+	}
+	second.AwaitOutput("run default/moving")
+	p.must(t, "patch", "task", "moving", "--type", "merge", "-p", `{"spec":{"node":"elsewhere"}}`)
+	second.AwaitOutput("stop default/moving")
+	p.must(t, "delete", "task", "foreign", "web")
 	second.AwaitOutput("stop default/web")
+	assert.NotContains(t, second.Log(), "default/foreign")
 }
 
 func (p platform) testKubeRs(t *testing.T) {
