@@ -30,8 +30,8 @@ pub(crate) struct Flow {
     pub(super) allowance: Allowance,
     /// How many of its requests wait for their first turn.
     pub(super) deferred: usize,
-    /// The kind of caller that its crowds count against.
-    crowd_kind: u64,
+    /// The kind of caller that its crowds count against. `None` until it joins one.
+    crowd_kind: Option<u64>,
     /// For each class, the stream that wrote last.
     last_writers: [u32; Class::ALL.len()],
     /// Set by the first turn that has to be given back.
@@ -111,7 +111,7 @@ impl Flow {
         }
         // A crowd's connections each write once in a beat. Telling them apart would only cost time.
         let flow = match class {
-            Class::Crowd => FlowId::new(self.crowd_kind, 0),
+            Class::Crowd => FlowId::new(self.crowd_kind.unwrap_or_default(), 0),
             _ => *flow,
         };
         let turn = Turn {
@@ -184,7 +184,10 @@ impl Connection {
         period: Duration,
         flow: &FlowId,
     ) -> Waker {
-        self.shared.mailbox.lock().flow.crowd_kind = flow.kind;
+        let earlier = (self.shared.mailbox.lock().flow.crowd_kind).replace(flow.kind);
+        if earlier.is_none() {
+            scheduler.gathering.note_join(scheduler.origin.elapsed());
+        }
         let (connection, scheduler) = (self.clone(), scheduler.clone());
         Arc::new(CrowdWaker {
             connection,
@@ -286,7 +289,8 @@ impl Wake for CrowdWaker {
         let moment = match flow.beat {
             Some(last) if now < last + QUIET => scheduler.beat(
                 connection.phase() & BUNCHES,
-                scheduler.period_of_crowd(*period),
+                scheduler
+                    .period_of_crowd(scheduler.gathering.period(*period, now - scheduler.origin)),
                 now,
             ),
             _ => now,

@@ -10,6 +10,7 @@
 mod busy;
 mod class;
 mod flow;
+mod gathering;
 mod joining;
 mod link;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::busy::Congestion;
 pub use self::class::Class;
 pub(crate) use self::flow::Flow;
+use self::gathering::Gathering;
 pub use self::joining::Joining;
 use self::joining::JoiningQueue;
 use self::link::{Link, Witness};
@@ -51,6 +53,7 @@ pub struct Scheduler {
     cores: usize,
     memory: [Queue; Class::ALL.len()],
     congestion: Congestion,
+    gathering: Gathering,
     joining: JoiningQueue,
     /// How many [`Urgent`]s there are.
     urgent: AtomicUsize,
@@ -93,6 +96,7 @@ impl Scheduler {
             cores: threads.saturating_sub(1).max(2),
             memory: Class::ALL.map(Class::memory),
             congestion: Congestion::default(),
+            gathering: Gathering::default(),
             joining: JoiningQueue::default(),
             urgent: AtomicUsize::new(0),
             state: Mutex::new(State {
