@@ -145,6 +145,7 @@ impl Cache {
             speed,
             waiting_watches: 0,
             weight_requests: 0,
+            waiting_dials: 0,
             connections: self.connections,
             is_ready: true,
             is_starting_over: false,
@@ -501,7 +502,7 @@ fn a_cache_that_hears_nothing_new_of_its_peers_takes_its_trouble_for_everybodys(
 
 /// The steps until caches that serve so many a step have got through 8,000 waiting watches each, and
 /// how many of those were moved.
-fn relist(speeds: &[usize]) -> (u32, usize) {
+fn relist(speeds: &[usize], dials: &[usize]) -> (u32, usize) {
     let (start, mut moved) = (Instant::now(), 0);
     let mut shedders = Vec::from_iter((0..speeds.len()).map(|id| Shedder::new(start, id as u64)));
     let (mut waiting, mut past) = (vec![8000; speeds.len()], Vec::<Vec<Advice>>::new());
@@ -519,6 +520,7 @@ fn relist(speeds: &[usize]) -> (u32, usize) {
                 connections: CLIENTS,
                 waiting_watches: waiting[own],
                 weight_requests: 0,
+                waiting_dials: dials[own],
                 is_ready: true,
                 is_starting_over: false,
             };
@@ -542,10 +544,16 @@ fn relist(speeds: &[usize]) -> (u32, usize) {
 }
 
 #[test]
+fn nobody_is_moved_to_a_cache_with_a_storm_of_dials_nor_away_because_of_one() {
+    assert_eq!(relist(&[10, 20], &[0, 5000]), (800, 0));
+    assert_eq!(relist(&[20, 20], &[0, 5000]), (400, 0));
+}
+
+#[test]
 fn caches_of_unequal_speed_finish_a_relist_together() {
-    assert_eq!(relist(&[20; 6]), (400, 0));
+    assert_eq!(relist(&[20; 6], &[0; 6]), (400, 0));
     // Together they need 400 steps, and the slowest alone 1,600.
-    let (steps, moved) = relist(&[5, 15, 20, 20, 30, 30]);
+    let (steps, moved) = relist(&[5, 15, 20, 20, 30, 30], &[5; 6]);
     assert!(
         steps < 500 && moved < 16_000,
         "{steps} steps, {moved} moved"

@@ -12,7 +12,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -39,6 +39,7 @@ pub(crate) struct Counters {
     pub refused: Counter,
     pub failed_handshakes: Counter,
     pub spare_dials: Counter,
+    pub waiting_dials: Gauge,
     pub denied_names: prometheus_client::metrics::gauge::Gauge,
     /// For each file in use, when each of its certificates expires.
     pub certificate_expiry: Mutex<BTreeMap<String, Vec<i64>>>,
@@ -49,6 +50,11 @@ pub(crate) static COUNTERS: LazyLock<Counters> = LazyLock::new(Counters::default
 /// How many connections the process has accepted so far.
 pub fn accepted_connections() -> u64 {
     COUNTERS.accepted.get()
+}
+
+/// How many of them wait for their turn at a handshake.
+pub fn waiting_dials() -> usize {
+    COUNTERS.waiting_dials.get() as usize
 }
 
 /// Serves `registry`, with the process's start time and connection counts added, and a readiness

@@ -139,6 +139,7 @@ impl Cache {
             speed: speed.get(),
             weight_requests: cache.shedding.weight_requests.get(),
             waiting_watches: cache.http().scheduler.joining_watches(),
+            waiting_dials: tidemark_net::monitoring::waiting_dials(),
             connections,
             is_ready: (cache.mirror.as_ref())
                 .is_none_or(|it| it.is_current_within(UNREADY_STALENESS))

@@ -237,7 +237,7 @@ impl Shedder {
                 id: self.id,
                 pressure: load.pressure,
                 connections: load.connections - connections_to_move,
-                waiting_watches: load.waiting_watches,
+                waiting_watches: load.waiting_watches + queue::storm_of(load.waiting_dials),
                 speed: load.speed,
                 capacity,
                 weight,

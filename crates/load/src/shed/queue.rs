@@ -18,6 +18,14 @@ const MOST_PEERS: f64 = 4.0;
 /// The copies that have begun take a few seconds more than the queue.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
+/// None if these dials will soon be gone.
+pub fn storm_of(waiting_dials: usize) -> usize {
+    match waiting_dials < SHORTEST_QUEUE {
+        true => 0,
+        false => waiting_dials,
+    }
+}
+
 #[derive(Default)]
 pub struct Queue {
     since: Option<Instant>,

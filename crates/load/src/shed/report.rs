@@ -55,6 +55,9 @@ pub struct Load {
     pub waiting_watches: usize,
     /// How often balancers have asked for its weight so far.
     pub weight_requests: u64,
+    /// The connections that wait for a handshake. Anybody can make those, so they only keep peers from
+    /// sending more clients here.
+    pub waiting_dials: usize,
     /// Whether it could serve any read, however late.
     pub is_ready: bool,
     /// Whether it is starting over, so that its feed lags until the new copy is whole.
@@ -70,7 +73,7 @@ pub struct Report {
     pub pressure: Pressure,
     /// See [`Load::connections`].
     pub connections: usize,
-    /// See [`Load::waiting_watches`].
+    /// See [`Load::waiting_watches`]. In a storm it includes the waiting dials, since Go makes one for each watch.
     pub waiting_watches: usize,
     /// See [`Load::speed`].
     pub speed: f64,

@@ -23,6 +23,7 @@ pub(crate) use self::burst::{Dial, Numbering, Outcome};
 pub(crate) use self::first_requests::{FirstRequests, RequestCounter};
 pub(crate) use self::queue::Origin;
 use self::queue::{Fate, Queue};
+use crate::monitoring::COUNTERS;
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -56,7 +57,7 @@ impl Dials {
     }
 
     pub fn has_parked(&self) -> bool {
-        self.queue.lock().has_parked()
+        self.queue.lock().parked() > 0
     }
 
     pub fn is_busy(&self) -> bool {
@@ -96,7 +97,11 @@ impl Dials {
     /// Fates are told under the lock, so a dial that is no longer parked finds its own.
     fn with<T>(&self, act: impl FnOnce(&mut Queue<Waiter>, Instant) -> T) -> T {
         let mut queue = self.queue.lock();
+        let parked = queue.parked() as i64;
         let result = act(&mut queue, Instant::now());
+        COUNTERS
+            .waiting_dials
+            .inc_by(queue.parked() as i64 - parked);
         for (waiter, fate) in queue.fates.drain(..) {
             _ = waiter.send(fate);
         }

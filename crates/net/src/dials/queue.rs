@@ -84,9 +84,9 @@ impl<W> Queue<W> {
         }
     }
 
-    /// While this holds, call [`Self::tick`] every few milliseconds.
-    pub fn has_parked(&self) -> bool {
-        self.parked > 0
+    /// While there are any, call [`Self::tick`] every few milliseconds.
+    pub fn parked(&self) -> usize {
+        self.parked
     }
 
     /// Whether a handshake would have to wait for a thread.

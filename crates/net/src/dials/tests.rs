@@ -136,7 +136,7 @@ fn play(calls: &[Call]) -> Seen {
                 after(3, Event::Reply(call));
             }
         }
-        if events.is_empty() && !queue.has_parked() {
+        if events.is_empty() && queue.parked() == 0 {
             break;
         }
     }
