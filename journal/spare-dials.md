@@ -1,7 +1,7 @@
 # No handshake for a dial that nobody waits for
 
-**Result.** A cache closes most spare dials with no handshake. That halves a node's handshakes, but **4,000 real nodes resume only a sixth sooner, where the goal was four times,** and relist no sooner.
-The spare dials still pass through HAProxy, whose threads cost as much as the caches and scatter each node's dials.
+**Result.** A cache closes most spare dials with no handshake. **4,000 real nodes make 3.5 handshakes each and resume in 2.8 s, which is 0.28 of 0.5.0's time,** where the goal was 0.25. They relist in 0.64 of it, and the goal was 0.5.
+The first version gained only a sixth, for [three reasons](#why-it-first-gained-so-little) that lay outside its rule.
 
 It supersedes the order of [handshakes](handshakes.md), and the two backends of [the balancer's file](balancer.md).
 
@@ -38,7 +38,7 @@ Without numbers the count still orders the handshakes, and a free thread always 
 HAProxy waits a second before it retries under a hash, where `leastconn` retried at once. One refusal now marks a cache down, so few clients pay that.
 The benchmarks run several HAProxies on one address, for their open files. They stand for one, so `scripts/haproxy-config` divides `maxconn` among them.
 
-## Measurements
+## The first measurements
 
 `BALANCERS=19 scripts/profile scripts/compare balanced real-nodes`, unpinned, on 32 cores (AMD EPYC, virtual, where RSA costs 0.8 ms) that ran nothing else.
 The first table has three alternating runs at `--scale 0.5`, without `perf`, and each build with its own file. All were valid, and lost no watch.
@@ -72,11 +72,38 @@ Each row of the second table is one run of an earlier build that was not kept.
 - **That the random number could order the queue.** A node's second program often draws another, and its dials then came seconds after the first's.
 - **That HAProxy's numbers show the order of dialling.** Its threads shuffle them, so 40% of the nodes needed more than four handshakes on a starved machine. The client's source ports keep the order.
 
+## Why it first gained so little
+
+A profile could not say why handshakes were made. A log of each dial for every sixteenth address did, beside HAProxy's log. These are single runs of 2,000 nodes on 16 cores, each with the changes above it.
+
+| Cause | Change | p99, s | Handshakes a node |
+| --- | --- | --- | --- |
+| | | 5.2 | 13.9 |
+| The benchmark's HAProxies each had a thread for every core, and spun on locks whose holders were not running | They share one thread for each core, as the one HAProxy that they stand for would | 3.5 | 7.5 |
+| A killed cache listened for up to a second more, since Linux closes descriptors from the highest down. Three quarters of the dials were reset there, and came again a second later | Listening sockets take the highest descriptors | | |
+| Such a repeated dial drew another cache, which split half of the nodes | An address draws again only after 3 s without a dial | 3.75, or 2.26 without [huge pages](gathering-crowds.md#huge-pages) | 4.4, or 3.7 |
+
+A request that came up to 2 s after a connection's first was counted as having dialled. It must now come within 100 ms of the first, or of the client's acknowledgement of our settings.
+We expected fewer handshakes in a relist, and saw no change. It stays because it leaves less time for a match by chance.
+
+Three alternating runs at `--scale 0.5`, on 32 cores that ran nothing else. Both builds had two threads in each HAProxy, and their own files. The first sync lasted 14 s, so that its spare dials were over
+before the phase with no fault. They had caused the worse last row above. All were valid, and lost no watch.
+
+| Median (range) | 3f3ded34 | ff8c22bc | Ratio | Goal |
+| --- | --- | --- | --- | --- |
+| Resume: whole nodes' p99, s | 9.9 (9.4 to 12.6) | 2.79 (2.64 to 2.87) | 0.28 | 0.25 |
+| The caches' core-seconds | 131 (131 to 149) | 39 (39 to 40) | 0.30 | 0.25 |
+| The balancers' core-seconds | 96 (84 to 138) | 19 (18 to 20) | 0.20 | |
+| Handshakes a node | 19.5 (18.4 to 20.5) | 3.54 (3.53 to 3.94) | | 3.5 |
+| Relist: whole nodes' p99, s | 13.5 (12.3 to 14.6) | 8.7 (8.0 to 8.9) | 0.64 | 0.5 |
+| No fault: the caches' cores; events' p99, ms | 4.1; 7.7 | 4.3; 6.7 | 1.06; 0.88 | |
+
 ## What is left
 
-A node's dials come in no order and seconds apart when 19 HAProxies run 32 threads each, and a cache cannot settle them until most have come. With two threads each, twice the fleet needed only 4.3 handshakes a node.
-The source ports and the longer wait for slow clients were not timed by themselves. 1,600 nodes on three cores have not run, nor has the final build at full size.
-With stock client-go, 60 nodes lost no request, and 824 of their 1,200 spare dials were closed. A storm is noticed only after 256.
+- In a relist each watch first waits out its own backoff, so the two programs' dials are shuffled. Finding one of kube-proxy's 4 among 21 then takes 4.4 tries on average. After 2 s all the rest are answered, which makes 8 in all.
+- A program that starts its watches one by one makes more requests than dials. All of its node's dials are then answered, after those of the others.
+- The first 256 dials at each cache are all answered, since they are no storm yet.
+- 1,000 stock client-go nodes made about 4.5 handshakes each (63 addresses sampled, one run). Their benchmark then gave them random ports, which hides the order of their dials.
 
 ## Not built
 

@@ -258,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A harmless crowd excused a later sickness](harmless_crowd_excuses_sickness.md)
 - [A flood of TLS handshakes delayed open watches by seconds](handshakes_delay_watches.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
+- [A killed cache went on accepting dials, and then reset them](dying_cache_resets_dials.md)
 - [In front of etcd, a cancelled Lock call left its key](cancelled_lock_leaves_key.md)
 - [Behind a balancer, a Lock call failed that a stopping etcd member had granted](balanced_stop_fails_granted_lock.md)
 - [Lock calls that had waited at a cache left their connections open](lock_waiters_leak_connections.md)

@@ -1,0 +1,41 @@
+# Those who are back leave room for those who are not
+
+**Result.** While hundreds of watchers join a crowd, it writes a third as often, and its events are up to 200 ms late instead of 64. The initial sync also gives way to a storm of connections, and a cache's first minute
+uses no huge pages. The first two gain about a tenth each, which is near the noise. The third halved the cost on a fragmented machine, and changed nothing on a fresh one.
+
+## The problem
+
+After [the spare dials](spare-dials.md) were settled, 4,000 real nodes resumed in 2.8 s, but 8,000 in 10.7 s (ff8c22bc, one run, 32 cores). At that size the events for all nodes take two thirds of the machine, so the storm
+slows down as it goes. Once it has lasted 8 s, Go gives up the dials that it made during the outage, and makes them all again.
+
+## What each change gains
+
+All ran on a machine whose other cores were overloaded with builds, under `perf`. Each figure is one restart.
+
+| | Nodes; cores | Without: p99, s; the caches' core-seconds | With |
+| --- | --- | --- | --- |
+| Longer periods while a crowd gathers | 4,000; 12 | 10.0, 7.1; 50, 34. Two earlier runs: 8.1, 8.5; 38, 40 | 6.7, 7.7; 31, 35. A later run: 8.5; 39 |
+| The initial sync gives way to connections, and a spare dial makes no error with a backtrace. These two were not measured apart | 2,000; 16 | 2.26; 15.4 | 2.33, 2.16; 13.9, 13.7 |
+
+The signal is connections that join a crowd, and not dials, because anybody can dial. A relist has [its own signal](ultra.md), the queue for initial states, which a resume never has.
+
+That queue also decides who is passed on to a peer. With real nodes, a peer's queue was empty only because its clients still waited for handshakes. In four first syncs of 4,000 nodes on 12 cores, 211 to 13,535 watches
+were moved there, and away for up to 9 s. A cache's report now includes its waiting dials, and one more such run lost 10.
+
+## Huge pages
+
+With 67 GB in the page cache, over half of a starting cache's profile was the kernel compacting memory for huge pages. Any machine that has run for a while can be like that, and a freshly started one is not.
+
+| Resume of real nodes: p99, s; the caches' core-seconds | Huge pages | None |
+| --- | --- | --- |
+| That machine, 2,000 nodes, one run each | 3.75; 31 | 2.26; 15 |
+| A fresh one, 4,000 nodes, medians of three alternating runs | 2.79; 39 | 2.82; 41 |
+| The same: relist | 8.7; 106 | 8.2; 105 |
+| The same with no fault: the caches' cores | 4.3 (4.2 to 4.4) | 4.7 (4.0 to 4.8) |
+
+They [help a running cache](packed-values.md#huge-pages), so they are allowed again after a minute. By default the kernel then joins 1.6 MB of small pages a second. We did not measure how much of the gain comes back.
+
+## What is left
+
+With 1,600 real nodes and all processes on three cores, a resume took 18, 22 and 32 s before these changes, and frugal nodes 5.5 and 7.0. The goal was 1.5 times. The simulator and HAProxy alone need about 4 s of those cores
+for 35,200 dials, so the first wave times out. One of those runs lost 248 watches, which was not traced.
