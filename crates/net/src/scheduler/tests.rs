@@ -398,6 +398,8 @@ async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period()
         after_each
     };
     assert_eq!(event().await.get(&Duration::ZERO), Some(&1000));
+    let while_gathering = event().await.pop_last().unwrap().0;
+    assert!((2 * PERIOD..=3 * PERIOD).contains(&while_gathering));
     let busy = event().await;
     assert_eq!(
         busy.values().sum::<usize>(),
