@@ -237,6 +237,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One runaway writer shut the others out](writer_shuts_out_others.md)
 - [One client's scans delayed everybody's events](scans_delay_events.md)
 - [Slow listers held up a controller](slow_listers_hold_up_controller.md)
+- [One client's thousands of watches stopped everybody's lists](leaked_watches_starve_lists.md)
 - [A cache undid the limit that a FlowSchema had set](flow_schema_is_ignored.md)
 - [A cache stayed slow after its link had recovered](pace_never_recovers.md)
 - [A store that was short of processor time confirmed no writes](starved_store_confirms_nothing.md)

@@ -34,6 +34,8 @@ pub(crate) struct Flow {
     crowd_kind: Option<u64>,
     /// For each class, the stream that wrote last.
     last_writers: [u32; Class::ALL.len()],
+    /// Since when it has held a turn that takes a core.
+    has_core_since: Option<Instant>,
     /// Set by the first turn that has to be given back.
     scheduler: Option<Arc<Scheduler>>,
     /// When its crowds last wrote, or are going to.
@@ -76,6 +78,24 @@ impl Flow {
             .filter(|it| it.stage == Stage::Granted)
         {
             slot.stage = Stage::Held;
+            if slot.turn.class.takes_core() {
+                self.has_core_since.get_or_insert_with(Instant::now);
+            }
+        }
+    }
+
+    /// A turn keeps its core for the whole poll, whichever streams use that. If only its own answers were
+    /// charged, a connection that is busy with other streams would get every turn for nothing.
+    fn charge_for_cores(&mut self) {
+        let Some(since) = self.has_core_since.take() else {
+            return;
+        };
+        let has_core = |it: &Slot| it.stage == Stage::Held && it.turn.class.takes_core();
+        let held = || self.slots.iter().filter(|it| has_core(it));
+        let charged = held().map(|it| it.spent.time()).sum();
+        let each = since.elapsed().saturating_sub(charged) / held().count() as u32;
+        for slot in self.slots.iter_mut().filter(|it| has_core(it)) {
+            slot.spent.work += each;
         }
     }
 
@@ -244,6 +264,7 @@ impl Connection {
             mailbox.flow.is_gone = true;
             mailbox.flow.take_granted();
         }
+        mailbox.flow.charge_for_cores();
         while let Some(at) = mailbox
             .flow
             .slots

@@ -499,6 +499,31 @@ async fn large_answers_give_way_to_urgent_reads_but_never_stop() {
     assert_eq!(turns(), [8, 8, 8]);
 }
 
+/// A connection with thousands of woken streams seldom gets as far as the one that asked for the turn.
+#[tokio::test(start_paused = true)]
+async fn turns_that_are_held_and_not_used_starve_nobody() {
+    let scheduler = Scheduler::new(1);
+    let (flood, reader) = ([(); 8].map(|()| local_connection()), local_connection());
+    let ask = |it: &Connection| _ = it.take_turn(&scheduler, Class::Medium, &FlowId::new(1, 1));
+    let is_granted = |it: &Connection| it.take_news(&mut VecDeque::new()).granted != 0;
+    let (flow, mut turns) = (FlowId::new(2, 2), 0);
+    flood.iter().for_each(ask);
+    for _ in 0..100 {
+        reader.take_turn(&scheduler, Class::Bulk, &flow);
+        for connection in flood.iter().filter(|it| is_granted(it)) {
+            tokio::time::advance(4 * MILLISECOND).await;
+            connection.give_back_turns(false);
+            ask(connection);
+        }
+        if is_granted(&reader) {
+            turns += 1;
+            reader.spend(Class::Bulk, &flow, 512 << 10, MILLISECOND);
+            reader.give_back_turns(false);
+        }
+    }
+    assert!(turns > 90, "{turns} turns");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_connection_whose_requests_wait_for_their_first_turn_opens_no_more() {
     let (opened, gate) = (

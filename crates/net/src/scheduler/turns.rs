@@ -34,6 +34,13 @@ pub struct Spent {
     pub work: Duration,
 }
 
+impl Spent {
+    /// About how long it has kept a core busy.
+    pub fn time(self) -> Duration {
+        self.work + Duration::from_nanos(self.bytes as u64)
+    }
+}
+
 /// `C` stands for a connection.
 pub struct Turns<C> {
     /// It has a level for each priority, class and way of pacing. Those lack a core or the link together.

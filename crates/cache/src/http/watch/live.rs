@@ -28,6 +28,9 @@ use crate::timing::{
     period_of_crowd,
 };
 
+/// What each of a crowd's reads counts against its connection's allowance. A node uses a quarter of that.
+const CROWD_READ_COST: usize = 512;
+
 /// The whole stream of a watch: its initial state if it has one, then changes until it ends.
 pub struct Watcher {
     follower: Follower,
@@ -46,7 +49,7 @@ pub struct Watcher {
     is_withdrawn: bool,
     /// Completes with the time that kube-apiserver would let it last, once that is known.
     server_timeout: Option<BoxFuture<'static, Duration>>,
-    /// Its last read left events unread.
+    /// Its last read left events unread, or its next must wait for a turn.
     is_behind: bool,
     owes_yield: bool,
 }
@@ -247,6 +250,12 @@ impl Watcher {
                     .is_ready();
                 if has_events && !has_turn {
                     waker.wake_by_ref();
+                }
+                // A connection with thousands of watchers would keep every thread from the others.
+                if has_events && has_turn && transfer.expect_work(&api.scheduler, CROWD_READ_COST) {
+                    self.is_behind = true;
+                    cx.waker().wake_by_ref();
+                    return Poll::Pending;
                 }
                 has_events && has_turn
             }
