@@ -41,6 +41,9 @@ pub struct SecurityArgs {
 #[command(next_help_heading = "Security", about = None, long_about = None)]
 pub struct DeniedArgs {
     /// Certificate names to shut out, one to a line, such as system:node:worker-1. It is read again each second
+    // It revokes one certificate without replacing the CA. It is off because only the operator knows where
+    // the file is. Turn it on, even with an empty file, so that a revocation needs no restart. See
+    // journal/write-permissions.md.
     #[arg(long, value_name = "FILE")]
     pub denied: Option<PathBuf>,
 }

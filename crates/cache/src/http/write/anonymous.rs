@@ -13,6 +13,8 @@ const SIGNS_OF_STRANGERS: [&str; 5] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum AnonymousWrites {
     /// Anybody who can connect
+    // It lets other machines write with no certificates. It is off because such a port may face a network.
+    // Turn it on only if all who can reach the port may be administrators. See journal/writes-over-http.md.
     Always,
     /// Programs on this machine, but no browser and no client of a proxy that names itself. With
     /// --insecure or --upstream-cert, nobody
