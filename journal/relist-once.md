@@ -113,10 +113,21 @@ One run of each build on the same kind of machine, pinned in the same way. 3df4b
 
 `long-outage` was valid on a machine with a load of about 100: after 300 s no agent had to relist, and every controller did.
 
+With [cheaper rounds](rounds.md), again one run each, on a busier host. All these goals are still missed.
+
+| | 3f3ded34 | cd3be8aa | Ratio |
+| --- | --- | --- | --- |
+| `restarts-10gb`: the members' core-seconds | 274 | 147 | 0.54 |
+| Its last controller, s | 35.5 | 23.3 | 0.66 |
+| `restarts`: the members' core-seconds | 17.5 | 13.5 | 0.77 |
+| Its last controller, s | 3.42 | 3.09 | 0.90 |
+
+At 10 GB the agents' p99 was 5.8 s against 16.5. That is 0.35, but the older build's own runs range from 4.3 to 16.5 s, so it does not show the goal to be met.
+
 ### Slices without zstd
 
 zstd shrinks a log of packed pods 1.69 times at about 330 MB/s. Level -4 gave 1.43 times at 560, and no other setting was clearly quicker. So we sent an unshared slice as it is whenever the
-kernel's window and round trip showed more than 500 MB/s, and nothing was waiting (the commit "Send a slice uncompressed over a link that is quicker than zstd", which the next one undoes).
+kernel's window and round trip showed more than 500 MB/s, and nothing was waiting (be2acda4, removed in 99b92f6a).
 These are two pairs of runs at a scale of 0.4, on 16 cores of a busy machine.
 
 | | Compressed | As they are |
