@@ -16,6 +16,8 @@ fn report(bytes: &[u8]) -> Report {
 struct Period<'a> {
     steps: u8,
     is_starting_over: bool,
+    waiting_dials: u16,
+    weight_requests: u16,
     own: &'a [u8],
     peers: Vec<&'a [u8]>,
 }
@@ -26,6 +28,8 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
     for Period {
         steps,
         is_starting_over,
+        waiting_dials,
+        weight_requests,
         own,
         peers,
     } in periods
@@ -36,6 +40,7 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
             speed,
             connections,
             is_ready,
+            waiting_watches,
             ..
         } = report(own);
         let load = Load {
@@ -45,6 +50,9 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
             connections,
             is_ready,
             is_starting_over,
+            waiting_watches,
+            waiting_dials: waiting_dials.into(),
+            weight_requests: weight_requests.into(),
         };
         let mut peers = Peers {
             as_of: now,
