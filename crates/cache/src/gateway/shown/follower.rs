@@ -480,8 +480,10 @@ impl Follower {
                 if matcher.stored().revision <= known {
                     return Some(self.ask_witness(Witness::Store, known - 1));
                 }
-                // The next client may be a little further back, which a busy kind has forgotten by then.
-                let further = (wanted - (known.0 - wanted.0) / 4).max(matcher.lowest());
+                let further = self
+                    .sources
+                    .with_margin(wanted, known)
+                    .max(matcher.lowest());
                 return Some(self.ask_witness(Witness::ApiServer, further));
             } else if reader.is_granted() {
                 return Some(self.ask_witness(Witness::Store, wanted));

@@ -156,6 +156,16 @@ impl Sources {
         shown
     }
 
+    /// How far to replay for a client at `wanted`, since the next may be a little further back.
+    pub fn with_margin(&self, wanted: Revision, through: Revision) -> Revision {
+        let distance = through.0 - wanted.0;
+        match self.likely_events(distance) > CHEAP_REPLAY_EVENTS {
+            // Its bookmarks are frequent. And a watch at the very end of the watch cache is overtaken.
+            true => wanted - distance / 16,
+            false => wanted - distance / 4,
+        }
+    }
+
     /// How many of the kind's events so many revisions hold, if those were like the latest.
     fn likely_events(&self, revisions: i64) -> i64 {
         let view = self.mirror.history().view();
