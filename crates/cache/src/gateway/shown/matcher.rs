@@ -28,6 +28,9 @@ pub const OVERDUE_TICKS: usize = 4;
 /// or its past ends there.
 pub const STALLED_TICKS: usize = 40;
 const MAX_PENDING_EVENTS: usize = 500_000;
+/// How far ahead versions are fetched. The search begins again at each tick, and through a whole backlog
+/// it would leave a slow cache no time to work that off.
+pub const LOOKAHEAD_EVENTS: usize = 4096;
 /// How long kube-apiserver may be away, or too busy to show one event. Starting over would cost it a list,
 /// and every watcher one too.
 pub const BUSY_TICKS: usize = 1200;
@@ -527,6 +530,14 @@ impl Matcher {
                     .past
                     .get(self.past.len().checked_sub(self.searched.1 + 1)?)?,
             };
+            let (searched, next) = match is_for_past {
+                false => (self.searched.0, self.pending.front()?),
+                true => (self.searched.1, self.past.back()?),
+            };
+            // The next revision is taken whole, however many events it has.
+            if searched >= LOOKAHEAD_EVENTS && event.revision != next.revision {
+                return None;
+            }
             match self.want_of(event, is_for_past) {
                 Some(want) => {
                     self.asked.insert((want.revision, want.key.clone()));

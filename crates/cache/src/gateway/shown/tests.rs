@@ -11,7 +11,7 @@ use tidemark_kube::Catalog;
 use tidemark_mirror::{Event, Index, Record, Snapshot};
 
 use super::admit::Admitter;
-use super::matcher::{BUSY_TICKS, Matcher, OVERDUE_TICKS, STALLED_TICKS, Want};
+use super::matcher::{BUSY_TICKS, LOOKAHEAD_EVENTS, Matcher, OVERDUE_TICKS, STALLED_TICKS, Want};
 
 const PREFIX: &str = "/registry/pods/a/";
 
@@ -685,4 +685,15 @@ async fn the_trim_by_size_spares_recent_events_until_an_idle_watcher_has_had_its
         tidemark_mirror::floor_by_size(matcher.history(), 0, start),
         written
     );
+}
+
+#[test]
+fn a_long_backlog_is_searched_only_at_its_front_and_still_worked_off() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    matcher.watch_after(None);
+    (0..LOOKAHEAD_EVENTS + 100).for_each(|nth| _ = cluster.put(&format!("p{nth}")));
+    let rounds = [(); 2].map(|()| cluster.fetch_all(&mut matcher).len());
+    assert_eq!(rounds, [LOOKAHEAD_EVENTS, 100]);
+    assert_eq!(matcher.draft().revision(), cluster.head());
 }
