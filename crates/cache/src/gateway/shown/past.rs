@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::admit::Admitter;
 use super::replayed::{ShownVersions, Unlinked};
 use super::replayer::Replayer;
+use crate::gateway::ages::WATCH_CACHE_EVENTS;
 
 const RETRY: Duration = Duration::from_millis(250);
 /// kube-apiserver replays about this many events in one watch, before it ends that.
@@ -105,8 +106,14 @@ impl Sources {
         let began = Instant::now();
         let (floor, events, shown) = match witness {
             Witness::Store => {
-                let (floor, events) = self.in_store(wanted, through).await;
+                let (mut floor, mut events) = self.in_store(wanted, through).await;
                 let shown = self.show(&events, max_bytes).await;
+                // Their fetches would keep the readers waiting for minutes, and a list takes seconds.
+                let forgotten = events.len().saturating_sub(shown.raw.len());
+                if forgotten > WATCH_CACHE_EVENTS / 2 {
+                    floor = events[forgotten - 1].revision;
+                    events.retain(|event| event.revision > floor);
+                }
                 (floor, events, shown)
             }
             Witness::ApiServer => {
