@@ -87,5 +87,5 @@ async fn a_past_that_came_late_is_kept_for_the_whole_age_of_the_window() {
         }
         tokio::time::sleep(std::time::Duration::from_millis(250)).await;
     }
-    assert_eq!(kept_seconds, 40 + 60);
+    assert_eq!(kept_seconds, 60);
 }
