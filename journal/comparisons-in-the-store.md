@@ -25,7 +25,7 @@ That came on top of the [replay](one-replay.md) that resumes need, at a server w
 | A file on each cache | A cache keeps nothing on disk |
 | **One note for each large kind in etcd** | Chosen, and the only one built |
 
-With it, the pods' state was there 0.5 to 2.8 s after the copy and the past had both come, in 15 of 16 starts, and after 5.3 s in the other. The state of 20,000 nodes took under 50 ms.
+With it, the pods' state was mostly there 0.7 to 3.5 s after the copy and the past had both come, and twice after 5 to 6 s. The state of 20,000 nodes took under 50 ms. Slow caches took longer.
 Its gain for the fleet was not measured by itself at full size. With 150,000 pods on one machine, where no client listed, it gained nothing: 11.7 s against 11.0.
 
 ## Why it is right

@@ -1,6 +1,6 @@
 # One replay
 
-**Result.** One cache replays a busy kind's past, with one watch at a time on each kube-apiserver, and the others take it from that cache. 95,000 events took 4.1 s from three kube-apiservers under 5,000 writes a second.
+**Result.** One cache replays a busy kind's past, with one watch at a time on each kube-apiserver, and the others take it from that cache. In two runs 95,000 to 98,000 events took 4.1 and 7.0 s from three kube-apiservers under 5,000 writes a second.
 Before, no fleet got fresh after 30 s at 3,000 writes a second. The decision stands, and supersedes the eight segments of [the past from kube-apiserver](past-from-kube-apiserver.md).
 
 ## The problem
@@ -26,7 +26,7 @@ Each row is one run. The first three ran on 16 cores of a busy machine, which wa
 | The same, with one paced watch | 12.2 s, and lost the oldest sixth | The same |
 | One watch at a time, at the servers in turn | 18.5 s | 9 s of it went to servers that were collecting |
 | Three at once, with a fixed third each | 6.6 s | The quickest third was done after about 2 s |
-| **Three at once, each at the quickest server, and a finished reader takes over from a slow one** | 4.1 s | Chosen |
+| **Three at once, each at the quickest server, and a finished reader takes over from a slow one** | 4.1 s, and 7.0 in a second run | Chosen |
 
 We misread the second row. kube-apiserver counted 129 watches, so we thought that each had brought 700 events, and added the pacing. Most of those were add-ons' streamed lists of one node's pods, which the caches forwarded
 while they put off their own list. kube-apiserver uses no index for a streamed list, so those starved the replay in both rows. They are no longer forwarded. The pacing stays as a bound, and **no run has shown its gain.**
@@ -43,7 +43,7 @@ A refusal names the oldest revision that would be accepted. That replaced the ha
 
 ## Sharing it
 
-The first cache that needs a long past of a busy kind writes its address into etcd, and the others watch the kind there, as clients, in gzip. They had it 1.3 to 2.7 s after the first could serve it.
+The first cache that needs a long past of a busy kind writes its address into etcd, and the others watch the kind there, as clients, in gzip. They had it 1.3 to 3.2 s after the first could serve it.
 If that cache fails, another takes the key over. Whatever is still missing a cache asks kube-apiserver for, so the key decides only who works. The offer names its defaults, and a cache with others ignores it.
 A cache that starts later also gets a past that kube-apiserver has forgotten by then.
 
@@ -54,5 +54,5 @@ Each cache still reads the replaced versions from etcd itself, which takes 1.3 t
 kube-apiserver keeps 102,400 events of a kind, which is 34 s at 3,000 a second. The outage, the age of a client's bookmark and the cache's start all have to fit.
 
 - A kind with over 1,365 events a second gets a bookmark each second, and not every fourth.
-- A replay goes a quarter further back than its first client asks, and begins before that client comes.
+- A replay begins before the first client comes, and goes a sixteenth further back than is asked. With a quarter it began at the very end of the watch cache, which seems to have overtaken it: 4 and 9% of the pods' informers then relisted.
 - **Where a full watch cache ends, the past ends.** etcd would have to read the whole distance, and each older version costs a fetch, for a few more seconds of outage. Those informers list from memory instead.

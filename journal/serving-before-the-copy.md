@@ -1,7 +1,7 @@
 # Serving before the copy of etcd
 
 **Result.** In front of kube-apiserver, a starting cache serves resumes as soon as it has read a few directories of etcd. Rights that rest on a pod still wait for the whole copy, so a whole node does too.
-The decision stands. **It does not reach a write p99 of 100 ms during a restart,** and removes none of a node's cost.
+The decision stands. **It does not reach a write p99 of 100 ms during a restart,** and removes none of a node's cost. [Later runs](kubernetes-at-full-size.md) found that the survey of the keys held up the writes.
 
 ## The problem
 
