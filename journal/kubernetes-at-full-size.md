@@ -1,7 +1,7 @@
 # Kubernetes at full size
 
 **Result.** After an outage of 30 s at peak load, 8,000 stock nodes were fresh in 16 s and 20,000 in 26 s, where before not even 2,000 recovered. **Both goals of time are missed** (5 and 10 s), and **no run of 20,000 nodes is valid:**
-in the second a slow cache [stalled](bugs/slow_gateway_never_catches_up.md), and the check failed. That is mended, and has not run at that size since.
+in the second a slow cache [stalled](bugs/slow_gateway_never_catches_up.md), and the check failed. Its likely cause is mended, which has not run at that size since.
 
 ## The questions for more machines
 
