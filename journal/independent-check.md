@@ -633,3 +633,6 @@ A cache also started under the pages, the tables and the resumes with selectors,
 Under a flood the controller took 0.23 to 0.90 s, and the nodes 0.04 to 0.60 s. That missed the goal of 1.5 times in three runs for the controller, and in five for the nodes. An administrator's get took at most 0.35 s.
 
 From the manual alone, `tidemark top` named an add-on that listed 148 times a second, and `tidemark limit` held it to one.
+
+Four floods ran once more, with one certificate, on a work tree's build from just before `4054d037`. It had [seats for writes](writes-over-http.md#a-flood-of-writes) and work on [the leak](bugs/leaked_watches_starve_lists.md). Both floods of patches met every goal.
+**A sync in pages still missed its goal:** it took 3.7 s beside the leak of 16 s, and 2.6 s beside the resumes with selectors. The administrator's slowest table beside the leak took 1.04 s.
