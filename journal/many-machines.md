@@ -1,7 +1,7 @@
 # From 47 machines to 1,000
 
 The figures are in those [of 0.2.0](figures-of-0.2.0.md#many-machines) and [of 0.1.0](figures-of-0.1.0.md#many-machines). This is what the runs changed,
-and what they say about going further.
+and what they say about going further. [ultra](ultra.md) has the later runs with whole nodes.
 
 ## What the rehearsals on 47 machines showed
 
