@@ -123,7 +123,7 @@ type question struct {
 // verdict is all of an answer that depends on who asked.
 type verdict struct {
 	Code int
-	// Refusal is the reason and message of a 401 or a 403. The message names the user and what was refused.
+	// Refusal is the reason and message of a 401, 403 or 502. It names the user and what was refused, or what broke.
 	Refusal string
 	Objects []string
 	// Identity is who kube-apiserver took the caller for, if that was the question.
@@ -166,7 +166,7 @@ func (q *question) ask(t *testing.T, server string) (v verdict, fromMemory bool)
 			name(item.(object))
 		}
 		v.Identity = at(value, "status")["userInfo"]
-		if v.Code == http.StatusUnauthorized || v.Code == http.StatusForbidden {
+		if v.Code == http.StatusUnauthorized || v.Code == http.StatusForbidden || v.Code == http.StatusBadGateway {
 			v.Refusal = fmt.Sprint(value["reason"])
 			// kube-apiserver 1.37 words its refusal of an impersonation by which kinds it has tried lately.
 			if q.header.Get("Impersonate-User") == "" {

@@ -1,7 +1,6 @@
 //! One kube-apiserver, and our connections to it.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,14 +9,13 @@ use anyhow::{Context, anyhow, ensure};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use axum::body::Body;
 use bytes::Bytes;
-use futures::FutureExt;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT, VIA};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use rustls::client::{ResolvesClientCert, Resumption};
@@ -34,6 +32,7 @@ use super::Reach;
 use super::credentials::{Credentials, Lane};
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::IdentityHeaders;
+use super::handshake::start_http2;
 use super::named_authorities::{NamedAuthorities, SubjectRecorder, Subjects};
 use super::process::Process;
 use super::unknown_headers::UnknownHeaders;
@@ -43,8 +42,6 @@ pub const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
 pub const JSON: &str = "application/json";
 /// kube-apiserver takes 100 by default. One more than it takes would wait behind endless watches.
 const STREAMS_PER_CONNECTION: usize = 90;
-/// The most that is held here for a caller who does not read.
-const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// Each warning about an object is a header of its own.
 const MAX_ANSWER_HEADERS: usize = 4096;
 /// A balancer that picks among three at random misses a server this often in a row once in 300 million times.
@@ -53,8 +50,6 @@ const MAX_IDLE: usize = 64;
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each of the cache's own requests.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Server {
     /// `https://HOST:PORT`.
@@ -393,31 +388,10 @@ impl Server {
     async fn dial(&self, lane: Lane) -> anyhow::Result<Arc<Connection>> {
         let credentials = self.credentials.load_full();
         let (stream, named) = self.open(&credentials, lane, b"h2").await?;
-        let (sender, mut driver) = http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            // Room for every stream's window, so that callers who do not read stop nobody else.
-            .initial_connection_window_size(STREAM_WINDOW_BYTES * 128)
-            .max_header_list_size(1 << 20)
-            // A write beyond the server's limit of streams would be reset, and its outcome unknown.
-            // So none is sent until the server has named that limit.
-            .initial_max_send_streams(0)
-            // Events that cross the cancellation of their watch would count as the server's errors.
-            .max_local_error_reset_streams(None)
-            .keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(PING_TIMEOUT)
-            .keep_alive_while_idle(true)
-            .handshake(TokioIo::new(stream))
-            .await?;
         let max_streams = Arc::new(AtomicUsize::new(STREAMS_PER_CONNECTION));
         let limit = max_streams.clone();
-        tokio::spawn(poll_fn(move |context| {
-            let outcome = driver.poll_unpin(context);
-            if let named @ 1.. = driver.current_max_send_streams() {
-                limit.store(named.min(STREAMS_PER_CONNECTION), Relaxed);
-            }
-            outcome
-        }));
+        let note_limit = move |named| limit.store(STREAMS_PER_CONNECTION.min(named), Relaxed);
+        let sender = start_http2(stream, note_limit).await?;
         let identity_headers = match lane {
             Lane::FrontProxy => Some(IdentityHeaders::learn(self, &sender).await?),
             Lane::Own | Lane::Bare => None,
