@@ -45,6 +45,7 @@ func informers(args []string, figures *table) {
 				s.pin("caches", s.servers...)
 			}
 			s.pods = fleet.NewWriter(load.Population, load.Seed, cluster.Writer(t), serializer(storage).Serializer)
+			s.pods.RetriesRefusals = true
 			require.NoError(t, s.pods.Load(t.Context()))
 			identity := func(name string) pki.Pair {
 				// The peer is spared client certificates, which it would verify on every request.

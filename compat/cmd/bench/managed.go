@@ -78,6 +78,7 @@ func (m *managedRun) setUp(isDirect bool, cacheFlags []string) {
 	members, store := harness.OnEtcd.StartMembers(m, 1)
 	m.etcd = harness.EtcdClient(m, store, store.Endpoints()...)
 	m.writer = fleet.NewWriter(m.objects, m.Seed, m.etcd, serializer(runtime.ContentTypeProtobuf).Serializer)
+	m.writer.RetriesRefusals = true
 	require.NoError(m, m.writer.Load(m.Context()))
 	m.Managed = m.release.StartControlPlane(m, store, 3).Install()
 	m.token, m.servers = m.NewReader(), m.APIServers

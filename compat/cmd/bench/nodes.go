@@ -78,6 +78,7 @@ func nodes(args []string, figures *table) {
 			writer := func(objects fleet.Objects) *fleet.Writer {
 				store := harness.EtcdClient(t, stores, stores.Endpoints()...)
 				writer := fleet.NewWriter(objects, load.Seed, store, serializer(runtime.ContentTypeProtobuf).Serializer)
+				writer.RetriesRefusals = true
 				require.NoError(t, writer.Load(t.Context()))
 				return writer
 			}

@@ -36,7 +36,11 @@ type Stored interface {
 // Writer writes objects straight to the store, so that writes go on while the servers in front are down.
 type Writer struct {
 	Objects
-	Ledger  Ledger
+	Ledger Ledger
+	// RetriesRefusals makes Churn send a write again after "too many requests". Benchmarks set it, because they
+	// overload etcd and count the wait as latency (journal/kubernetes-at-full-size.md). In a test, a refusal is a failure.
+	RetriesRefusals bool
+
 	seed    uint64
 	store   clientv3.KV
 	encoder runtime.Encoder
@@ -109,7 +113,7 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]T
 			writes.Go(func() error {
 				refusals, err := 0, w.write(ctx, number, remove)
 				// etcd has not proposed a write that it refuses like this, so the ledger stays complete.
-				for ; errors.Is(err, rpctypes.ErrTooManyRequests); refusals++ {
+				for ; w.RetriesRefusals && errors.Is(err, rpctypes.ErrTooManyRequests); refusals++ {
 					time.Sleep(100 * time.Millisecond)
 					err = w.write(ctx, number, remove)
 				}
