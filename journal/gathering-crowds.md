@@ -2,6 +2,7 @@
 
 **Result.** While hundreds of watchers join a crowd, it writes a third as often, and its events are up to 200 ms late instead of 64. The initial sync also gives way to a storm of connections, and a cache's first minute
 uses no huge pages. The first two gain about a tenth each, which is near the noise. The third halved the cost on a fragmented machine, and changed nothing on a fresh one.
+**8,000 real nodes now resume in 6.1 s,** where one earlier run took 10.7. That is 2.3 times as long as 4,000 take, which **misses the goal** of 2.2. The relist of 8,000, at 22 s, is no quicker.
 
 ## The problem
 
@@ -34,6 +35,18 @@ With 67 GB in the page cache, over half of a starting cache's profile was the ke
 | The same with no fault: the caches' cores | 4.3 (4.2 to 4.4) | 4.7 (4.0 to 4.8) |
 
 They [help a running cache](packed-values.md#huge-pages), so they are allowed again after a minute. By default the kernel then joins 1.6 MB of small pages a second. We did not measure how much of the gain comes back.
+
+## All together
+
+4054d037 ran three times at each size, on 32 idle cores. All runs were valid, and no promise was broken. [Spare dials](spare-dials.md#the-last-measurements) has the command and the other figures.
+ff8c22bc ran earlier, not in turn with it, and other changes lie between the two.
+
+| Real nodes | 4,000: ff8c22bc, medians | 4,000: 4054d037 | 8,000: ff8c22bc, one run | 8,000: 4054d037 |
+| --- | --- | --- | --- | --- |
+| Resume: p99, s | 2.79 | 2.95, 2.67, 2.46 | 10.7 | 6.07, 6.20, 6.07 |
+| The caches' core-seconds | 39 | 41.4, 39.4, 38.6 | | 74, 76, 74 |
+| Relist: p99, s | 8.7 | 8.13, 8.77, 8.29 | 21 | 21.8, 22.2, 23.7 |
+| Lost watches | 0 | 0, 0, 0 | | 0, 4 (not traced), 0 |
 
 ## What is left
 

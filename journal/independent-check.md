@@ -16,6 +16,7 @@ That paragraph, and the sections from [Runs on ten machines](#runs-on-ten-machin
 [That of 0.3.0](#the-check-of-030) was made by a third, which wrote none of them at all.
 [That of 0.4.0](#the-check-of-040) was made by a fourth, which wrote only the fix of three lines that it names.
 [That of 0.6.0](#the-check-of-060) used other loads than the audit, and found two wrong answers.
+[That of caches in a managed cluster](#the-check-of-caches-in-a-managed-cluster) found a wrong list and a stranded watch.
 
 ## Design
 
@@ -636,3 +637,16 @@ From the manual alone, `tidemark top` named an add-on that listed 148 times a se
 
 Four floods ran once more, with one certificate, on a work tree's build from just before `4054d037`. It had [seats for writes](writes-over-http.md#a-flood-of-writes) and work on [the leak](bugs/leaked_watches_starve_lists.md). Both floods of patches met every goal.
 **A sync in pages still missed its goal:** it took 3.7 s beside the leak of 16 s, and 2.6 s beside the resumes with selectors. The administrator's slowest table beside the leak took 1.04 s.
+
+## The check of caches in a managed cluster
+
+A model that wrote none of the code recorded clients of two caches, before three kube-apiservers that were frozen, cut off from etcd, killed and upgraded from 1.34 to 1.37. Caches were killed and paused. In two runs at about 150 writes a second, **8,261 lists, 1,390 streamed states and 143,937 resumed events from memory matched etcd's history.** The checker caught all 11 planted faults.
+
+Reading the barrier led to **two faults:**
+
+- **A wrong list.** With one kube-apiserver cut off, a CRD got a default. In two of three runs, one cache still listed the old form 16 s later, unlike the other cache. It recovered within 30 s.
+- **A stranded watch.** One kube-apiserver was cut off, and the others restarted. A watcher got neither a write nor 410 in 65 s, even on resuming. Lists were forwarded until the link healed. With that server frozen, a CRD's lists stayed forwarded too.
+
+All 210 reads after a revocation got 403, and no secret came from memory. After bumped restores, lists were right. Resumes got 410 only after 7 to 16 s, often missing the check's own limit of 10.
+
+Two of the check's rules were wrong, and were corrected without a second review. A patch may complete a pod's deletion, and a revision of two objects may arrive whole.

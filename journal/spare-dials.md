@@ -1,6 +1,8 @@
 # No handshake for a dial that nobody waits for
 
-**Result.** A cache closes most spare dials with no handshake. **4,000 real nodes make 3.5 handshakes each and resume in 2.8 s, which is 0.28 of 0.5.0's time,** where the goal was 0.25. They relist in 0.64 of it, and the goal was 0.5.
+**Result.** A cache closes most spare dials with no handshake. **4,000 real nodes resume in 2.7 s, and 8,000 in 6.1 s.** The first is 0.24 of 0.5.0's time with 32 threads in each of its HAProxies, which meets the goal of 0.25.
+With two threads for both, an earlier build took 0.28. **The [other goals](#the-last-measurements) are missed:** 0.32 of the caches' processor time (0.25), 3.6 handshakes a node (3.5, met at full size), 0.56 of the relist's time (0.5),
+and 2.3 times as long a resume at full size as at half (2.2).
 The first version gained only a sixth, for [three reasons](#why-it-first-gained-so-little) that lay outside its rule.
 
 It supersedes the order of [handshakes](handshakes.md), and the two backends of [the balancer's file](balancer.md).
@@ -97,6 +99,29 @@ before the phase with no fault. They had caused the worse last row above. All we
 | Handshakes a node | 19.5 (18.4 to 20.5) | 3.54 (3.53 to 3.94) | | 3.5 |
 | Relist: whole nodes' p99, s | 13.5 (12.3 to 14.6) | 8.7 (8.0 to 8.9) | 0.64 | 0.5 |
 | No fault: the caches' cores; events' p99, ms | 4.1; 7.7 | 4.3; 6.7 | 1.06; 0.88 | |
+
+## The last measurements
+
+Three alternating runs on 32 idle cores, after [the changes for gathering crowds](gathering-crowds.md). All were valid, and no promise was broken. Half size (4,000 nodes) adds `--scale 0.5`.
+
+```sh
+BALANCERS=19 scripts/compare balanced real-nodes --set phase.sync.seconds=14 \
+    --set phase.steady.seconds=6 --set phase.resume.seconds=8 --set phase.settle.seconds=3
+```
+
+3f3ded34 ran with its own file and **32 threads in each HAProxy,** and 4054d037 with two. So these ratios include that change to the benchmark. The table above gave both builds two.
+
+| Each run; ratios of medians | 3f3ded34, half size | 4054d037, half size | Ratio | Goal | 4054d037, full size |
+| --- | --- | --- | --- | --- | --- |
+| Resume: whole nodes' p99, s | 11.0, 11.2, 10.6 | 2.95, 2.67, 2.46 | 0.24 | 0.25 | 6.07, 6.20, 6.07 |
+| The caches' core-seconds | 123, 117, 126 | 41.4, 39.4, 38.6 | **0.32** | 0.25 | 74, 76, 74 |
+| Handshakes a node | 14.9, 14.6, 17.3 | **3.73, 3.52, 3.60** | | 3.5 | 3.41, 3.48, 3.39 |
+| Relist: whole nodes' p99, s | 14.9, 15.3, 14.6 | 8.13, 8.77, 8.29 | **0.56** | 0.5 | 21.8, 22.2, 23.7 |
+| No fault: the caches' cores | 4.87, 4.94, 4.99 | 4.62, 4.55, 4.43 | 0.92 | | 7.0, 7.1, 7.2 |
+| No fault: events' p99, ms | 12.6, 15.3, 11.0 | 7.8, 9.0, 8.7 | 0.69 | | 32, 35, 36 |
+| Lost watches | 0, 0, 195 | 0, 0, 0 | | | 0, 4 (not traced), 0 |
+
+At full size a resume takes **2.27 times** as long as at half size, where the goal was 2.2. A relist takes 2.7 times as long.
 
 ## What is left
 
