@@ -13,7 +13,7 @@ But a watch cannot be asked for progress, so [shown-versions](shown-versions.md)
 
 **The rule.** A consistent read of a resource may be answered once the resource's *position* has reached the revision of a *probe* that was sent after the read arrived.
 
-- A probe is a consistent list of one name in one namespace. Its revision is that of the resource's etcd.
+- A probe is a consistent list of one name in one namespace. Its revision is that of the resource's etcd. For a custom resource it counts only if [its CRD is unchanged](bugs/cut_off_watches_hide_changed_crd.md).
 - The position is a revision up to which the cache has every change. It moves in two ways only:
   1. The one long watch brings an event or a bookmark.
   2. Another unfiltered watch has shown that nothing changed after revision *a* and up to *b*, and the position has reached *a*. It then moves to *b*.

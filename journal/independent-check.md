@@ -650,3 +650,5 @@ Reading the barrier led to **two faults:**
 All 210 reads after a revocation got 403, and no secret came from memory. After bumped restores, lists were right. Resumes got 410 only after 7 to 16 s, often missing the check's own limit of 10.
 
 Two of the check's rules were wrong, and were corrected without a second review. A patch may complete a pod's deletion, and a revision of two objects may arrive whole.
+
+Both faults have been fixed since: [the list](bugs/cut_off_watches_hide_changed_crd.md) and [the watch](bugs/cut_off_watch_strands_kind.md).

@@ -68,6 +68,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [With only the API, a cache listed a custom resource by its old definition](cut_off_watches_hide_changed_crd.md)
 - [The old history is served while the founder's disk is missing](founders_disk_is_missing.md) (**open**)
 - [A Lock call that is cancelled at etcd itself frees a lock that a cache has granted on the same lease](direct_lock_call_frees_holder.md) (**open**)
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
@@ -234,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)
 - [One runaway writer shut the others out](writer_shuts_out_others.md)
 - [One client's scans delayed everybody's events](scans_delay_events.md)
 - [Slow listers held up a controller](slow_listers_hold_up_controller.md)

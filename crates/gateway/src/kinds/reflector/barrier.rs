@@ -27,6 +27,9 @@ pub struct Barrier {
     quiet_ranges: VecDeque<(i64, i64)>,
     /// The latest change that any watch has shown.
     latest_change: i64,
+    /// The latest position from which a server has refused to watch.
+    refused: Option<i64>,
+    is_stranded: bool,
     has_gone_back: bool,
 }
 
@@ -52,6 +55,8 @@ impl Barrier {
             answers: VecDeque::new(),
             quiet_ranges: VecDeque::new(),
             latest_change: position,
+            refused: None,
+            is_stranded: false,
             has_gone_back: false,
         }
     }
@@ -102,8 +107,14 @@ impl Barrier {
         }
     }
 
-    pub fn take_answer(&mut self, probe: Probe, revision: i64) {
+    /// Takes only what an answer says of the history, and lets no read pass.
+    pub fn check_history(&mut self, probe: Probe, revision: i64) {
         self.has_gone_back |= revision < probe.position;
+    }
+
+    /// A custom kind must be known to have kept its definition until the probe was sent.
+    pub fn take_answer(&mut self, probe: Probe, revision: i64) {
+        self.check_history(probe, revision);
         remember(&mut self.answers, (probe.serves.0, revision));
         self.settle();
     }
@@ -123,6 +134,22 @@ impl Barrier {
     pub fn note_quiet(&mut self, after: i64, through: i64) {
         remember(&mut self.quiet_ranges, (after, through));
         self.settle();
+    }
+
+    /// A server no longer knows what changed after `after`.
+    pub fn note_refusal(&mut self, after: i64) {
+        self.refused = self.refused.max(Some(after));
+    }
+
+    /// A read has waited in vain. If the position is too old for the servers that answer, no watch of theirs
+    /// will ever show that the long one is behind.
+    pub fn note_failed_read(&mut self) {
+        self.is_stranded = self.refused == Some(self.position);
+    }
+
+    /// Whether that has happened since the last call.
+    pub fn take_stranding(&mut self) -> bool {
+        std::mem::take(&mut self.is_stranded)
     }
 
     fn settle(&mut self) {

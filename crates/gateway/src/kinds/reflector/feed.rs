@@ -88,7 +88,7 @@ impl KindUpstream {
         let (connection, answer) = dial_and_probe(self.archive.servers.next(), kind).await?;
         let revision = revision_of(&answer)?;
         self.prover
-            .with_barrier(|it| it.take_answer(probe, revision));
+            .with_barrier(|it| it.check_history(probe, revision));
         if !self.release.is_reached_by(&connection)
             || self.prover.with_barrier(|it| it.has_gone_back())
         {
@@ -97,6 +97,8 @@ impl KindUpstream {
         // kube-apiserver ends the watches of a custom kind once it goes by a new definition.
         let confirmed = timeout(OPEN_TIMEOUT, is_defined_alike(revision)).await;
         confirmed.context("its definition cannot be read")?;
+        self.prover
+            .with_barrier(|it| it.take_answer(probe, revision));
         let position = self.prover.with_barrier(|it| it.position());
         open(connection, kind, position).await.map(Some)
     }
@@ -109,7 +111,9 @@ impl KindUpstream {
                 if was_behind {
                     return Ok(());
                 }
-                was_behind = self.prover.with_barrier(|it| it.is_behind());
+                was_behind = self
+                    .prover
+                    .with_barrier(|it| it.take_stranding() || it.is_behind());
                 continue;
             };
             was_behind = false;

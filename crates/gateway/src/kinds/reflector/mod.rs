@@ -213,7 +213,12 @@ impl Reflector {
                 servers: servers.clone(),
                 source: Arc::new(Some(Arc::new(release.clone())).into()),
             },
-            prover: Prover::new(kind.clone(), self.api_only.spread.clone(), revision),
+            prover: Prover::new(
+                kind.clone(),
+                self.api_only.clone(),
+                self.unchanged_through.clone(),
+                revision,
+            ),
             news: sender,
             oldest_accepted: Arc::default(),
             release,

@@ -10,15 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::select_all;
+use futures::future::{select_all, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::barrier::{Barrier, Ticket};
 use super::requests::{SHORT_WATCH_LIMIT, probe_path, revision_of, short_watch_path};
+use super::survey::{ApiOnly, definition_path, last_change_of};
 use crate::Kind;
-use crate::apiservers::{JSON, Query, SPREAD, Spread};
+use crate::apiservers::{JSON, Query, SPREAD};
+use crate::kinds::definitions::METADATA;
 use crate::kinds::wire::Wire;
 use crate::showing::Replayed;
 
@@ -40,7 +42,9 @@ const MAX_CHANGES: usize = 32;
 
 pub struct Prover {
     kind: Kind,
-    spread: Arc<Spread>,
+    api_only: Arc<ApiOnly>,
+    /// Only a custom kind has one. See [`crate::StoredDefinition::unchanged_through`].
+    unchanged_through: Option<watch::Receiver<i64>>,
     state: watch::Sender<State>,
 }
 
@@ -50,14 +54,20 @@ struct State {
 }
 
 impl Prover {
-    pub fn new(kind: Kind, spread: Arc<Spread>, position: i64) -> Self {
+    pub fn new(
+        kind: Kind,
+        api_only: Arc<ApiOnly>,
+        unchanged_through: Option<watch::Receiver<i64>>,
+        position: i64,
+    ) -> Self {
         let state = watch::Sender::new(State {
             barrier: Barrier::new(position),
             wants_bookmarks: false,
         });
         Self {
             kind,
-            spread,
+            api_only,
+            unchanged_through,
             state,
         }
     }
@@ -76,7 +86,13 @@ impl Prover {
     /// Waits for a position that holds every write which was acknowledged before this call.
     pub async fn pass(&self) -> Option<i64> {
         let ticket = self.with_barrier(Barrier::arrive);
-        timeout(BARRIER_TIMEOUT, self.passing(ticket)).await.ok()?;
+        if timeout(BARRIER_TIMEOUT, self.passing(ticket))
+            .await
+            .is_err()
+        {
+            self.with_barrier(Barrier::note_failed_read);
+            return None;
+        }
         Some(self.with_barrier(|it| it.position()))
     }
 
@@ -125,6 +141,7 @@ impl Prover {
     }
 
     async fn keep_probing(&self, slot: usize) -> Infallible {
+        let definition_path = definition_path(&self.kind);
         let (path, mut served) = (probe_path(&self.kind), Ticket::default());
         loop {
             let is_due = |it: &State| {
@@ -133,21 +150,51 @@ impl Prover {
             };
             self.wait_for(is_due).await;
             let pause = sleep(PROBE_GAP);
-            if let Some(link) = self.spread.get(slot) {
+            if let Some(link) = self.api_only.spread.get(slot) {
                 let probe = self.with_barrier(Barrier::send_probe);
-                match timeout(PROBE_TIMEOUT, link.ask(Query::get(&path, JSON))).await {
-                    Ok(Ok(answer)) => match revision_of(&answer) {
-                        Ok(revision) => {
-                            self.with_barrier(|it| it.take_answer(probe, revision));
-                            served = probe.serves;
+                // The watches that would show a CRD's change may all be at a server that is cut off.
+                let definition = async {
+                    match &self.unchanged_through {
+                        Some(_) => {
+                            (link.ask(Query::get(&definition_path, METADATA)).await).map(Some)
                         }
-                        Err(_) => sleep(super::RETRY).await,
-                    },
-                    _ => self.spread.discard(slot, &link),
+                        None => Ok(None),
+                    }
+                };
+                let asking = try_join(link.ask(Query::get(&path, JSON)), definition);
+                match timeout(PROBE_TIMEOUT, asking).await {
+                    Ok(Ok((answer, definition))) => {
+                        let taking = async {
+                            let revision = revision_of(&answer).ok()?;
+                            self.with_barrier(|it| it.check_history(probe, revision));
+                            if let Some(definition) = definition {
+                                self.confirm_definition(
+                                    last_change_of(&definition).unwrap_or(revision),
+                                )
+                                .await?;
+                            }
+                            self.with_barrier(|it| it.take_answer(probe, revision));
+                            Some(())
+                        };
+                        match taking.await {
+                            Some(()) => served = probe.serves,
+                            None => sleep(super::RETRY).await,
+                        }
+                    }
+                    _ => self.api_only.spread.discard(slot, &link),
                 }
             }
             pause.await;
         }
+    }
+
+    /// `None` unless the CRD's write at `revision` has left the definition as it was.
+    async fn confirm_definition(&self, revision: i64) -> Option<()> {
+        if *self.unchanged_through.as_ref()?.borrow() >= revision {
+            return Some(());
+        }
+        let survey = (self.api_only).confirm(self.unchanged_through.clone(), revision);
+        timeout(PROBE_TIMEOUT, survey).await.ok()
     }
 
     async fn keep_watching(&self, slot: usize) -> Infallible {
@@ -170,7 +217,7 @@ impl Prover {
     /// Its objects are never used, so its process may be of any release.
     async fn watch_briefly(&self, slot: usize) -> Option<()> {
         let (link, mut after) = (
-            self.spread.get(slot)?,
+            self.api_only.spread.get(slot)?,
             self.with_barrier(|it| it.position()),
         );
         let path = short_watch_path(&self.kind, after);
@@ -185,7 +232,10 @@ impl Prover {
                 Replayed::Through(revision) => {
                     self.with_barrier(|it| it.note_quiet(after, revision))
                 }
-                Replayed::TooOld => break,
+                Replayed::TooOld => {
+                    self.with_barrier(|it| it.note_refusal(after));
+                    break;
+                }
             }
         }
         None

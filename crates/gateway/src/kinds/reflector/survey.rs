@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::RETRY;
 use super::requests::{probe_path, revision_of};
 use crate::Kind;
-use crate::apiservers::{ApiServers, JSON, Query, Spread};
+use crate::apiservers::{Answer, ApiServers, JSON, Query, Spread};
 use crate::kinds::reason::Reason;
 
 pub struct ApiOnly {
@@ -73,6 +73,23 @@ impl ApiOnly {
             }
         }
     }
+}
+
+/// A consistent list of `kind`'s CRD alone.
+pub(super) fn definition_path(kind: &Kind) -> String {
+    let Kind { plural, group, .. } = kind;
+    format!(
+        "/apis/apiextensions.k8s.io/v1/customresourcedefinitions?fieldSelector=metadata.name%3D{plural}.{group}"
+    )
+}
+
+/// The revision of the CRD in such a list.
+pub(super) fn last_change_of(answer: &Answer) -> Option<i64> {
+    let list: serde_json::Value = serde_json::from_slice(&answer.body).ok()?;
+    list["items"][0]["metadata"]["resourceVersion"]
+        .as_str()?
+        .parse()
+        .ok()
 }
 
 fn definitions() -> Kind {

@@ -102,3 +102,16 @@ fn nothing_passes_once_the_store_has_gone_back() {
     barrier.take_answer(probe, 9);
     assert!(barrier.has_gone_back() && !barrier.has_passed(read));
 }
+
+#[test]
+fn the_long_watch_is_stranded_once_a_read_has_failed_at_a_position_that_servers_refuse() {
+    let mut barrier = Barrier::new(10);
+    barrier.note_failed_read();
+    barrier.note_refusal(10);
+    assert!(!barrier.take_stranding());
+    barrier.note_failed_read();
+    assert!(barrier.take_stranding() && !barrier.take_stranding());
+    barrier.deliver(11);
+    barrier.note_failed_read();
+    assert!(!barrier.take_stranding());
+}
