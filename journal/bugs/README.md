@@ -236,6 +236,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Outage or memory
 
 - [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)
+- [A paused cache kept a hopeless watch for as long as that watch kept etcd from answering](hopeless_watch_starves_probes.md)
 - [One runaway writer shut the others out](writer_shuts_out_others.md)
 - [One client's scans delayed everybody's events](scans_delay_events.md)
 - [Slow listers held up a controller](slow_listers_hold_up_controller.md)

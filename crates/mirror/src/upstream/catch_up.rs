@@ -21,13 +21,16 @@ const MAX_PASS_BYTES: usize = 80 << 20;
 /// The same in revisions, for the largest values and for the smallest.
 const MAX_PASS_REVISIONS: (i64, i64) = (20_000, 50_000);
 
-/// Whether a refill spares etcd more than a catch-up from `after`. The events that were missed are
-/// taken to be as large as the latest.
-pub fn is_too_far_behind(upstream: &Upstream, after: Revision) -> bool {
+/// Whether a refill spares etcd more than a catch-up from `after` to `head`. The events that were
+/// missed are taken to be as large as the latest.
+pub fn is_too_far_behind(upstream: &Upstream, after: Revision, head: Revision) -> bool {
+    let (least, most) = MAX_PASS_REVISIONS;
+    if head - least <= after {
+        return false;
+    }
     let event_bytes = upstream.members.witness.lock().mean_event_bytes();
     let fitting = (MAX_PASS_BYTES / event_bytes.max(1)) as i64;
-    let (least, most) = MAX_PASS_REVISIONS;
-    upstream.proof.latest().revision - fitting.clamp(least, most) > after
+    head - fitting.clamp(least, most) > after
 }
 
 /// Whether one watch from `after` would need several of etcd's passes.

@@ -64,6 +64,7 @@ pub fn feed<'a>(
             channel: None,
             opening: Patience::new(silence),
             fences: 0,
+            announced: start.revision,
             is_link_full: false,
             link: None,
             failures: Failures::default(),
@@ -96,6 +97,9 @@ struct Feed<'a> {
     /// The witness's count when `channel` was opened.
     fences: u64,
     link: Option<Link>,
+    /// The store's revision in the latest response of a watch. A hopeless watch can keep etcd too busy
+    /// to answer any probe, and then only this shows how far behind it is.
+    announced: Revision,
     /// A catch-up was left while its bytes were arriving. Its watches only get in each other's way
     /// then, so one watch does the rest.
     is_link_full: bool,
@@ -166,6 +170,11 @@ impl Link {
 }
 
 impl Feed<'_> {
+    /// The store's latest known revision.
+    fn head(&self) -> Revision {
+        self.announced.max(self.upstream.proof.latest().revision)
+    }
+
     async fn next(&mut self) -> anyhow::Result<Result<Batch, Compacted>> {
         // A mirror that has had a state never goes without one again.
         let with_previous = !self.upstream.history.view().has_state;
@@ -196,6 +205,7 @@ impl Feed<'_> {
             false => self.lag.patience.min(FEED_SILENCE * TRICKLE_FACTOR),
         };
         let allowed = usual + self.upstream.members.round_trip() * OPENING_ROUND_TRIPS;
+        let head = self.head();
         let patience = &mut self.opening;
         patience.silence = allowed;
         let (upstream, start, after) = (self.upstream, self.start, self.lag.position);
@@ -221,7 +231,7 @@ impl Feed<'_> {
                     with_previous,
                     is_etcd: upstream.is_etcd(self.member),
                 };
-                if options.is_etcd && is_too_far_behind(upstream, after) {
+                if options.is_etcd && is_too_far_behind(upstream, after, head) {
                     return Ok(Err(Compacted));
                 }
                 if options.is_etcd && may_catch_up && is_far_behind(upstream, after) {
@@ -289,16 +299,21 @@ impl Feed<'_> {
             }
             let heard = self.opening.arrivals.latest(began);
             self.lag.listen(heard);
+            let is_hopeless = match link {
+                Link::Watch(watch) if watch.options.is_etcd => {
+                    self.announced = watch.server_revision;
+                    is_too_far_behind(self.upstream, self.lag.position, self.head())
+                }
+                _ => false,
+            };
             let probed = *self.probed.borrow_and_update();
             let probed = Some(probed.revision).filter(|_| probed.era == self.start.era);
+            let probed = probed.max(is_hopeless.then_some(self.announced));
             let is_suspect = matches!(link, Link::Watch(_))
                 && self.failures.count() == 0
                 && !std::ptr::eq(self.member, &**members.preferred());
             // Segments that crowd a thin link give way to one watch, and a hopeless watch to a refill.
-            self.lag.has_better_way = matches!(link, Link::CatchUp(_))
-                || (matches!(link, Link::Watch(it) if it.options.is_etcd)
-                    && is_far_behind(self.upstream, self.lag.position)
-                    && is_too_far_behind(self.upstream, self.lag.position));
+            self.lag.has_better_way = matches!(link, Link::CatchUp(_)) || is_hopeless;
             let step = (self.lag).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
             let until = match step {
                 Step::WaitForProbe => None,

@@ -48,6 +48,8 @@ pub struct WatchOptions {
 
 pub struct Watch {
     pub options: WatchOptions,
+    /// How far the server had come when it made the latest response.
+    pub server_revision: Revision,
     channel: Channel,
     requests: mpsc::Sender<WatchRequest>,
     responses: Responses,
@@ -198,6 +200,7 @@ impl Watch {
             is_bounded: false,
             is_created: false,
             is_between_fragments: false,
+            server_revision: after,
             through: after,
             unfinished: Vec::new(),
             replaced_bytes: 0,
@@ -288,6 +291,7 @@ impl Watch {
                 response => response?,
             };
             let header_revision = (self.options.followed).revision_in(response.header.as_ref())?;
+            self.server_revision = header_revision;
             if response.compact_revision > 0 {
                 return Ok(Update::Compacted(Revision(response.compact_revision)));
             }

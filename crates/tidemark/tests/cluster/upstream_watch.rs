@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Frame;
 use prost::Message;
@@ -224,4 +224,53 @@ async fn a_catch_up_that_fills_its_link_gives_way_to_one_watch() {
     let last = store.put_pod("b", "n1").await;
     state.send_replace(Path::Thin);
     cluster.caches[0].reached(last).await;
+}
+
+/// Serving such a watch is what keeps etcd from answering the probes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hopeless_watch_is_given_up_although_no_probe_is_answered() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    let (stall, is_stalled) = watch::channel(false);
+    let (channel, feeds) = (store.channel.clone(), watch::Sender::new(()));
+    let open_feeds = feeds.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let path = request.uri().path();
+        if *is_stalled.borrow() {
+            return Break(std::future::pending().boxed());
+        } else if path.starts_with("/tidemark.") {
+            return refuse(Status::unimplemented(""));
+        } else if !path.ends_with("/Watch") {
+            return Continue(request);
+        }
+        let (channel, feeds, is_stalled) = (channel.clone(), feeds.clone(), is_stalled.clone());
+        let watch = tower::service_fn(move |request: tonic::Request<Streaming<WatchRequest>>| {
+            let mut store = WatchClient::new(channel.clone());
+            let (feeds, is_stalled) = (feeds.clone(), is_stalled.clone());
+            let mut requests = request.into_inner();
+            async move {
+                let first = requests.message().await?.ok_or(Status::cancelled(""))?;
+                let is_feed = matches!(&first.request_union, Some(CreateRequest(it)) if it.start_revision > 0 && !it.prev_kv);
+                let held = is_feed.then(|| feeds.subscribe());
+                let from_far_ahead = move |mut response: WatchResponse| {
+                    if held.is_some() && *is_stalled.borrow() && !response.events.is_empty() {
+                        response.header.as_mut().unwrap().revision += 60_000;
+                    }
+                    response
+                };
+                let requests = stream::iter([first]).chain(requests.filter_map(async |it| it.ok()));
+                let responses = store.watch(requests).await?;
+                Ok(responses.map(|all| all.map_ok(from_far_ahead)))
+            }
+        });
+        let mut server = tonic::server::Grpc::new(ProstCodec::default());
+        Break(async move { server.streaming(watch, request).await }.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    eventually("the feed", async || (!open_feeds.is_closed()).then_some(())).await;
+    stall.send_replace(true);
+    store.put_pod("b", "n1").await;
+    patiently("the end of the feed's watch", open_feeds.closed()).await;
 }
