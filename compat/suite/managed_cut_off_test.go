@@ -45,7 +45,7 @@ func (b silencedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed) *harness.Server {
+func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader *http.Client) *harness.Server {
 	forwarder := httputil.NewSingleHostReverseProxy(sure(url.Parse(cluster.URL())))
 	forwarder.Transport, forwarder.ErrorLog = sure(rest.TransportFor(cluster.TokenConfig("", ""))), log.New(io.Discard, "", 0)
 	forwarder.ModifyResponse = func(response *http.Response) error {
@@ -58,6 +58,14 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed) *harnes
 		if request.URL.Query().Has("watch") && p.haveOthersRestarted.Load() {
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = io.WriteString(w, `{"type":"ERROR","object":{"kind":"Status","apiVersion":"v1","metadata":{},"status":"Failure","message":"too old resource version","reason":"Expired","code":410}}`+"\n")
+			return
+		}
+		// A short watch that is open across a CRD's change gets such a bookmark, but only by chance.
+		if request.URL.Query().Get("timeoutSeconds") == "3" && p.isCutOff.Load() {
+			_, list := fetch(t, reader, "GET", cluster.URL()+"/api/v1/namespaces", "")
+			_, revision := partsOfList(t, list)
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = io.WriteString(w, `{"type":"BOOKMARK","object":{"kind":"Xnut","apiVersion":"example.com/v1","metadata":{"resourceVersion":"`+revision+`"}}}`+"\n")
 			return
 		}
 		forwarder.ServeHTTP(w, request)
@@ -102,7 +110,7 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 			const path = "/apis/example.com/v1/nuts"
 			create("nut")
 			var proxy cutOffProxy
-			reader := managedReader{t, client, proxy.startCache(t, cluster).HTTP}
+			reader := managedReader{t, client, proxy.startCache(t, cluster, client).HTTP}
 			reader.fromMemory(path)
 			proxy.isCutOff.Store(true)
 			kubectl(strings.NewReplacer("NAME", "nut", `"string"`, `"string","default":"large"`).Replace(definition), "apply -f -")
@@ -119,7 +127,7 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 		t.Run("a change that the others have forgotten", func(t *testing.T) {
 			const path = "/apis/example.com/v1/bolts"
 			var proxy cutOffProxy
-			reader := managedReader{t, client, proxy.startCache(t, cluster).HTTP}
+			reader := managedReader{t, client, proxy.startCache(t, cluster, client).HTTP}
 			_, revision := reader.fromMemory(path)
 			next := reader.watch(path+"?", revision)
 			proxy.haveOthersRestarted.Store(true)
