@@ -89,3 +89,13 @@ Small reads stay off the queue's lock unless their connection has asked for much
 - A client of the same kind and priority as a flood waits with it. So does a controller that lists without streaming, beside listers with the same groups and no colon in their names.
 - The etcd port queues neither its watches' events nor reads of up to 32 keys and 32 KiB.
 - Turns on the link for small answers and crowds are a connection's, so an edge's clients share them. Those that take a core go by flow.
+
+## At full size
+
+`nodes-flooded` ran once on d8582f5c, with 8,000 nodes: 12 cores for the caches, 4 for the stores and 16 for the clients. It was valid, lost no watch, and met the goals.
+
+| | Alone | Flooded |
+| --- | --- | --- |
+| Resume: whole nodes; the last controller, s | 1.80; 1.92 | 2.06; 2.14 |
+| Relist: the same | 7.4; 8.9 | 7.8; 12.3 |
+| Events; an administrator's get; its list, p99, ms | | 62; 72; 390 |

@@ -48,6 +48,19 @@ ff8c22bc ran earlier, not in turn with it, and other changes lie between the two
 | Relist: p99, s | 8.7 | 8.13, 8.77, 8.29 | 21 | 21.8, 22.2, 23.7 |
 | Lost watches | 0 | 0, 0, 0 | | 0, 4 (not traced), 0 |
 
+## What it costs elsewhere
+
+**Frugal nodes gained nothing in a resume, and cost more with no fault.** This is `nodes` with TLS and gzip on a fresh machine: 12 cores for the caches, 4 for the stores and 16 for the clients. There were three alternating runs, all valid.
+
+| Median (range) | 3f3ded34 | d8582f5c |
+| --- | --- | --- |
+| Resume: whole nodes' p99, s | 1.75 (1.66 to 1.88) | 1.72 (1.71 to 1.89) |
+| The caches' core-seconds until fresh | 20.5 (20.3 to 25.7) | 21.5 (20.5 to 22.5) |
+| Relist: a node's pods; whole nodes, s | 3.6; 8.3 | 2.9; 7.8 |
+| No fault: the caches' cores | 5.9 (5.8 to 6.3) | **6.6** (6.2 to 6.8) |
+
+[An earlier build](shared-past.md#at-full-size) had 0.92 of the baseline's core-seconds and 0.98 of its cores. The whole run lies within the caches' first minute, so the small pages are the likely cause. We did not measure them by themselves here.
+
 ## What is left
 
 With 1,600 real nodes and all processes on three cores, a resume took 18, 22 and 32 s before these changes, and frugal nodes 5.5 and 7.0. The goal was 1.5 times. The simulator and HAProxy alone need about 4 s of those cores
