@@ -59,3 +59,17 @@ The past would then have to come with its replaced versions. A cache's own profi
 | Reads wait 25 s for the copy and the past, not 10 | | | Not by itself |
 
 etcd counts the rest of a range for every page, under the lock that writes need. A starting cache's survey of the keys therefore stalled writes, probes and the start of every kind. Caches now keep the cuts in a key. A standalone cache on etcd still surveys.
+
+## A repeat after the fixes
+
+**The fifth run** repeated the fourth, with release build d8582f5c. **It is not valid either.** Its budget ended it 190 s after the restart, before the check, so **whether any informer was wrong remains unknown.**
+
+| | Fourth | Fifth |
+| --- | --- | --- |
+| Last node and add-on fresh, s | 168 | 35 to 45 |
+| Controllers fresh, s | 25 | Two of four not by 161 |
+| Answers of 410 | 4,071 | 20,006 |
+| Slow cache's pods started over, s | 149 | 67 |
+
+- **The stall is shorter, but not gone.** The slow cache had no state of pods for 70 s, though it sent no 410. Probably its history lagged, doing without a list timed out after 30 s, and the backlog passed 1 GiB before the list came. That is inferred from the code; why it lagged is unknown.
+- **All informers of pods had to relist,** by the count: 20,004 got `sparing_etcd`. The replay fell about 3 s short; kube-apiserver keeps only 34 s of these writes. So long resumes went untested. The relisting controllers saturated their machines.

@@ -12,3 +12,5 @@ Those that came got 410 elsewhere later. Some then waited for a past of 127,000 
 **Fix.** The search ends after 4,096 events. And a past of which over 51,200 versions would have to be fetched is refused. A cache's health still counts only its feed from etcd, and not how far a kind lags.
 
 **Test.** `a_long_backlog_is_searched_only_at_its_front_and_still_worked_off`. The refusal has no test, and the run has not been repeated.
+
+**What remains.** [A repeat](../kubernetes-at-full-size.md#a-repeat-after-the-fixes) still stalled for 70 s. That cause is not known, and has not shown on one machine.
