@@ -97,7 +97,7 @@ func (c *crew) shareLedgers() time.Time {
 
 // await returns each class's sorted answers in seconds, which are infinite for members that gave up.
 func (c *crew) await(question Question) (byClass map[string][]float64) {
-	began := time.Now()
+	began, isLogged := time.Now(), map[string]bool{}
 	for waiting, reported := true, began; waiting && time.Since(began) < giveUpAfter; {
 		time.Sleep(time.Second)
 		question.Now, byClass, waiting = c.shareLedgers(), map[string][]float64{}, false
@@ -110,6 +110,12 @@ func (c *crew) await(question Question) (byClass map[string][]float64) {
 		if waiting && time.Since(reported) > 10*time.Second {
 			reported = time.Now()
 			log.Print("not fresh yet: ", countInfinite(byClass))
+			for class, seconds := range byClass {
+				if slices.Sort(seconds); !isLogged[class] && !math.IsInf(quantile(seconds, 1), 1) {
+					isLogged[class] = true
+					log.Printf("all %s are, p50 p99 last, s: %.2f %.2f %.2f", class, quantile(seconds, 0.5), quantile(seconds, 0.99), quantile(seconds, 1))
+				}
+			}
 		}
 	}
 	for _, seconds := range byClass {
@@ -137,10 +143,4 @@ func (c *crew) percentRelisted(start time.Time) (ofAll, ofPods float64) {
 		sum = Relists{sum.All + one.All, sum.Relisted + one.Relisted, sum.OfPods + one.OfPods, sum.RelistedOfPods + one.RelistedOfPods}
 	}
 	return 100 * float64(sum.Relisted) / float64(sum.All), 100 * float64(sum.RelistedOfPods) / float64(sum.OfPods)
-}
-
-// check fails the run unless every informer comes to hold exactly what was written.
-func (c *crew) check() {
-	c.shareLedgers()
-	c.tell("Check", None{})
 }

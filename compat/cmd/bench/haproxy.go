@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -16,31 +19,81 @@ import (
 
 // haproxy is a real balancer with the file that we ship. Each worker has its own, because one process
 // may not be allowed enough open files for the whole fleet.
-type haproxy struct{ address string }
+type haproxy struct {
+	address, stats string
+	// servers names the server of each connection that noteSessions has seen, by the client's address.
+	servers map[string]string
+	notedAt time.Time
+}
 
-// startHAProxy starts a balancer for the servers at these addresses. It ends with this process.
-func startHAProxy(servers []string, balancers int, pins pins) (*haproxy, error) {
+// sessionsInterval is how often a storm's connections are noted. Shorter ones may be missed.
+const sessionsInterval = 5 * time.Second
+
+var sessionLine = regexp.MustCompile(`src=(\S+) .* srv=(?:starting-)?(cache-\d+)`)
+
+// noteSessions asks where each connection goes, unless that was done within interval. Only the log depends on it.
+func (h *haproxy) noteSessions(interval time.Duration) {
+	if h == nil || time.Since(h.notedAt) < interval {
+		return
+	}
+	h.notedAt = time.Now()
+	connection, err := net.Dial("tcp", h.stats)
+	if err != nil {
+		log.Print("cannot ask HAProxy for its sessions: ", err)
+		return
+	}
+	defer connection.Close()
+	_ = connection.SetDeadline(time.Now().Add(sessionsInterval))
+	fmt.Fprintln(connection, "show sess")
+	for lines := bufio.NewScanner(connection); lines.Scan(); {
+		if match := sessionLine.FindStringSubmatch(lines.Text()); match != nil {
+			h.servers[match[1]] = match[2]
+		}
+	}
+}
+
+// serverOf names the server of the connection that a client made from an address.
+func (h *haproxy) serverOf(from net.Addr) string {
+	if h == nil || from == nil || h.servers[from.String()] == "" {
+		return "some server"
+	}
+	return h.servers[from.String()]
+}
+
+// listenForChild returns a listening socket that a child can inherit, and its address.
+func listenForChild() (*os.File, string, error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer listener.Close()
 	socket, err := listener.File()
+	return socket, listener.Addr().String(), err
+}
+
+// startHAProxy starts a balancer for the servers at these addresses. It ends with this process.
+func startHAProxy(servers []string, balancers int, pins pins) (*haproxy, error) {
+	socket, address, err := listenForChild()
 	if err != nil {
 		return nil, err
 	}
 	defer socket.Close()
+	statsSocket, stats, err := listenForChild()
+	if err != nil {
+		return nil, err
+	}
+	defer statsSocket.Close()
 	program, err := exec.LookPath("haproxy")
 	if err != nil {
 		return nil, fmt.Errorf("the -haproxy scenarios need HAProxy 2.6 or later: %w", err)
 	}
-	const script = `exec "$0" -db -f <("$@")`
+	const script = `exec "$0" -db -f <(printf 'global\n stats socket fd@4\n'; "$@")`
 	arguments := pins.wrap("balancers", "bash", "-c", script, program, harness.InRepository("scripts/haproxy-config"), "fd@3")
 	command := exec.Command(arguments[0], append(arguments[1:], servers...)...)
-	command.ExtraFiles, command.Stderr = []*os.File{socket}, os.Stderr
+	command.ExtraFiles, command.Stderr = []*os.File{socket, statsSocket}, os.Stderr
 	command.Env = append(os.Environ(), fmt.Sprint("SHARING=", balancers))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return &haproxy{listener.Addr().String()}, command.Start()
+	return &haproxy{address: address, stats: stats, servers: map[string]string{}}, command.Start()
 }
 
 // dial connects with client-go's settings, from an address that only this node has.

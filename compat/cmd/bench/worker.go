@@ -20,7 +20,6 @@ import (
 	"k8s.io/client-go/rest"
 
 	"tidemark/compat/internal/fleet"
-	"tidemark/compat/internal/harness"
 	"tidemark/compat/internal/kubelet"
 	"tidemark/compat/internal/pki"
 )
@@ -226,6 +225,7 @@ func (w *Worker) Seconds(question Question, byClass *map[string][]float64) error
 	if !question.Start.Equal(w.asked) {
 		w.asked, w.seconds = question.Start, map[measured]float64{}
 	}
+	w.haproxy.noteSessions(sessionsInterval)
 	*byClass = map[string][]float64{}
 	answer := func(of measured, readers []*fleet.Reader, question Question) {
 		seconds, isKnown := w.seconds[of]
@@ -286,25 +286,14 @@ func (w *Worker) Relists(start time.Time, counts *Relists) error {
 			relisted := 0
 			if reader.LoadedSince(start) {
 				relisted = 1
+				if w.share.Verbose && counts.Relisted < maxStories {
+					log.Print("listed again: ", w.story(i, position))
+				}
 			}
 			counts.All, counts.Relisted = counts.All+1, counts.Relisted+relisted
 			if position == 0 {
 				counts.OfPods, counts.RelistedOfPods = counts.OfPods+1, counts.RelistedOfPods+relisted
 			}
-		}
-	}
-	return nil
-}
-
-// Check fails unless every informer comes to hold exactly what was written.
-func (w *Worker) Check(None, *None) error {
-	deadline := time.Now().Add(harness.Patience)
-	for _, reader := range slices.Concat(w.readers...) {
-		for err := reader.Check(); err != nil; err = reader.Check() {
-			if time.Now().After(deadline) {
-				return err
-			}
-			time.Sleep(50 * time.Millisecond)
 		}
 	}
 	return nil

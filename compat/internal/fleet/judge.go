@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 )
@@ -99,46 +101,105 @@ func (r *Reader) LoadedSince(start time.Time) (loaded bool) {
 	return loaded
 }
 
+// ErrBehind marks a reader that has been given nothing wrong, and only lacks the latest writes.
+var ErrBehind = errors.New("it is behind")
+
 // Check holds the reader against the ledger, once the writes have stopped. Its objects must be exactly the last
 // ones written, and its handler must have seen only versions that were written, in order. If it listed only
 // once, the handler must also have seen every version since, once each.
-func (r *Reader) Check() error {
+func (r *Reader) Check() (behind error) {
 	var deliveries []delivery
 	var relisted bool
 	r.note(func() { deliveries, relisted = r.deliveries, len(r.loads) > 1 })
-	seen := map[string][]int64{}
+	seen, newest := map[string][]int64{}, int64(0)
 	for _, d := range deliveries {
-		seen[d.key] = append(seen[d.key], d.revision)
+		seen[d.key], newest = append(seen[d.key], d.revision), max(newest, d.revision)
 	}
+	var oldestLacking int64
 	for _, key := range r.keys {
 		written := r.ledger.since(key, 0)
-		if !follows(seen[key], written, relisted) {
+		unseen, isInOrder := follows(seen[key], written, relisted)
+		if !isInOrder {
 			return fmt.Errorf("%s: the handler saw revisions %v (0 is a deletion), but the writes were %+v", key, seen[key], written)
 		}
 		delete(seen, key)
 		held, exists, _ := r.informer.GetStore().GetByKey(key)
-		if last := written[len(written)-1]; exists == last.deleted || exists && digest(held.(Object)) != last.digest {
-			return fmt.Errorf("%s: the last write was %+v, but the informer holds %.3000s", key, last, fmt.Sprint(held))
+		isHeld := func(v version) bool { return exists != v.deleted && (!exists || digest(held.(Object)) == v.digest) }
+		if last := written[len(written)-1]; unseen > 0 || !isHeld(last) {
+			if !slices.ContainsFunc(written, isHeld) {
+				return fmt.Errorf("%s: the last write was %+v, but the informer holds %.3000s", key, last, fmt.Sprint(held))
+			}
+			if behind == nil || last.revision < oldestLacking {
+				oldestLacking = last.revision
+				behind = fmt.Errorf("%w: it lacks revision %d of %s, and its newest is %d", ErrBehind, last.revision, key, newest)
+			}
 		}
 	}
 	for key := range seen {
 		return fmt.Errorf("%s was delivered to a reader that did not select it", key)
 	}
-	return nil
+	return behind
 }
 
-// follows reports whether seen is a tail of written. A relist may skip versions and repeat one.
-func follows(seen []int64, written []version, relisted bool) bool {
+// follows reports whether seen is a run of written, and how many versions come after it. A relist may skip versions and repeat one.
+func follows(seen []int64, written []version, relisted bool) (unseen int, isInOrder bool) {
 	if !relisted {
-		skipped := len(written) - len(seen)
-		return skipped >= 0 && slices.EqualFunc(written[skipped:], seen, version.is)
+		for end := len(written); end >= len(seen); end-- {
+			if slices.EqualFunc(written[end-len(seen):end], seen, version.is) {
+				return len(written) - end, true
+			}
+		}
+		return 0, false
 	}
 	for _, revision := range seen {
 		next := slices.IndexFunc(written, func(v version) bool { return v.is(revision) })
 		if next < 0 {
-			return false
+			return 0, false
 		}
 		written = written[next:]
 	}
-	return true
+	return 0, true
+}
+
+// LongestDelay is the longest that a version which was written since start took to reach the handler.
+// from is the client's end of the last watch that it had opened by the time of that write.
+func (r *Reader) LongestDelay(start time.Time) (longest time.Duration, from net.Addr) {
+	var watches []watch
+	var deliveries []delivery
+	r.note(func() { watches, deliveries = slices.Clone(r.watches), r.deliveries })
+	last, writtenAt := map[string]int64{}, time.Now()
+	for _, d := range deliveries {
+		// A relist delivers unchanged objects again.
+		if d.at.After(start) && d.revision > last[d.key] {
+			acknowledged := time.Unix(0, r.ledger.since(d.key, d.revision)[0].acknowledged)
+			if delay := d.at.Sub(acknowledged); acknowledged.After(start) && delay > longest {
+				longest, writtenAt = delay, acknowledged
+			}
+		}
+		last[d.key] = d.revision
+	}
+	for _, w := range watches {
+		if w.opened.Before(writtenAt) {
+			from = w.from
+		}
+	}
+	return longest, from
+}
+
+// Story tells when the reader watched and listed, in seconds since start. server names the other end of a connection.
+func (r *Reader) Story(start time.Time, server func(from net.Addr) string) (story string) {
+	r.note(func() {
+		for _, w := range r.watches {
+			story += fmt.Sprintf("watched at %s from %.1f", server(w.from), w.opened.Sub(start).Seconds())
+			if !w.ended.IsZero() {
+				story += fmt.Sprintf(" to %.1f", w.ended.Sub(start).Seconds())
+			}
+			story += ", "
+		}
+		story += "listed at"
+		for _, load := range r.loads {
+			story += fmt.Sprintf(" %.1f", load.Sub(start).Seconds())
+		}
+	})
+	return story
 }

@@ -56,6 +56,30 @@ func TestCheckFindsEachKindOfWrongAnswer(t *testing.T) {
 	assert.Error(t, relisted(readerThatSaw(t, podAt(4), 2, 1, 4)).Check(), "going back")
 }
 
+func TestCheckCallsAReaderBehindOnlyIfNothingIsWrong(t *testing.T) {
+	assert.ErrorIs(t, readerThatSaw(t, podAt(2), 1, 2).Check(), ErrBehind)
+	assert.ErrorIs(t, readerThatSaw(t, podAt(4), 1, 2).Check(), ErrBehind, "only the handler is")
+	altered := podAt(2)
+	altered.Spec.NodeName = "elsewhere"
+	stray := readerThatSaw(t, podAt(2), 1, 2)
+	stray.deliver("b", 4)
+	for name, reader := range map[string]*Reader{"contents": readerThatSaw(t, altered, 1, 2), "a gap": readerThatSaw(t, podAt(4), 1, 0), "a stray": stray} {
+		require.Error(t, reader.Check(), name)
+		assert.NotErrorIs(t, reader.Check(), ErrBehind, name)
+	}
+}
+
+func TestADelayCountsFromTheWriteAndNotForAVersionThatComesAgain(t *testing.T) {
+	r := readerThatSaw(t, podAt(2), 1, 2, 2)
+	for i := range r.deliveries {
+		r.deliveries[i].at = time.Now().Add(time.Duration(i) * time.Hour)
+	}
+	longest, _ := r.LongestDelay(time.Time{})
+	assert.Equal(t, time.Hour, longest.Round(time.Hour))
+	longest, _ = r.LongestDelay(time.Now())
+	assert.Zero(t, longest)
+}
+
 func TestFreshnessNeedsAnOpenWatchAndEveryEarlierChange(t *testing.T) {
 	second := func(n int64) time.Time { return time.Unix(n, 0) }
 	for name, c := range map[string]struct {

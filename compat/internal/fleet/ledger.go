@@ -26,6 +26,8 @@ type version struct {
 	deleted  bool
 	// digest covers every field of the object, its resourceVersion included.
 	digest uint64
+	// acknowledged is in nanoseconds of Unix time.
+	acknowledged int64
 }
 
 // Ledger holds the acknowledged writes to one collection, by NAMESPACE/NAME.
@@ -72,7 +74,7 @@ func (l *Ledger) add(entry Entry) {
 	if l.versions == nil {
 		l.versions = map[string][]version{}
 	}
-	l.versions[entry.Key] = append(l.versions[entry.Key], version{entry.Revision, entry.Deleted, entry.Digest})
+	l.versions[entry.Key] = append(l.versions[entry.Key], version{entry.Revision, entry.Deleted, entry.Digest, entry.At.UnixNano()})
 	l.entries = append(l.entries, entry)
 }
 

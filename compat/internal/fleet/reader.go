@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
@@ -28,6 +29,8 @@ type watch struct {
 	opened time.Time
 	// ended is zero while the watch is open.
 	ended time.Time
+	// from is the client's end of the connection.
+	from net.Addr
 }
 
 // attempt is one request, from before its dial until its answer began or it failed.
@@ -94,7 +97,11 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	began := time.Now()
 	asked := began
-	trace := &httptrace.ClientTrace{WroteHeaders: func() { r.note(func() { asked = time.Now() }) }}
+	var from net.Addr
+	trace := &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { r.note(func() { from = info.Conn.LocalAddr() }) },
+		WroteHeaders: func() { r.note(func() { asked = time.Now() }) },
+	}
 	response, err := o.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	r.note(func() { r.attempts = append(r.attempts, attempt{began, time.Now()}) })
 	if err != nil || response.StatusCode != http.StatusOK {
@@ -107,7 +114,7 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		if query.Has("watch") {
 			index := len(r.watches)
-			r.watches = append(r.watches, watch{asked: asked, opened: time.Now()})
+			r.watches = append(r.watches, watch{asked: asked, opened: time.Now(), from: from})
 			ended := sync.OnceFunc(func() { r.note(func() { r.watches[index].ended = time.Now() }) })
 			response.Body = observedBody{response.Body, ended}
 		}
