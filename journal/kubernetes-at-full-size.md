@@ -73,3 +73,5 @@ etcd counts the rest of a range for every page, under the lock that writes need.
 
 - **The stall is shorter, but not gone.** The slow cache had no state of pods for 70 s, though it sent no 410. Probably its history lagged, doing without a list timed out after 30 s, and the backlog passed 1 GiB before the list came. That is inferred from the code; why it lagged is unknown.
 - **All informers of pods had to relist,** by the count: 20,004 got `sparing_etcd`. The replay fell about 3 s short; kube-apiserver keeps only 34 s of these writes. So long resumes went untested. The relisting controllers saturated their machines.
+
+**The next question,** for the same machines: with [the gap](one-replay.md#the-gap) and the stall mended, does every informer resume and hold what was written? Both faults showed only at this size.

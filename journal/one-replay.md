@@ -44,7 +44,7 @@ A refusal names the oldest revision that would be accepted. That replaced the ha
 ## Sharing it
 
 The first cache that needs a long past of a busy kind writes its address into etcd, and the others watch the kind there, as clients, in gzip. They had it 1.3 to 3.2 s after the first could serve it.
-If that cache fails, another takes the key over. Whatever is still missing a cache asks kube-apiserver for, so the key decides only who works. The offer names its defaults, and a cache with others ignores it.
+A cache that gets nothing from it takes the key over, so the key decides only who works. The offer names its defaults, and a cache with others ignores it.
 A cache that starts later also gets a past that kube-apiserver has forgotten by then.
 
 Each cache still reads the replaced versions from etcd itself, which takes 1.3 to 3.8 s beside the copies, and twice in a row for all but the first. Sending those along would need a protocol of our own.
@@ -55,4 +55,31 @@ kube-apiserver keeps 102,400 events of a kind, which is 34 s at 3,000 a second. 
 
 - A kind with over 1,365 events a second gets a bookmark each second, and not every fourth.
 - A replay begins before the first client comes, and goes a sixteenth further back than is asked. With a quarter it began at the very end of the watch cache, which seems to have overtaken it: 4 and 9% of the pods' informers then relisted.
-- **Where a full watch cache ends, the past ends.** etcd would have to read the whole distance, and each older version costs a fetch, for a few more seconds of outage. Those informers list from memory instead.
+
+That was not enough. In [the fifth run](kubernetes-at-full-size.md) the replay fell 13,000 revisions short of the oldest client. The logs account for it:
+
+| Seconds | Spent on | Now |
+| --- | --- | --- |
+| 30 to 31 | The outage itself | |
+| About 1 | The oldest bookmark's age | |
+| 0.4 | Until the first cache had located the pods. In the run before it was 1.1 | |
+| 3.1 | Until any kind's history began. That needs the 20,000 nodes from etcd, and several proofs of freshness, while six copies load etcd | The replay does not wait for the history |
+| About 3 | Until a watch at the watch cache's end was accepted. This is inferred from where the replay ended | See below |
+
+A refusal names the oldest revision, but that is gone when the next watch arrives. Each attempt aimed 128 revisions further ahead than the last, and a busy kube-apiserver forgets a thousand during one.
+Now the next aims ahead by the difference between the last two refusals. In a model that takes three attempts, where it took twelve.
+
+## The gap
+
+An outage of 30 s leaves 2 s to spare at best, so a miss must be cheap. Our first rule was that the past ends where a full watch cache does, because a list from memory costs the servers less than etcd's pass.
+That left out the clients: a controller takes 100 s to list 400,000 pods.
+
+Now etcd names up to 30,000 revisions more, and each version is fetched from kube-apiserver.
+
+- **Only the gap is read.** The mirror's window can have no hole, so its backfill would read the whole distance in several rounds. A gap takes one round on three members, and leaves alone those that it does not need.
+- **[The usual grant](long-outages-on-etcd.md#who-gets-how-much) applies:** 20,000 revisions of distance for each waiting reader, here up to 300,000 and 1 GiB. So it takes six to fifteen readers.
+- **Only the cache that holds the key does it,** since the others are waiting at that one. They ask it with no margin, or it would go to etcd for what nobody needs.
+  If it refuses them, because it has too few clients of its own or has read its 30,000, one of them takes the key over.
+
+With 300 nodes, 20,000 pods and three caches on one machine at a load of 65, an outage of 37 s left a gap of 21,800 events. One cache read it in 1.2 s, and the slowest write took 0.95 s.
+The fetches took 15 s, at 1,400 a second. Nobody relisted, and the nodes were fresh after 35 s. So a long gap is slower for the nodes than their relist, and is there for the controllers.

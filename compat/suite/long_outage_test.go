@@ -113,7 +113,15 @@ func (z *zoo) mark(name string) {
 
 // Watchers get exactly what kube-apiserver sends, and informers see every write once, whoever names the past.
 func TestGatewayResumesAfterALongOutage(t *testing.T) {
-	for name, forgets := range map[string]bool{"that kube-apiserver remembers": false, "of which kube-apiserver has forgotten half": true} {
+	for name, outage := range map[string]struct {
+		// The revisions before and after the moment at which kube-apiserver may forget.
+		stretches [2]int64
+		forgets   bool
+	}{
+		"that kube-apiserver remembers":              {[2]int64{22_000, 22_000}, false},
+		"of which kube-apiserver has forgotten half": {[2]int64{22_000, 22_000}, true},
+		"that is a little longer than a watch cache": {[2]int64{14_000, 54_000}, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			// The watch cache keeps events for this long too, however slowly the writes go.
 			z, server := startShown(t, "--request-timeout=15m")
@@ -143,13 +151,13 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 			stopped, first := time.Now(), writer.Ledger.Newest()
 			server.Stop(syscall.SIGKILL)
 			expected, revision := make([][]string, len(outageSelectors)), first
-			for _, mark := range []string{"middle", "last"} {
-				z.writeMore(writer, revision+22_000-writer.Ledger.Newest())
+			for nth, mark := range []string{"middle", "last"} {
+				z.writeMore(writer, revision+outage.stretches[nth]-writer.Ledger.Newest())
 				z.mark(mark)
 				for i, events := range eventsUntil(t, direct, revision, mark) {
 					expected[i] = append(expected[i], events...)
 				}
-				if forgets && mark == "middle" {
+				if outage.forgets && mark == "middle" {
 					z.APIServers[0].Stop(syscall.SIGKILL)
 					z.APIServers[0].Launch().Await()
 					z.awaitOK(z.URL() + inDefault + "pods?resourceVersion=0")
@@ -168,12 +176,19 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 			for _, reader := range readers {
 				require.False(t, reader.LoadedSince(stopped), "an informer listed again")
 			}
+			fromEtcd := func() int64 {
+				_, metrics := fetch(t, z.client, "GET", z.cache+"/metrics", "")
+				assert.NotContains(t, metrics, "tidemark_cache_expired_total{")
+				events, _ := strconv.ParseInt(regexp.MustCompile(`\ntidemark_cache_backfilled_events_total (\d+)`).FindStringSubmatch(metrics)[1], 10, 64)
+				return events
+			}
+			if outage.stretches[1] > 2*outage.stretches[0] {
+				assert.Less(t, fromEtcd(), 2*outage.stretches[0], "etcd named more than the gap")
+			}
 			_, quiet := fetch(t, z.client, "GET", fmt.Sprint(z.cache, "/api/v1/secrets?watch=1&timeoutSeconds=1&resourceVersion=", first), "")
 			assert.Empty(t, quiet)
-			_, metrics := fetch(t, z.client, "GET", z.cache+"/metrics", "")
-			assert.NotContains(t, metrics, "tidemark_cache_expired_total{")
-			fromEtcd, _ := strconv.Atoi(regexp.MustCompile(`\ntidemark_cache_backfilled_events_total (\d+)`).FindStringSubmatch(metrics)[1])
-			assert.Equal(t, forgets, fromEtcd > 2000, "%d events came from etcd", fromEtcd)
+			events := fromEtcd()
+			assert.Equal(t, outage.forgets, events > 2000, "%d events came from etcd", events)
 		})
 	}
 }

@@ -419,6 +419,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A fresh resume got 410 when the cache that it waited on started over](waiting_resume_told_too_old.md)
 - [A reset during the copy is taken for a restore](reset_while_filling_taken_for_restore.md)
 - [In front of etcd, a restarted cache answers every resume with 410 after 20,000 revisions, which is 7 s at 3,000 writes a second](etcd_outage_expires_all_resumes.md)
+- [In front of kube-apiserver, every informer of pods lists again after an outage that its watch cache still covered](replay_falls_seconds_short.md)
 - [In front of kube-apiserver, a slow cache with a backlog never catches up, and its watchers hear nothing for minutes](slow_gateway_never_catches_up.md)
 - [A watcher of one namespace or object that has missed nothing gets 410 after a minute](quiet_resume_expires_after_a_minute.md)
 - [A record of definitions that was copied to another etcd expired every watch](mirrored_record_expires_all_watches.md)

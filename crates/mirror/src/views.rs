@@ -15,6 +15,7 @@ use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::source::Age;
 use crate::timing::{NOT_YET_PAUSE, REFILL_TIMEOUT, STALENESS_CHECK, duration_of};
+use crate::upstream::MAX_REVISIONS;
 use crate::{Mirror, Need, PastReader, Watch};
 
 /// What to do while no source can cut a slice.
@@ -54,7 +55,7 @@ impl Mirror {
         let needs_etcd = upstream.is_etcd_itself()
             && (self.oldest()..self.history().view().floor).contains(&revision);
         let distance = needs_etcd.then(|| self.probed_revision().0 - revision.0);
-        upstream.etcd_depth.join(revision, distance.unwrap_or(0))
+        (upstream.etcd_depth).join(revision, distance.unwrap_or(0), MAX_REVISIONS)
     }
 
     /// See [`crate::source::Source::why_too_old`].

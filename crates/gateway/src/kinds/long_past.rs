@@ -66,6 +66,12 @@ impl LongPast {
         self.shared.servers.own_address().await
     }
 
+    /// The name of the defaults of the process that is followed.
+    pub async fn defaults(&self) -> Option<String> {
+        let followed = self.archive.source.load_full()?;
+        self.shared.defaults.of(&followed).await.ok()
+    }
+
     /// The archive at one of the servers, if its process has the defaults of the followed one.
     async fn alike(&self, position: usize) -> Option<KindArchive> {
         let Shared {

@@ -13,9 +13,6 @@ use super::pace::Pace;
 use super::shares::Share;
 use crate::showing::{Change, Replayed, WatchCache};
 
-/// A busy kind's watch cache has forgotten more by the next watch. So from the second refusal on, each
-/// watch starts this much later than the last one did, beyond what it was told.
-const SLACK_REVISIONS: i64 = 128;
 /// A segment is given up after so many watches in a row that got no further. A time would not do, since
 /// an overloaded kube-apiserver takes seconds to refuse one.
 const MAX_FRUITLESS_WATCHES: u32 = 4;
@@ -58,7 +55,7 @@ impl Segment {
 
     /// Returns the segment's last revision too.
     pub async fn read(mut self, source: &dyn WatchCache, pace: &Mutex<Pace>) -> (i64, Replay) {
-        let (mut whole, mut fruitless, mut slack) = (self.floor, 0, 0);
+        let (mut whole, mut fruitless, mut last_hint) = (self.floor, 0, None);
         while whole <= self.advance(whole) && fruitless < MAX_FRUITLESS_WATCHES {
             match self.watch(source, whole).await {
                 End::Complete(next) => {
@@ -75,14 +72,16 @@ impl Segment {
                 }
                 End::Refused => {
                     let hint = source.oldest_accepted().filter(|it| *it >= whole);
-                    whole = hint.map_or(whole + self.step, |oldest| oldest + 1 + slack);
-                    slack += SLACK_REVISIONS;
+                    // By the next watch it will have forgotten as much again as between the last two.
+                    let drift = hint.zip(last_hint).map_or(0, |(now, before)| now - before);
+                    whole = hint.map_or(whole + self.step, |oldest| oldest + 1 + drift);
+                    last_hint = hint;
                     self.raise_floor(whole);
                 }
                 End::BrokenOff(reached, took) if reached > whole => {
                     let next = pace.lock().next_watch(Instant::now(), took, whole..reached);
                     sleep_until(next).await;
-                    (whole, fruitless) = (reached, 0);
+                    (whole, fruitless, last_hint) = (reached, 0, None);
                 }
                 End::BrokenOff(..) => {
                     fruitless += 1;

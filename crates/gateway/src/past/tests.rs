@@ -166,3 +166,37 @@ async fn quick_readers_take_over_from_a_slow_one_with_few_more_watches() {
     assert!(began.elapsed() < Duration::from_secs(6));
     assert!(*servers.0.lock() <= 8);
 }
+
+/// It forgets 3,000 revisions a second, and takes 0.4 s to answer a watch.
+struct Forgetting {
+    since: Instant,
+    refused_at: Arc<Mutex<i64>>,
+}
+
+impl WatchCache for Forgetting {
+    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        let (since, refused_at) = (self.since, self.refused_at.clone());
+        let answer = async move {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            let oldest = 10_000 + 3 * since.elapsed().as_millis() as i64;
+            *refused_at.lock() = oldest;
+            match after < oldest {
+                true => Replayed::TooOld,
+                false => Replayed::Through(HEAD),
+            }
+        };
+        futures::stream::once(answer).boxed()
+    }
+
+    fn oldest_accepted(&self) -> Option<i64> {
+        Some(*self.refused_at.lock())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_third_watch_catches_the_end_of_a_watch_cache_that_goes_on_forgetting() {
+    let (since, refused_at) = (Instant::now(), Arc::default());
+    let cache = Arc::new(Forgetting { since, refused_at });
+    let replayed = replay(cache, 9_000, HEAD, usize::MAX).await;
+    assert_eq!(replayed.floor, 10_000 + 3 * 1200 + 1);
+}

@@ -57,7 +57,7 @@ pub enum Found {
 }
 
 /// The segment that ends at this revision could not be read.
-struct GivenUp(Revision);
+pub struct GivenUp(Revision);
 
 /// A segment's outcome, and its source with the turn that it was made for.
 type Read = (Result<Past, GivenUp>, usize, Source);
@@ -142,7 +142,7 @@ impl Backfill {
                 through: std::mem::replace(&mut self.asked_after, after),
                 is_oldest: after == self.oldest,
                 plain_attempts: 0,
-                at_once,
+                space: Space::InWindow { at_once },
             };
             let turn = number as usize % self.upstream.members.count();
             let mut source = match self.idle.iter().position(|(own, _)| *own == turn) {
@@ -298,8 +298,33 @@ struct Segment {
     through: Revision,
     is_oldest: bool,
     plain_attempts: u32,
-    /// How many segments may be read beside each other.
-    at_once: usize,
+    space: Space,
+}
+
+/// Where a segment's events go.
+#[derive(Clone, Copy)]
+enum Space {
+    /// So many segments may be read beside each other.
+    InWindow { at_once: usize },
+    /// The caller has so many bytes for them.
+    Elsewhere(usize),
+}
+
+/// Reads one segment that is not to join the window, or as many of its newest events as fit.
+pub async fn read_apart(
+    mut source: Source,
+    after: Revision,
+    through: Revision,
+    max_bytes: usize,
+) -> Result<Past, GivenUp> {
+    let segment = Segment {
+        after,
+        through,
+        is_oldest: false,
+        plain_attempts: 0,
+        space: Space::Elsewhere(max_bytes),
+    };
+    segment.read(&mut source).await
 }
 
 /// A segment that was read ahead of its turn is larger than its share of the window's free room.
@@ -343,9 +368,10 @@ impl Segment {
             let view = upstream.history.view();
             let limit = upstream.window_limit(&view);
             let free = limit.saturating_sub(view.window_bytes);
-            let room = match is_next(&view) {
-                true => Room::Rest(free),
-                false => Room::Share(free / self.at_once),
+            let room = match self.space {
+                Space::Elsewhere(bytes) => Room::Rest(bytes),
+                Space::InWindow { .. } if is_next(&view) => Room::Rest(free),
+                Space::InWindow { at_once } => Room::Share(free / at_once),
             };
             let indexes = view.indexes.clone();
             drop(view);

@@ -16,6 +16,8 @@ pub const REVISIONS_PER_READER: i64 = 20_000;
 /// An outage of 30 s at 3,000 writes a second, with time for the clients' backoff. Going back a
 /// minute overloaded kube-apiserver and etcd (journal/past-from-kube-apiserver.md).
 pub const MAX_REVISIONS: i64 = 130_000;
+/// The same for a [gap](super::gap), which takes one pass or few. It is asked for late in a storm.
+pub const MAX_GAP_DISTANCE: i64 = 300_000;
 /// etcd holds a copy of all the values of a pass.
 pub const MAX_PASS_BYTES: usize = 1 << 30;
 /// A pass also costs etcd a step for each event and each watch, of all caches together. A member
@@ -55,20 +57,23 @@ pub struct PastReader<'a> {
     depth: &'a Depth,
     revision: Revision,
     distance: i64,
+    longest: i64,
 }
 
 impl Depth {
     /// Counts a reader of the events after `revision`, for which a pass would read `distance` revisions.
-    pub fn join(&self, revision: Revision, distance: i64) -> PastReader<'_> {
+    /// No number of readers is granted more than the `longest`.
+    pub fn join(&self, revision: Revision, distance: i64, longest: i64) -> PastReader<'_> {
         let reader = PastReader {
             depth: self,
             revision,
             distance,
+            longest,
         };
         if reader.is_far() {
             self.0.send_if_modified(|demand| {
                 demand.far_readers += 1;
-                let depth = MAX_REVISIONS.min(demand.far_readers * REVISIONS_PER_READER);
+                let depth = longest.min(demand.far_readers * REVISIONS_PER_READER);
                 let lowest = revision + distance - depth;
                 let is_lower = !demand.grants(lowest);
                 is_lower.then(|| demand.granted = Some(lowest)).is_some()
@@ -86,7 +91,7 @@ impl PastReader<'_> {
 
     /// Whether no number of readers may.
     pub fn is_too_far(&self) -> bool {
-        self.distance > MAX_REVISIONS
+        self.distance > self.longest
     }
 
     fn is_far(&self) -> bool {
@@ -123,7 +128,7 @@ impl Drop for PastReader<'_> {
 #[test]
 fn the_depth_grows_with_the_readers_that_wait_together_and_stays_for_those_who_come_late() {
     let depth = Depth::default();
-    let join = |distance| depth.join(Revision(1_000_000 - distance), distance);
+    let join = |distance| depth.join(Revision(1_000_000 - distance), distance, MAX_REVISIONS);
     let crowd = |count, distance| Vec::from_iter((0..count).map(|_| join(distance)));
     assert!(join(20_000).is_granted());
     // Neither one who keeps asking counts for more, nor do those who need no grant or can have none.

@@ -7,6 +7,7 @@ mod backfill;
 mod catch_up;
 mod etcd_past;
 mod feed;
+mod gap;
 mod intake;
 mod lag;
 mod members;
@@ -22,7 +23,7 @@ mod versions;
 mod watch;
 
 pub use backfill::{Backfill, Found, Past};
-pub use etcd_past::PastReader;
+pub use etcd_past::{MAX_REVISIONS, PastReader};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
 pub use members::{Answer, Followed, Members, Server, ServerId};

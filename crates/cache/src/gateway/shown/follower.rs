@@ -17,15 +17,17 @@ use tidemark_mirror::{Era, Event, Excerpt, Excerpted, Index, Settings};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::admit::{Admitter, Listed};
 use super::comparison::Comparisons;
+use super::early_replay::replay_early;
 use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
-use super::past::{self, Past, Sources, Witness};
+use super::past::{self, Past, Sources, Tally, Witness};
 use super::recall::recall;
 use super::replayer::Replayer;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
-use crate::gateway::ages::{Ages, WATCH_CACHE_EVENTS};
+use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Permit};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -63,8 +65,9 @@ struct Follower {
     recalling: Option<BoxFuture<'static, Option<Listed>>>,
     /// kube-apiserver is not asked to name the events from below this revision.
     replays_from: Revision,
-    /// How many events from before the history's start have been named.
-    past_events: usize,
+    named_past: Tally,
+    /// Set once a full watch cache has ended. See [`Reach::gap_version_bytes`].
+    gap_version_bytes: Option<usize>,
     /// Whether a restart of kube-apiserver can change the kind's objects with no sign in the store.
     may_change_at_restart: bool,
     /// Whether watchers may have resumed from before the history began.
@@ -117,6 +120,15 @@ pub async fn follow(
         }
     };
     let mirror = shown.mirror.clone();
+    let early = (definition.is_none() && is_shown_by_watches).then(|| {
+        let (resource, limit) = (
+            shown.catalog.collections()[0].resource(),
+            settings.window_limit(0),
+        );
+        let (mirror, past, keys) = (mirror.clone(), long_past.clone(), own_keys.clone());
+        let replaying = replay_early(mirror, past, keys, resource, listening, start, limit);
+        AbortOnDropHandle::new(tokio::spawn(replaying)).map(|it| it.ok()?)
+    });
     let starting = async {
         while excerpt.view(Age::Fresh).await.is_err() {
             sleep(TICK).await;
@@ -193,7 +205,8 @@ pub async fn follow(
         comparisons,
         recalling: None,
         replays_from: forgotten_below,
-        past_events: 0,
+        named_past: Tally::default(),
+        gap_version_bytes: None,
         may_change_at_restart,
         has_looked_back: false,
         forgotten_below,
@@ -209,6 +222,11 @@ pub async fn follow(
     follower
         .matcher
         .limit_past(Revision(defined_at.max(1) - 1), Expiry::Redefined);
+    // If so, the early replay may hold what a process with other defaults has shown.
+    let has_moved = (news.iter()).any(|it| matches!(it, Showing::Lost(_) | Showing::Located(_)));
+    let is_usable = is_comparable && !may_change_at_restart && !has_moved;
+    follower.looking_back = (early.filter(|_| is_usable && forgotten_below < start))
+        .map(|early| follower.sources.clone().finish(early, start).boxed());
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
     let give_up = follower.shown.give_up.clone();
     let ending = tokio::select! {
@@ -374,17 +392,20 @@ impl Follower {
                 shown,
                 exhausted,
             } => {
-                self.past_events += events.len();
+                self.named_past.add(&events);
                 self.matcher.name_past(floor, events);
                 self.matcher.take_replayed(shown);
                 match exhausted {
-                    Some(Witness::Store) => {
+                    Some(Witness::Store | Witness::Gap) => {
                         let why = self.shown.mirror.why_too_old(floor - 1);
                         self.matcher.limit_past(floor, why);
                     }
-                    // Each older version would cost it a fetch, and a list from memory costs it nothing.
-                    Some(Witness::ApiServer) if self.past_events > WATCH_CACHE_EVENTS / 2 => {
-                        self.matcher.limit_past(floor, Expiry::SparingEtcd);
+                    Some(Witness::ApiServer) if self.named_past.fills_watch_cache() => {
+                        let limit = self.settings.window_limit(self.matcher.stored().bytes());
+                        let lowest = floor - self.named_past.longest_gap(limit);
+                        self.matcher.limit_past(lowest, Expiry::SparingEtcd);
+                        self.replays_from = floor;
+                        self.gap_version_bytes = Some(self.named_past.version_bytes());
                     }
                     Some(Witness::ApiServer) => self.replays_from = floor,
                     None => {}
@@ -417,6 +438,7 @@ impl Follower {
                 false => Revision(i64::MAX),
             },
             needs_etcd_below: self.replays_from.min(self.matcher.past_floor()),
+            gap_version_bytes: self.gap_version_bytes,
             attempts: self.attempts,
         };
         let is_refused = (self.refused_since).is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED);
@@ -473,6 +495,13 @@ impl Follower {
         let (matcher, known) = (&self.matcher, self.matcher.past_floor());
         let mut otherwise = None;
         if wanted < known && matcher.lowest() < known {
+            if let Some(version_bytes) = self.gap_version_bytes {
+                let reader = self.shown.mirror.gap_reader(wanted, version_bytes);
+                return Some(match matcher.lowest() <= wanted && reader.is_granted() {
+                    true => self.ask_witness(Witness::Gap, wanted),
+                    false => std::future::ready(Past::Unanswered).boxed(),
+                });
+            }
             let wanted = wanted.max(matcher.lowest());
             let reader = self.shown.mirror.past_reader(wanted);
             if !reader.is_near() && self.replays_from < known {
@@ -480,11 +509,7 @@ impl Follower {
                 if matcher.stored().revision <= known {
                     return Some(self.ask_witness(Witness::Store, known - 1));
                 }
-                let further = self
-                    .sources
-                    .with_margin(wanted, known)
-                    .max(matcher.lowest());
-                return Some(self.ask_witness(Witness::ApiServer, further));
+                return Some(self.ask_witness(Witness::ApiServer, wanted));
             } else if reader.is_granted() {
                 return Some(self.ask_witness(Witness::Store, wanted));
             }
@@ -501,7 +526,7 @@ impl Follower {
     fn ask_witness(&self, witness: Witness, wanted: Revision) -> BoxFuture<'static, Past> {
         let (sources, known) = (self.sources.clone(), self.matcher.past_floor());
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
-        let looking = sources.ask(witness, wanted, known, limit);
+        let looking = sources.ask(witness, self.matcher.lowest(), wanted, known, limit);
         match self.may_change_at_restart {
             true => past::if_alike(self.sources.archive.clone(), wanted, looking).boxed(),
             false => looking.boxed(),

@@ -6,6 +6,7 @@
 mod admit;
 mod comparison;
 mod definition;
+mod early_replay;
 mod follower;
 mod ip_families;
 mod kinds;
@@ -92,6 +93,8 @@ struct Reach {
     forgotten_below: Revision,
     /// Only etcd can name the events below this revision, and does so only for enough readers.
     needs_etcd_below: Revision,
+    /// The usual size of a version, if those events are [a gap](past::Witness::Gap).
+    gap_version_bytes: Option<usize>,
     /// Counts the attempts that have ended, after each of which the waiters ask again.
     attempts: u64,
 }
@@ -142,6 +145,7 @@ impl Shown {
                 why_no_lower: Expiry::Window,
                 forgotten_below: Revision(0),
                 needs_etcd_below: Revision(0),
+                gap_version_bytes: None,
                 attempts: 0,
             }),
             wanted_past: Mutex::default(),
@@ -269,7 +273,10 @@ impl Shown {
             if reach.floor <= revision || revision < reach.lowest && is_settled {
                 return self.history.view();
             }
-            let reader = self.mirror.past_reader(revision.max(reach.lowest));
+            let reader = match (revision.max(reach.lowest), reach.gap_version_bytes) {
+                (after, Some(version_bytes)) => self.mirror.gap_reader(after, version_bytes),
+                (after, None) => self.mirror.past_reader(after),
+            };
             if revision < reach.needs_etcd_below && is_settled && !reader.await_grant().await {
                 return self.history.view();
             }

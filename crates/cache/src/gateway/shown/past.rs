@@ -3,11 +3,12 @@
 //! The store names a short past, for all kinds at once. A long one would hold up etcd's writes, so
 //! kube-apiserver replays it, and etcd names only what that has forgotten.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidemark_gateway::{Archive, Replayed, Unfetched, Version, replay};
+use tidemark_gateway::{Archive, Replay, Replayed, Unfetched, Version, replay};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Index, Mirror};
 use tidemark_net::threads::run_pooled;
@@ -23,6 +24,12 @@ const RETRY: Duration = Duration::from_millis(250);
 const CHEAP_REPLAY_EVENTS: i64 = 8000;
 /// A kind's share of the store's changes is judged by so many of the latest revisions.
 const SAMPLE_REVISIONS: i64 = 1000;
+/// Each event of a gap costs a fetch. With more, the readers would wait longer than their lists take.
+const MAX_GAP_REVISIONS: usize = 30_000;
+/// A reader that is a little further back would otherwise cost etcd another pass.
+const GAP_MARGIN_REVISIONS: i64 = 1000;
+/// In revisions. etcd names a shorter past for each client, and nobody a longer one.
+pub const REPLAYED_OUTAGES: Range<i64> = 20_000..130_000;
 
 /// What was found out about the revisions after `floor`.
 pub enum Past {
@@ -52,6 +59,37 @@ pub enum Past {
 pub enum Witness {
     Store,
     ApiServer,
+    /// etcd, for only the few revisions that a full watch cache has just dropped.
+    Gap,
+}
+
+/// How much of a kind's past has been named.
+#[derive(Default)]
+pub struct Tally {
+    events: usize,
+    bytes: usize,
+}
+
+impl Tally {
+    pub fn add(&mut self, events: &[Event]) {
+        self.events += events.len();
+        self.bytes += (events.iter().map(|it| it.record.value.len())).sum::<usize>();
+    }
+
+    /// Whether a watch cache that ends here was full, and has not just started.
+    pub fn fills_watch_cache(&self) -> bool {
+        self.events > WATCH_CACHE_EVENTS / 2
+    }
+
+    pub fn version_bytes(&self) -> usize {
+        (self.bytes / self.events.max(1)).max(1)
+    }
+
+    /// How many revisions of a gap may be added, in a window of this limit.
+    pub fn longest_gap(&self, window_limit: usize) -> i64 {
+        let room = window_limit.saturating_sub(self.bytes);
+        (room / self.version_bytes()).min(MAX_GAP_REVISIONS) as i64
+    }
 }
 
 /// Where one kind's past comes from.
@@ -65,6 +103,12 @@ pub struct Sources {
     pub is_shown_by_watches: bool,
     /// Only for a kind that looks the same wherever the defaults have the same name.
     pub replayer: Option<Replayer>,
+}
+
+/// How far to replay for a client at `wanted`, since the next may be a little further back.
+pub fn with_margin(wanted: Revision, through: Revision, is_busy: bool) -> Revision {
+    // A busy kind's bookmarks are frequent. And a watch at the very end of the watch cache is overtaken.
+    wanted - (through.0 - wanted.0) / if is_busy { 16 } else { 4 }
 }
 
 /// The outcome of `looking`, if a watcher at `wanted` holds objects as they are shown now. It does if
@@ -95,15 +139,18 @@ impl Sources {
             .await
     }
 
-    /// The events from after `wanted`, or as far back as `witness` has them, up to `through`.
+    /// The events from after `wanted`, or as far back as `witness` has them, up to `through`. A margin
+    /// goes no further than `lowest`.
     pub async fn ask(
         self,
         witness: Witness,
+        lowest: Revision,
         wanted: Revision,
         through: Revision,
         max_bytes: usize,
     ) -> Past {
         let began = Instant::now();
+        let mut asked = Some(wanted);
         let (floor, events, shown) = match witness {
             Witness::Store => {
                 let (mut floor, mut events) = self.in_store(wanted, through).await;
@@ -117,13 +164,23 @@ impl Sources {
                 (floor, events, shown)
             }
             Witness::ApiServer => {
-                let replayed = self.replayed(wanted, through, max_bytes).await;
-                replayed.unwrap_or_else(|| (through, Vec::new(), ShownVersions::default()))
+                let replay;
+                (replay, asked) = self.replay(lowest, wanted, through, max_bytes).await;
+                self.link(replay, through).await.unwrap_or_else(|| {
+                    asked = Some(wanted);
+                    (through, Vec::new(), ShownVersions::default())
+                })
+            }
+            Witness::Gap => {
+                let after = lowest.max(wanted - GAP_MARGIN_REVISIONS);
+                let reading = self.mirror.read_gap(&self.keys, after, through, max_bytes);
+                let (floor, events) = reading.await;
+                (floor, events, ShownVersions::default())
             }
         };
         let resource = self.admitter.collection().resource();
         tracing::debug!(resource, ?witness, %wanted, %floor, %through, events = events.len(), took = ?began.elapsed(), "looked back");
-        let exhausted = (floor > wanted).then_some(witness);
+        let exhausted = asked.is_some_and(|it| floor > it).then_some(witness);
         Past::Named {
             floor,
             events,
@@ -163,14 +220,47 @@ impl Sources {
         shown
     }
 
-    /// How far to replay for a client at `wanted`, since the next may be a little further back.
-    pub fn with_margin(&self, wanted: Revision, through: Revision) -> Revision {
-        let distance = through.0 - wanted.0;
-        match self.likely_events(distance) > CHEAP_REPLAY_EVENTS {
-            // Its bookmarks are frequent. And a watch at the very end of the watch cache is overtaken.
-            true => wanted - distance / 16,
-            false => wanted - distance / 4,
-        }
+    /// The outcome of a replay that was begun [early](super::early_replay), up to `through`.
+    pub async fn finish(
+        self,
+        replaying: impl Future<Output = Option<Replay>>,
+        through: Revision,
+    ) -> Past {
+        let linking = async { self.link(replaying.await?, through).await };
+        linking
+            .await
+            .map_or(Past::Unanswered, |(floor, events, shown)| Past::Named {
+                floor,
+                events,
+                shown,
+                exhausted: None,
+            })
+    }
+
+    /// Also says how far back kube-apiserver was asked, if it was.
+    async fn replay(
+        &self,
+        lowest: Revision,
+        wanted: Revision,
+        through: Revision,
+        max_bytes: usize,
+    ) -> (Replay, Option<Revision>) {
+        // A watch costs kube-apiserver the whole distance to the present.
+        let distance = self.mirror.probed_revision().0 - wanted.0;
+        let source = match &self.replayer {
+            Some(replayer) if self.likely_events(distance) > CHEAP_REPLAY_EVENTS => {
+                // With a margin, the other cache might ask etcd for what nobody needs.
+                match replayer.ask_other(wanted.0, through.0, max_bytes).await {
+                    Some(replay) => return (replay, None),
+                    None => replayer.past.at_apiservers(),
+                }
+            }
+            _ => self.archive.clone(),
+        };
+        let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
+        let after = with_margin(wanted, through, is_busy).max(lowest);
+        let replay = replay(source, after.0, through.0, max_bytes).await;
+        (replay, Some(after))
     }
 
     /// How many of the kind's events so many revisions hold, if those were like the latest.
@@ -183,21 +273,13 @@ impl Sources {
     }
 
     /// The events by kube-apiserver's word. The store adds what the first change of each key replaced.
-    async fn replayed(
+    async fn link(
         &self,
-        wanted: Revision,
+        replay: Replay,
         through: Revision,
-        max_bytes: usize,
     ) -> Option<(Revision, Vec<Event>, ShownVersions)> {
-        let began = Instant::now();
-        let replay = match &self.replayer {
-            Some(replayer) if self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS => {
-                replayer.replay(wanted.0, through.0, max_bytes).await
-            }
-            _ => replay(self.archive.clone(), wanted.0, through.0, max_bytes).await,
-        };
         let resource = self.admitter.collection().resource();
-        tracing::debug!(resource, took = ?began.elapsed(), "replayed");
+        tracing::debug!(resource, replay.floor, %through, "replayed");
         let (admitter, floor) = (self.admitter.clone(), Revision(replay.floor));
         let (unlinked, shown) =
             run_pooled(async move { Unlinked::new(&admitter, replay.changes) }).await;

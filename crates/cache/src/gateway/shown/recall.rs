@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -20,13 +19,11 @@ use tokio::time::{Instant, timeout};
 use super::Shown;
 use super::admit::Listed;
 use super::comparison::{CHANGES_PER_NOTE, Comparison, NoteKey};
-use super::past::Sources;
+use super::past::{REPLAYED_OUTAGES, Sources};
 use crate::gateway::ages::WATCH_CACHE_EVENTS;
 
 /// A fetch costs kube-apiserver as much as some tens of a list's objects.
 const OBJECTS_PER_FETCH: usize = 50;
-/// In revisions. etcd names a shorter past for each client, and kube-apiserver has forgotten a longer one.
-const REPLAYED_OUTAGES: Range<i64> = 20_000..130_000;
 const MIN_FETCHES: usize = 1000;
 const FETCHES_AT_ONCE: usize = 16;
 /// After this, kube-apiserver is asked for the list after all, which also shows whether it refuses the kind.

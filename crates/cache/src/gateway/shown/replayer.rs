@@ -1,7 +1,7 @@
 //! Has one cache replay a busy kind's long past for all that start together.
 //!
 //! The first to need it writes its address into the store, and the others watch it there as any client
-//! would. Whatever they do not get from it they replay themselves, so the key decides only who does the
+//! would. One that gets nothing from it takes the key over, so the key decides only who does the
 //! work. See journal/one-replay.md.
 
 use std::net::SocketAddr;
@@ -17,8 +17,8 @@ use tokio::time::timeout;
 
 use crate::gateway::own_keys::{put_if_written_at, read};
 
-/// kube-apiserver goes on forgetting while the store is asked.
-const STORE_PATIENCE: Duration = Duration::from_secs(1);
+/// It outlasts a pass of etcd for a gap, or every cache that asks meanwhile would make one too.
+pub const STORE_PATIENCE: Duration = Duration::from_secs(4);
 /// How often a cache reads the key: first, after losing the race for it, and after its holder has failed.
 const LOOKS: usize = 4;
 
@@ -46,30 +46,32 @@ enum Role {
 }
 
 impl Replayer {
-    /// As [`replay`].
-    pub async fn replay(&self, after: i64, through: i64, max_bytes: usize) -> Replay {
-        let (mut found, mut failed) = (Replay::empty(through), Vec::new());
+    /// As [`replay`], from the cache that does the work. `None` if that falls to this one.
+    pub async fn ask_other(&self, after: i64, through: i64, max_bytes: usize) -> Option<Replay> {
+        let mut failed = Vec::new();
         for _ in 0..LOOKS {
             let role = timeout(STORE_PATIENCE, self.role(after, &failed)).await;
-            match role.ok().flatten().unwrap_or(Role::Replay) {
+            match role.ok()?? {
                 Role::Replay => break,
                 Role::LookAgain => {}
                 Role::Ask(address) => {
-                    found = replay(self.past.at_cache(address), after, through, max_bytes).await;
+                    let found =
+                        replay(self.past.at_cache(address), after, through, max_bytes).await;
                     if found.floor < through {
                         let events = found.changes.len();
                         tracing::info!(%address, events, "took a kind's past from another cache");
-                        break;
+                        return Some(found);
                     }
                     failed.push(address);
                 }
             }
         }
-        if after < found.floor {
-            let room = max_bytes - found.bytes();
-            found.prepend(replay(self.past.at_apiservers(), after, found.floor, room).await);
-        }
-        found
+        None
+    }
+
+    /// Takes on the work for the past after `after`, unless another cache has.
+    pub async fn is_first(&self, after: i64) -> bool {
+        matches!(self.role(after, &[]).await, Some(Role::Replay))
     }
 
     /// `None` if the store does not answer.
