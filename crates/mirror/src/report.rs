@@ -62,6 +62,9 @@ pub struct Report {
     /// Why it is later than its peers, and what it does about that. The cache fills this in.
     #[serde(default)]
     pub sickness: Option<String>,
+    /// In front of kube-apiserver, a resource that is so far behind the store that its reads are refused.
+    #[serde(default)]
+    pub stalled_kind: Option<String>,
     /// Why the operator's latest limits on clients are not in force.
     #[serde(default)]
     pub limits_refused: Option<String>,
@@ -118,6 +121,7 @@ impl Report {
             collections_refused: mirror.definitions().refusal(),
             collections_differ: mirror.definitions().difference(),
             sickness: None,
+            stalled_kind: None,
             limits_refused: None,
         }
     }

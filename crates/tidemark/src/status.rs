@@ -397,6 +397,9 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
         report.collections_refused.clone(),
         report.collections_differ.clone(),
         report.sickness.clone(),
+        (report.stalled_kind.as_ref()).map(|it| {
+            format!("its {it} are stalled: it or kube-apiserver is too slow to follow them")
+        }),
         report.limits_refused.clone(),
     ];
     let strays = report

@@ -101,7 +101,7 @@ impl Shedding {
 
 fn describe(advice: Advice) -> Option<String> {
     let cause = match advice.sickness? {
-        Cause::Feed => "its feed from the store lags",
+        Cause::Feed => "its feed from the store or from kube-apiserver lags",
         Cause::Queue => "it lacks processor time",
         Cause::Link => "its network link is full or loses packets",
     };
@@ -131,7 +131,8 @@ impl Cache {
         let (cache, measured, speed) = (self.clone(), run_queue.clone(), Speed::measure());
         let load = move |connections| Load {
             pressure: Pressure {
-                feed_lag: (cache.mirror.as_ref()).map_or(Duration::ZERO, |it| it.feed_lag()),
+                feed_lag: (cache.mirror.as_ref()).map_or(Duration::ZERO, |it| it.feed_lag())
+                    + cache.shown_kinds.longest_stall().unwrap_or_default().0,
                 queue_delay: measured.delay() + cache.http().scheduler.core_delay(),
                 link_delay: link_delay(),
             },

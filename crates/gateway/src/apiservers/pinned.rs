@@ -111,11 +111,27 @@ impl Pinned {
 
     /// The same for a long answer, on a [`Dedicated`] connection if that leads to the same process.
     pub async fn open_long_stream(&self, query: Query<'_>) -> anyhow::Result<Opened> {
+        self.open_on_kept(&mut None, query).await
+    }
+
+    /// The same, on the connection that the last call has left in `kept` if that still works. A busy
+    /// server takes longer over a handshake than it lets a lagging watch last.
+    pub async fn open_on_kept<'a>(
+        &'a self,
+        kept: &mut Option<Dedicated<'a>>,
+        query: Query<'_>,
+    ) -> anyhow::Result<Opened> {
         let shared = self.connection().await?;
-        let mut dedicated = Dedicated::to(self.server()).await?;
-        match self.is_reached_by(&dedicated) {
-            true => Ok((dedicated.open(query).await?, shared)),
-            false => self.open_stream(query).await,
+        if let Some(dedicated) = kept
+            && let Ok(response) = dedicated.open(query.clone()).await
+            && response.status().is_success()
+        {
+            return Ok((response, shared));
+        }
+        *kept = Some(Dedicated::to(self.server()).await?).filter(|it| self.is_reached_by(it));
+        match kept {
+            Some(dedicated) => Ok((dedicated.open(query).await?, shared)),
+            None => self.open_stream(query).await,
         }
     }
 

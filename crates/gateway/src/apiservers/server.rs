@@ -105,6 +105,13 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Returns soon after it has ended, as it does when a ping goes unanswered.
+    pub async fn closed(&self) {
+        while !self.sender.is_closed() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
     /// `credentials` are the newest, and kube-apiserver checks their expiry at every request.
     pub(super) fn takes_requests(&self, credentials: &Arc<Credentials>) -> bool {
         // Go queues a request while its handlers are busy, even one that has been cancelled. With

@@ -5,12 +5,14 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use arc_swap::ArcSwapOption;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -87,6 +89,8 @@ struct Run<'a> {
     showings: mpsc::Sender<Showing>,
     source: Arc<ArcSwapOption<Pinned>>,
     located: Notify,
+    /// The revision of the latest change that a watch has shown, or the greatest number if none has.
+    last_watched: AtomicI64,
     /// Cancelled once the prefix has been found to be kube-apiserver's own.
     is_prefix_right: CancellationToken,
     /// The other end of [`Supply::defined_at`], until it is known.
@@ -130,6 +134,7 @@ impl Supplier {
                 showings: sender,
                 source: archive.source.clone(),
                 located: Notify::new(),
+                last_watched: i64::MAX.into(),
                 is_prefix_right: CancellationToken::new(),
                 defined_at: Mutex::new(Some(announcer)),
                 may_take_reads: CancellationToken::new(),
@@ -169,7 +174,8 @@ impl Supplier {
             is_redefined |= run.may_have_passed_on_old_form();
             is_unrecorded = matches!(reason, Reason::Unrecorded(_));
             if reason == Reason::Checking {
-                routes.set(&self.kind, reason);
+                // However the history has ended, no watch may stay on it.
+                routes.begin_anew(&self.kind);
                 if is_redefined {
                     self.expire_the_past().await;
                 }
@@ -309,7 +315,7 @@ impl Run<'_> {
             std::future::pending::<Result<Infallible, Failure>>().await
         };
         let outcome = tokio::select! {
-            ended = self.watch(&source, revision, &opened) => ended,
+            ended = self.watch(&source, revision, is_large, &opened) => ended,
             Err(failure) = listing => Err(failure),
             Err(failure) = self.hold_defaults(&source) => Err(failure),
             () = stays_unready(&source) => Ok(()),
@@ -422,45 +428,84 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Passes on the changes after `after`, until `source` will show no more.
-    async fn watch(&self, source: &Pinned, mut after: i64, opened: &Notify) -> Result<(), Failure> {
+    /// Passes on the changes after `located`, until `source` will show no more. It begins where the last
+    /// server's watch ended if it can, since each change in between would cost a fetch.
+    async fn watch(
+        &self,
+        source: &Pinned,
+        located: i64,
+        is_large: bool,
+        opened: &Notify,
+    ) -> Result<(), Failure> {
         let Supplier {
             kind, definition, ..
         } = self.supplier;
-        let open = async |after| {
+        let (resource, url) = (kind.resource(), &source.server().url);
+        let mut dedicated = None;
+        let mut open = async |after| {
             let path = kind.watch_path(after, WATCH_SECONDS);
-            let opening = source.open_stream(Query::get(&path, kind.accept()));
-            let (response, connection) = in_time(opening).await??;
+            let query = Query::get(&path, kind.accept());
+            let (response, connection) = match is_large {
+                true => in_time(source.open_on_kept(&mut dedicated, query)).await??,
+                false => in_time(source.open_stream(query)).await??,
+            };
             Failure::unless_ok(response.status(), "watch", source.server())?;
             Ok::<_, Failure>((Wire::new(response), connection, Instant::now()))
         };
-        let mut watch = open(after).await?;
-        if kind.is_shown_by_watches() {
-            self.show(Showing::Watching(after)).await;
+        let mut after = located.min(self.last_watched.load(Relaxed));
+        if is_large {
+            tracing::info!(resource, url, located, after, "watching a large kind");
         }
+        let announce = async |after| {
+            if kind.is_shown_by_watches() {
+                self.show(Showing::Watching(after)).await;
+            }
+        };
+        let mut watch = open(after).await?;
+        announce(after).await;
         opened.notify_one();
         loop {
-            let (mut wire, _connection, began) = watch;
-            while let Ok(Some(event)) = wire.event().await {
+            let (mut wire, connection, began) = watch;
+            let mut is_forgotten = false;
+            // A dedicated connection has no pings, so those of the shared one stand in.
+            let mut closed = pin!(async {
+                match is_large {
+                    true => connection.closed().await,
+                    false => std::future::pending().await,
+                }
+            });
+            while let Either::Left((Ok(Some(event)), _)) =
+                select(pin!(wire.event()), &mut closed).await
+            {
                 let showing;
                 (after, showing) = match event {
                     Event::Written(version) => (version.revision, Showing::Written(version)),
                     Event::Deleted(version) => (version.revision, Showing::Deleted(version)),
                     Event::Bookmark(_) => continue,
+                    Event::Failure(_) if after < located => {
+                        (after, is_forgotten) = (located, true);
+                        break;
+                    }
                     Event::Failure(410) => return Ok(()),
                     Event::Failure(code) => {
                         return Err(Failure::Refused(anyhow!("a watch got {code}")));
                     }
                 };
                 if kind.is_shown_by_watches() {
+                    self.last_watched.store(after, Relaxed);
                     self.show(showing).await;
                 }
             }
-            // kube-apiserver ends the watches of a custom kind once it goes by a new definition.
-            if definition.is_some() {
+            if is_forgotten {
+                announce(after).await;
+            } else if definition.is_some() {
+                // kube-apiserver ends the watches of a custom kind once it goes by a new definition.
                 return Ok(());
+            } else {
+                sleep(RETRY.saturating_sub(began.elapsed())).await;
             }
-            sleep(RETRY.saturating_sub(began.elapsed())).await;
+            drop(wire);
+            tracing::debug!(resource, url, after, is_forgotten, lasted = ?began.elapsed(), "a watch has ended");
             let Ok(reopened) = open(after).await else {
                 return Ok(());
             };

@@ -22,7 +22,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::admit::{Admitter, Listed};
 use super::comparison::Comparisons;
 use super::early_replay::replay_early;
-use super::matcher::{BUSY_TICKS, EVENT_OVERHEAD_BYTES, Matcher, Want, backlog_limit};
+use super::lag::{Lag, Progress};
+use super::matcher::{
+    BUSY_TICKS, EVENT_OVERHEAD_BYTES, LOOKAHEAD_EVENTS, Matcher, Want, backlog_limit,
+};
 use super::past::{self, Past, Sources, Tally, Witness};
 use super::recall::recall;
 use super::replayer::Replayer;
@@ -34,6 +37,8 @@ const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
 const FETCHES_AT_ONCE: usize = 32;
 const SHOWINGS_AT_ONCE: usize = 512;
+/// A longer backlog has its bytes counted less often than at each tick.
+const EVENTS_COUNTED_PER_TICK: usize = 16_384;
 /// A kube-apiserver that has just started refuses a large kind until its own cache is filled. If
 /// reads were passed on meanwhile, much of a fleet would stay with it when it begins to answer.
 const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(30);
@@ -78,6 +83,9 @@ struct Follower {
     loss: Option<Loss>,
     refused_since: Option<Instant>,
     ages: Ages,
+    lag: Lag,
+    /// Since the backlog's bytes were last counted.
+    uncounted_ticks: usize,
 }
 
 /// What the followers of all kinds have in common.
@@ -214,6 +222,8 @@ pub async fn follow(
         loss: None,
         refused_since: None,
         ages: Ages::default(),
+        lag: Lag::default(),
+        uncounted_ticks: 0,
     };
     // It may be held there, and must have the store's keys to check a list by.
     if let Err(ending) = follower.name(Vec::new(), Excerpted { view, state }, start) {
@@ -364,7 +374,10 @@ impl Follower {
                     (recalling.map(|listed| listed.inspect(|_| _ = offer.send(())))).boxed()
                 });
             }
-            Showing::Watching(after) => self.matcher.watch_after(Some(Revision(after))),
+            Showing::Watching(after) => {
+                self.matcher.watch_after(Some(Revision(after)));
+                self.matcher.check_gap()?;
+            }
             Showing::Written(version) | Showing::Deleted(version) => {
                 self.matcher.take_event(version)
             }
@@ -550,7 +563,58 @@ impl Follower {
         self.trim(limit);
         let is_busy = self.ages.outruns_watch_cache(self.matcher.draft());
         self.shown.has_short_past.store(is_busy, Relaxed);
+        self.measure_lag();
+        self.uncounted_ticks += 1;
+        if self.uncounted_ticks * EVENTS_COUNTED_PER_TICK < self.matcher.backlog().0 {
+            return Ok(());
+        }
+        self.uncounted_ticks = 0;
         self.matcher.check_backlog(limit)
+    }
+
+    fn measure_lag(&mut self) {
+        let (shown, matcher) = (&self.shown, &self.matcher);
+        let is_loading = *shown.standing.borrow() == Standing::Loading;
+        let progress = Progress {
+            stored: matcher.stored().revision,
+            served: match matcher.draft().has_state || shown.is_window_wanted.load(Relaxed) {
+                true => matcher.draft().revision(),
+                // Nobody waits for its changes.
+                false => matcher.stored().revision,
+            },
+            lacks_state: shown.is_state_wanted.fetch_and(is_loading, Relaxed) && is_loading,
+        };
+        // No other cache would do better. And whoever runs a webhook must not be able to empty a cache.
+        let is_excused = *shown.is_failing.borrow()
+            || self.loss == Some(Loss::Unanswered)
+            || self.may_change_at_restart && self.definition.is_some();
+        if is_excused {
+            self.lag = Lag::default();
+        }
+        let since = self.lag.step(Instant::now(), progress);
+        let before = std::mem::replace(&mut *shown.stalled_since.lock(), since);
+
+        let resource = || self.sources.admitter.collection().resource();
+        let (changes, past) = matcher.backlog();
+        match (before, since) {
+            (None, Some(_)) => tracing::warn!(
+                resource = resource(),
+                changes,
+                progress.lacks_state,
+                "a kind has stalled, and waits for kube-apiserver"
+            ),
+            (Some(_), None) if !is_excused => {
+                tracing::info!(resource = resource(), "a kind is no longer stalled")
+            }
+            _ => {}
+        }
+        if changes + past > LOOKAHEAD_EVENTS {
+            tracing::debug!(
+                resource = resource(), changes, past, served = %progress.served,
+                watched = matcher.last_watched().map(|it| it.0), stored = %progress.stored,
+                fetches = self.fetches.len(), "a kind has a backlog"
+            );
+        }
     }
 
     fn trim(&mut self, limit: usize) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use tidemark_gateway::KindName;
@@ -35,9 +36,20 @@ impl ShownKinds {
         of_mirror.saturating_sub(kinds.len()) + of_kinds
     }
 
+    /// The kind that has been [stalled](super::lag::Lag::step) for longest, and for how long.
+    pub fn longest_stall(&self) -> Option<(Duration, String)> {
+        let kinds = self.0.read();
+        let stalls =
+            (kinds.iter()).filter_map(|(name, kind)| Some(((*kind.stalled_since.lock())?, name)));
+        stalls
+            .min()
+            .map(|(since, name)| (since.elapsed(), name.0.to_string()))
+    }
+
     /// Makes the mirror's report count what is served. How a value is stored matters to no reader.
     pub fn amend(&self, report: &mut Report) {
         report.watchers = self.watchers(report.watchers);
+        report.stalled_kind = self.longest_stall().map(|(_, resource)| resource);
         for kind in self.0.read().values() {
             let (view, collection) = (kind.history.view(), &kind.catalog.collections()[0]);
             report.malformed_values += view.indexes.all_keys(malformed_topic(collection)).count();

@@ -28,9 +28,12 @@ pub const OVERDUE_TICKS: usize = 4;
 /// or its past ends there.
 pub const STALLED_TICKS: usize = 40;
 const MAX_PENDING_EVENTS: usize = 500_000;
-/// How far ahead versions are fetched. The search begins again at each tick, and through a whole backlog
+/// How far ahead versions are fetched. The search may begin again at each tick, and through a whole backlog
 /// it would leave a slow cache no time to work that off.
 pub const LOOKAHEAD_EVENTS: usize = 4096;
+/// The most versions that are fetched because no watch will show them. An idle kube-apiserver takes
+/// 10 s over so many and a busy one a minute, so starting over is quicker.
+pub const MAX_GAP_EVENTS: usize = 16_384;
 /// How long kube-apiserver may be away, or too busy to show one event. Starting over would cost it a list,
 /// and every watcher one too.
 pub const BUSY_TICKS: usize = 1200;
@@ -209,6 +212,16 @@ impl Matcher {
         self.stalled_ticks
     }
 
+    /// How many events the history has yet to take: those after its head, and those before its floor.
+    pub fn backlog(&self) -> (usize, usize) {
+        (self.pending.len(), self.past.len())
+    }
+
+    /// The revision of the watch's latest event, unless the watch has been silent for a while.
+    pub fn last_watched(&self) -> Option<Revision> {
+        self.last_watched.map(|(revision, _)| revision)
+    }
+
     /// Whether kube-apiserver has refused to show the change that the history needs next.
     pub fn is_stuck_on_a_refusal(&self) -> bool {
         self.was_refused && !self.pending.is_empty()
@@ -267,6 +280,15 @@ impl Matcher {
 
     pub fn watch_after(&mut self, revision: Option<Revision>) {
         (self.watched_after, self.searched) = (revision, (0, 0));
+    }
+
+    /// Fails if the watch begins too long after the last one ended.
+    pub fn check_gap(&self) -> Result<(), Ending> {
+        let gap = (self.pending.iter()).take_while(|it| Some(it.revision) <= self.watched_after);
+        let mut unshown = gap.filter(|event| event.current().is_some_and(|it| !self.has(it)));
+        unshown
+            .nth(MAX_GAP_EVENTS)
+            .map_or(Ok(()), |_| Err(Ending::Broken))
     }
 
     pub fn want_window(&mut self) {
@@ -576,16 +598,35 @@ impl Matcher {
             .or_else(|| want(previous?, event.revision - 1))
     }
 
+    /// Whether the first revision of `events` needs a fetch that is not under way.
+    fn is_first_unasked<'a>(
+        &self,
+        events: impl Iterator<Item = &'a Event>,
+        is_for_past: bool,
+    ) -> bool {
+        let mut first = None;
+        events
+            .take_while(|event| *first.get_or_insert(event.revision) == event.revision)
+            .any(|event| self.want_of(event, is_for_past).is_some())
+    }
+
     /// Call a few times a second.
     pub fn tick(&mut self) -> Result<(), Ending> {
         self.named_at_ticks.push_back(self.stored.revision);
         if self.named_at_ticks.len() > OVERDUE_TICKS + 1 {
             self.named_at_ticks.pop_front();
         }
-        self.searched = (0, 0);
         self.last_watched = (self.last_watched)
             .map(|(revision, ticks)| (revision, ticks + 1))
             .filter(|(_, ticks)| *ticks <= OVERDUE_TICKS);
+        // Versions may have become overdue, and fetches may have failed. But a search unpacks each event,
+        // which takes a slow cache longer than a tick. So it begins again only when it has to.
+        if self.is_first_unasked(self.pending.iter(), false) {
+            self.searched.0 = 0;
+        }
+        if self.is_first_unasked(self.past.iter().rev(), true) {
+            self.searched.1 = 0;
+        }
         let count = |ticks: usize, is_waiting: bool| if is_waiting { ticks + 1 } else { 0 };
         self.stalled_ticks = count(self.stalled_ticks, !self.pending.is_empty());
         self.refused_ticks = count(self.refused_ticks, self.is_stuck_on_a_refusal());

@@ -10,6 +10,7 @@ mod early_replay;
 mod follower;
 mod ip_families;
 mod kinds;
+mod lag;
 mod matcher;
 mod past;
 mod quiet;
@@ -32,7 +33,7 @@ use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
 use tidemark_mirror::{Hold, Holds, Index, Mirror, Need, Trimmed, View, Watch};
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use self::admit::{Admitter, Listed};
@@ -110,6 +111,10 @@ pub struct Shown {
     /// The lowest revision that a reader waits for the window to reach back to.
     wanted_past: Mutex<Option<Revision>>,
     is_window_wanted: AtomicBool,
+    /// Whether a reader has had to wait for the state since that was last served.
+    is_state_wanted: AtomicBool,
+    /// See [`lag::Lag::step`].
+    stalled_since: Mutex<Option<Instant>>,
     has_short_past: AtomicBool,
     /// Whether its state is being made [with no list](recall).
     is_recalling: AtomicBool,
@@ -150,6 +155,8 @@ impl Shown {
             }),
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
+            is_state_wanted: false.into(),
+            stalled_since: Mutex::default(),
             has_short_past: false.into(),
             is_recalling: false.into(),
             holds: Holds::default(),
@@ -220,6 +227,7 @@ impl Shown {
         {
             return Ok(view);
         }
+        self.is_state_wanted.fetch_or(now.is_none(), Relaxed);
         self.nudge.notify_one();
         let waiting = async {
             let mut standing = self.standing.subscribe();

@@ -11,7 +11,9 @@ use tidemark_kube::Catalog;
 use tidemark_mirror::{Event, Index, Record, Snapshot};
 
 use super::admit::Admitter;
-use super::matcher::{BUSY_TICKS, LOOKAHEAD_EVENTS, Matcher, OVERDUE_TICKS, STALLED_TICKS, Want};
+use super::matcher::{
+    BUSY_TICKS, LOOKAHEAD_EVENTS, MAX_GAP_EVENTS, Matcher, OVERDUE_TICKS, STALLED_TICKS, Want,
+};
 
 const PREFIX: &str = "/registry/pods/a/";
 
@@ -696,4 +698,36 @@ fn a_long_backlog_is_searched_only_at_its_front_and_still_worked_off() {
     let rounds = [(); 2].map(|()| cluster.fetch_all(&mut matcher).len());
     assert_eq!(rounds, [LOOKAHEAD_EVENTS, 100]);
     assert_eq!(matcher.draft().revision(), cluster.head());
+}
+
+#[test]
+fn a_backlog_is_searched_again_only_once_its_front_lacks_a_fetch() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    matcher.watch_after(None);
+    _ = ["slow", "failed"].map(|name| cluster.put(name));
+    cluster.step(&mut matcher).unwrap();
+    let [slow, failed] = [(); 2].map(|()| matcher.next_want(false).unwrap());
+    assert_eq!(matcher.next_want(false), None);
+    (matcher.take_fetched(failed, Err(Unfetched::Failed))).unwrap();
+    matcher.tick().unwrap();
+    assert_eq!(matcher.next_want(false), None);
+    (matcher.take_fetched(slow.clone(), cluster.fetch(&slow))).unwrap();
+    assert_eq!(cluster.step(&mut matcher), Ok(11));
+    matcher.tick().unwrap();
+    assert_eq!(cluster.fetch_all(&mut matcher), ["failed@12"]);
+    cluster.check(&matcher);
+}
+
+#[test]
+fn a_gap_between_two_watches_is_fetched_only_if_that_beats_starting_over() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    (0..=MAX_GAP_EVENTS).for_each(|_| _ = cluster.put("x"));
+    cluster.step(&mut matcher).unwrap();
+    assert_eq!(matcher.check_gap(), Ok(()));
+    matcher.watch_after(Some(cluster.head()));
+    assert_eq!(matcher.check_gap(), Err(Ending::Broken));
+    matcher.take_event(cluster.event(cluster.head()).unwrap());
+    assert_eq!(matcher.check_gap(), Ok(()));
 }
