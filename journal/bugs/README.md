@@ -526,6 +526,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a server restarted on a quiet store of its own, informers listed in a loop](restart_in_quiet_store_loops_lists.md)
 - [After a restore, a watch in protobuf or over a WebSocket gets 410 as its status](restore_refuses_watch_by_status.md)
 - [The set-up for kubeadm did not say which etcd it needs](kubeadm_etcd_is_refused.md)
+- [`tidemark status` advised a flag that does not exist](status_advises_missing_flag.md)
 - [A cache with `--prefix /services/` did not start](prefix_named_services_stops_cache.md)
 - [kube-apiserver's prefix without a slash leaves the cache empty](etcd_prefix_without_slash.md)
 - [A revision left in the settings started a second history at the same number](leftover_revision_is_reused.md)

@@ -312,7 +312,7 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
         Ok(answer) => answer,
         Err(error) => {
             let advice = "if it has exited, the last line of its log says why, as when its \
-                          --members names only itself or it needs --allow-lone";
+                          --members names only itself";
             return Row {
                 warnings: vec![advice.to_owned()],
                 ..unreachable_row([name, url], &error)

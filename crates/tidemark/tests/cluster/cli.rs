@@ -188,6 +188,11 @@ async fn status_shows_the_leader_the_watchers_and_what_is_down() {
         "{output:?}"
     );
     assert!(output.stdout.contains("last line of its log"), "{output:?}");
+    let help = tidemark(["store", "--help"]).await.success();
+    let words = output.stdout.split_whitespace();
+    for flag in words.filter(|word| word.starts_with("--")) {
+        assert!(help.contains(flag), "a store has no {flag}");
+    }
     assert!(output.failure().contains("not ready"));
 }
 
