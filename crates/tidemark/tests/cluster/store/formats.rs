@@ -1,9 +1,12 @@
 //! Files that an earlier version wrote must still open.
 //!
-//! Never regenerate a fixture. When a format changes, add a directory beside the old one.
+//! Never regenerate a fixture. `tests/fixtures/make` adds those of a new release.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+
+use bytes::Bytes;
 
 use super::new_history::run_restore;
 use super::*;
@@ -20,7 +23,7 @@ struct Fixture {
     lease: i64,
 }
 
-const FIXTURES: [Fixture; 4] = [
+const FIXTURES: [Fixture; 6] = [
     Fixture {
         directory: "store-v1",
         lease: 0x27135e08e4d0d92f,
@@ -40,20 +43,47 @@ const FIXTURES: [Fixture; 4] = [
         directory: "store-0.4.0",
         lease: 0x160edb4ee31198f4,
     },
+    // Format 4.
+    Fixture {
+        directory: "store-0.5.0",
+        lease: 0x0a3e9cb8e5509384,
+    },
+    // Format 5.
+    Fixture {
+        directory: "store-0.6.0",
+        lease: 0x52f0339574919409,
+    },
 ];
 
-impl Fixture {
-    fn path(&self, name: &str) -> PathBuf {
-        let root = env!("CARGO_MANIFEST_DIR");
-        PathBuf::from_iter([root, "tests/fixtures", self.directory, name])
-    }
+/// Each has pods of over 1 KiB in its snapshot and in its log, which format 5 holds compressed. Its file
+/// `events` is what `etcdctl watch` printed of all that. The flag says whether it has a record of collections.
+const OBJECTS: [(&str, bool); 2] = [("objects-0.5.0", false), ("objects-0.6.0", true)];
 
-    fn copy_data_to(&self, store: &Node) {
-        fs::create_dir(&store.data_dir).unwrap();
-        for file in fs::read_dir(self.path("data")).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), store.data_dir.join(file.file_name())).unwrap();
-        }
+fn path(fixture: &str, name: &str) -> PathBuf {
+    PathBuf::from_iter([env!("CARGO_MANIFEST_DIR"), "tests/fixtures", fixture, name])
+}
+
+fn start_on_data_of(fixture: &str) -> Cluster {
+    let cluster = Cluster::builder().caches(0).build();
+    let store = &cluster.stores[0];
+    fs::create_dir(&store.data_dir).unwrap();
+    for file in fs::read_dir(path(fixture, "data"))
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        fs::copy(file.path(), store.data_dir.join(file.file_name())).unwrap();
     }
+    store.start();
+    cluster
+}
+
+async fn start_on_backup_of(fixture: &str) -> Cluster {
+    let cluster = Cluster::builder().caches(0).build();
+    run_restore(&cluster, &path(fixture, "backup"), &[])
+        .await
+        .success();
+    cluster.stores[0].start();
+    cluster
 }
 
 async fn assert_holds(store: &Node, fixture: &Fixture) {
@@ -82,10 +112,8 @@ async fn assert_holds(store: &Node, fixture: &Fixture) {
 #[tokio::test]
 async fn a_data_directory_of_each_release_opens_with_its_history() {
     for fixture in &FIXTURES {
-        let cluster = Cluster::builder().caches(0).build();
+        let cluster = start_on_data_of(fixture.directory);
         let store = &cluster.stores[0];
-        fixture.copy_data_to(store);
-        store.start();
         assert_holds(store, fixture).await;
         assert_eq!(too_old(&store.etcd(), 4).await, 5);
         let events = store.etcd().watch("/", 5).await.events(2).await;
@@ -105,23 +133,84 @@ async fn a_data_directory_of_each_release_opens_with_its_history() {
 #[tokio::test]
 async fn a_backup_of_each_release_restores() {
     for fixture in &FIXTURES {
-        let cluster = Cluster::builder().caches(0).build();
-        let backup = fixture.path("backup");
-        run_restore(&cluster, &backup, &[]).await.success();
-        cluster.stores[0].start();
+        let cluster = start_on_backup_of(fixture.directory).await;
         assert_holds(&cluster.stores[0], fixture).await;
     }
 }
 
-/// The releases that wrote formats 1 to 3 refuse any later one, and name the file.
+/// The keys and values of a fixture's `events`. A deletion has an empty value.
+fn recorded_events(fixture: &str) -> Vec<(Bytes, Bytes)> {
+    let text = Bytes::from(fs::read(path(fixture, "events")).unwrap());
+    let lines = Vec::from_iter(text.split(|byte| *byte == b'\n'));
+    let (events, _) = lines.as_chunks();
+    let events = events
+        .iter()
+        .map(|[_, key, value]| (text.slice_ref(key), text.slice_ref(value)));
+    events.collect()
+}
+
+async fn assert_serves_objects(mut cluster: Cluster, fixture: &str, has_record: bool) {
+    let mut expected = BTreeMap::new();
+    expected.extend(recorded_events(fixture));
+    expected.retain(|_, value| !value.is_empty());
+    let (stored, _) = agreed_contents(&cluster.stores).await;
+    let stored = stored
+        .into_iter()
+        .filter(|kv| kv.key.starts_with(b"/registry/"));
+    assert_eq!(
+        BTreeMap::from_iter(stored.map(|kv| (kv.key, kv.value))),
+        expected
+    );
+
+    // An edge relies on the store's index of owners.
+    let url = cluster.stores[0].proxied_url.clone();
+    cluster.add_cache(&url, &[]).start();
+    cluster.add_edge(0, &[]).start();
+    for cache in &cluster.caches {
+        cache.ready().await;
+        let pods = cache
+            .http()
+            .json("/api/v1/pods?fieldSelector=spec.nodeName=node-2")
+            .await;
+        let [pod] = &pods["items"].as_array().unwrap()[..] else {
+            panic!("{pods}");
+        };
+        assert_eq!(name_of(pod), "pod-2");
+        assert_eq!(pod["status"]["phase"], "Running");
+        if has_record {
+            let tasks = "/apis/example.com/v1/tasks?fieldSelector=spec.host=node-1";
+            assert_eq!(cache.http().names(tasks).await, ["task"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_version_of_the_objects_in_a_data_directory_reads_back() {
+    for (fixture, has_record) in OBJECTS {
+        let (cluster, expected) = (start_on_data_of(fixture), recorded_events(fixture));
+        cluster.ready().await;
+        let mut watch = cluster.stores[0].etcd().watch("/registry/", 2).await;
+        let events = watch.events(expected.len()).await.into_iter();
+        let events = events.flat_map(|it| it.kv).map(|kv| (kv.key, kv.value));
+        assert_eq!(Vec::from_iter(events), expected);
+        assert_serves_objects(cluster, fixture, has_record).await;
+    }
+}
+
+#[tokio::test]
+async fn the_objects_in_a_backup_read_back() {
+    for (fixture, has_record) in OBJECTS {
+        assert_serves_objects(start_on_backup_of(fixture).await, fixture, has_record).await;
+    }
+}
+
+/// The releases that wrote formats 1 to 4 refuse any later one, and name the file.
 #[tokio::test]
 async fn nothing_is_added_to_a_file_that_an_earlier_release_would_open() {
     const KEY: &str = "/written-by-this-build";
     for fixture in &FIXTURES {
-        let cluster = Cluster::builder().caches(0).build();
+        let cluster = start_on_data_of(fixture.directory);
         let store = &cluster.stores[0];
-        fixture.copy_data_to(store);
-        store.start();
         store.etcd().put_eventually(KEY, "").await;
         store.kill();
         let files = fs::read_dir(&store.data_dir).unwrap();
@@ -130,6 +219,6 @@ async fn nothing_is_added_to_a_file_that_an_earlier_release_would_open() {
             .filter(|bytes| bytes.windows(KEY.len()).any(|it| it == KEY.as_bytes()))
             .map(|bytes| u32::from_le_bytes(bytes[8..12].try_into().unwrap()))
             .collect();
-        assert!(versions.iter().min() > Some(&3), "{versions:?}");
+        assert!(versions.iter().min() > Some(&4), "{versions:?}");
     }
 }
