@@ -73,8 +73,8 @@ func hostsOf(addresses []string) (hosts []string) {
 	return slices.Compact(hosts)
 }
 
-// freeAddresses reserves count addresses on loopback.
-func freeAddresses(t T, count int) (addresses []string) {
+// FreeAddresses reserves count addresses on loopback.
+func FreeAddresses(t T, count int) (addresses []string) {
 	port := reservePorts(t)
 	for i := range count {
 		addresses = append(addresses, loopback(port+i))
@@ -107,7 +107,7 @@ type ControlPlane struct {
 
 // StartControlPlane starts count kube-apiservers on a store.
 func (r Release) StartControlPlane(t T, store cluster.Description, count int, flags ...string) *ControlPlane {
-	c := r.newControlPlane(t, store, freeAddresses(t, count), flags)
+	c := r.newControlPlane(t, store, FreeAddresses(t, count), flags)
 	// Servers that start together on an empty store race to create the `kubernetes` Service, and all can lose.
 	first := c.APIServers[0].Launch().Await()
 	client, err := c.Admin.HTTPClient()
@@ -186,7 +186,12 @@ func (c *ControlPlane) URL() string { return c.APIServers[0].HTTP }
 // StartCaches puts count caches in front of the control plane.
 func (c *ControlPlane) StartCaches(count int, flags ...string) []*Server {
 	c.GrantCachesTheirRights()
-	return StartAll(c.newCaches(freeAddresses(c.t, count), flags))
+	return StartAll(c.NewCaches(count, flags...))
+}
+
+// NewCaches describes count caches, without starting any.
+func (c *ControlPlane) NewCaches(count int, flags ...string) []*Server {
+	return c.newCachesAt(FreeAddresses(c.t, count), flags)
 }
 
 // GrantCachesTheirRights applies the file that we ship for that.
@@ -194,8 +199,8 @@ func (c *ControlPlane) GrantCachesTheirRights() {
 	MustRun(c.t, "", Kubectl(c.t, Kubeconfig(c.t, c.URL(), c.Admin), "apply", "-f", InRepository("deploy/kubernetes/rights.yaml"))...)
 }
 
-// newCaches describes a cache at each address, without starting any.
-func (c *ControlPlane) newCaches(addresses, flags []string) (caches []*Server) {
+// newCachesAt describes a cache at each address, without starting any.
+func (c *ControlPlane) newCachesAt(addresses, flags []string) (caches []*Server) {
 	kubeconfig := Kubeconfig(c.t, c.URL(), c.Identity("tidemark"))
 	var apiServers []string
 	for _, server := range c.APIServers {

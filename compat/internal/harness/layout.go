@@ -84,7 +84,7 @@ func (r Release) WriteLayout(t T, dir string, hosts Hosts, firstPort int) {
 		return nodes
 	}
 	writeScripts(etcds)
-	text, err := json.Marshal(layout{r, plane.Store, plane.Admin, plane.Authority.Pair, writeScripts(plane.APIServers), writeScripts(plane.newCaches(at(hosts.Caches), nil))})
+	text, err := json.Marshal(layout{r, plane.Store, plane.Admin, plane.Authority.Pair, writeScripts(plane.APIServers), writeScripts(plane.newCachesAt(at(hosts.Caches), nil))})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(layoutFile(dir), text, 0o600))
 }
