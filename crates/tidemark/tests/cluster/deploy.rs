@@ -98,6 +98,8 @@ async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
     let file = cluster.path().join("haproxy.cfg");
     std::fs::write(&file, config.unwrap().stdout).unwrap();
     let mut haproxy = Command::new("setpriv");
+    // Debian installs it there, and only root has that on its PATH.
+    haproxy.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
     haproxy.args(["--pdeathsig", "KILL", "haproxy", "-db", "-n", "100", "-f"]);
     let haproxy = Process::spawn(haproxy.arg(file), &cluster.path().join("haproxy.log"));
     let security = cluster.administrator.load().unwrap();
