@@ -30,7 +30,8 @@ What a schema adds to the cost of a write has not been measured.
 - **`tidemark put` grew objects.** It stored a built-in kind as Go would spell it, with its empty members. A pod of 1.4 MB then passed the
   store's limit. That form now serves only to decide whether the generation rises.
 - **`put` is not an update.** With an update's rules it would drop the status and the uid of a copied object, and the fields of a newer
-  Kubernetes. It keeps those. It always writes, so that the revision it prints is its own.
+  Kubernetes. It keeps those. It always writes, so that the revision it prints is its own. `--force` skips these rules, and on `delete` the
+  finalizers. It is off by default, so that a slip at the command line breaks nothing that controllers rely on.
 - A model tester had a node store a leap second, which the library allows and Go cannot decode. That stopped every typed reader. It also
   misspelled an `owner`, which locked all agents out. Both are now refused.
 - `"default": 1.0` was refused for an integer. That turned up among 81 respellings of two generated CRDs. No other was misread.

@@ -32,6 +32,8 @@ pub struct Put {
     /// Its value [default: standard input]
     value: Option<String>,
     /// Store an object as it is, whatever its schema, resourceVersion or uid say. A damaged value is still refused
+    // It stores the exact bytes. It is off because a mistyped field would reach controllers unchecked. Turn it
+    // on to put back a saved value, or one that the schema refuses. See journal/schemas.md.
     #[arg(long, help_heading = REQUEST)]
     force: bool,
     #[command(flatten)]
@@ -57,6 +59,8 @@ pub struct Delete {
     #[command(flatten)]
     keys: Keys,
     /// Delete objects at once, even if they have finalizers
+    // It frees an object whose controller is gone. It is off because a controller would miss its cleanup.
+    // Turn it on once nothing will remove the finalizers. See journal/schemas.md.
     #[arg(long, help_heading = REQUEST)]
     force: bool,
     #[command(flatten)]
