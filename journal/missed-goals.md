@@ -35,7 +35,7 @@ Another, `a_small_collection_is_compressed_once…`, showed that a block was for
 
 The short audit then passed its six scenarios, but missed one planted fault, "the same after several events, on a cache that was further". The plant let a cache go one revision
 further, which the [mended check](independent-check.md#the-check-of-040) does not take for a resume point if that revision has several events too. The plant now goes ten further, and all 45 are caught in the same records.
-Its reviewer found it a real fault still, but a little less strict: stopping exactly at the first resume point would also catch a checker that demands too much progress.
+A model reviewer found it a real fault still, but a little less strict: stopping exactly at the first resume point would also catch a checker that demands too much progress.
 A reader of the mended check advised counting one second from the first such revision, not one for each. That is not done.
 
 ## Whole nodes, on one machine

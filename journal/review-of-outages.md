@@ -53,7 +53,7 @@ etcd 3.4.45 and 3.6.9, which keep `Status` for root, were not tried.
 
 ## Changed tests
 
-Another reviewer, who wrote neither them nor their code, compared each with the test that it replaced.
+Another model reviewer, who wrote neither them nor their code, compared each with the test that it replaced.
 
 | Test | Verdict |
 | --- | --- |

@@ -22,7 +22,7 @@ Go ignores a failed dial that nobody waits for, but fails a request that does wa
 | A balancer hides the source or hashes by flow, so the cache has only some of the dials | Only the balancer knows them all. Its header says `dial NUMBER LATEST OPEN`, and without that nothing is closed |
 | A client dials once for several requests, as gRPC does | The address must first have thrown away a finished handshake. That makes three the floor for two programs |
 | A client of another language shares the address | The same evidence is needed for each length of hello |
-| A false header | An address is the pair of the sender and the name. Senders take turns first: a reviewer found that one could otherwise take a turn for each name |
+| A false header | An address is the pair of the sender and the name. Senders take turns first: a model reviewer found that one could otherwise take a turn for each name |
 | A request that made no dial, or dials that HAProxy has yet to accept, make the count match | None, so this remains. It needs a storm, and the address's next dials are all answered |
 
 A prototype knew Go by its hello. We go by behaviour, which stays right if client-go learns to dial once.

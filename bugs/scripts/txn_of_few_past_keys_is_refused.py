@@ -1,7 +1,7 @@
 """Right: a Txn that reads a few small prefixes at one recent revision is answered, as by etcd and by 0.4.0.
 
 The changelog refuses only a Txn "that visits over 2 million keys". This one reads 100 prefixes of one key each, at a revision
-that 25,600 puts of 128 other keys have followed (8.5 s of the brief's load). The store holds 228 keys.
+that 25,600 puts of 128 other keys have followed (8.5 s at 3,000 writes a second). The store holds 228 keys.
 CONTROL=1 makes 12,800 puts. With the argument `etcd`, real etcd answers.
 """
 
