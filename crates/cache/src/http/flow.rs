@@ -5,7 +5,7 @@ use http::header::USER_AGENT;
 use http::request::Parts;
 use http::{Method, Response};
 use tidemark_clients::verb_and_resource;
-use tidemark_kube::{Read, Status, Verb};
+use tidemark_kube::{Read, Status, Verb, WatchStart};
 use tidemark_net::{FlowId, Identity, Meter, Peer, Priority, RequestInfo, Usage};
 
 use super::HttpApi;
@@ -72,7 +72,7 @@ impl HttpApi {
             head,
             flow: match client.is_passed_on {
                 true => client.flow,
-                false => client.flow.or_priority(default_priority(read)),
+                false => client.flow.or_priority(default_priority(read, peer)),
             },
             is_passed_on: client.is_passed_on,
         };
@@ -123,7 +123,7 @@ impl HttpApi {
     }
 }
 
-fn default_priority(read: &Read) -> Priority {
+fn default_priority(read: &Read, peer: &Peer) -> Priority {
     let collection = read.collection();
     match read.verb {
         Verb::Get(_)
@@ -132,6 +132,49 @@ fn default_priority(read: &Read) -> Priority {
             Priority::URGENT
         }
         Verb::List { .. } if !read.selector.is_narrow() => Priority::LOW,
+        // Watches that are opened in a loop cost what lists in a loop do. But a client that asks for
+        // an initial state again has probably been refused, and has nothing yet.
+        Verb::Watch {
+            start: WatchStart::Now | WatchStart::After(_),
+            ..
+        } if !read.selector.is_narrow()
+            && peer.connection.repeats_beyond_allowance(collection.id.0) =>
+        {
+            Priority::LOW
+        }
         _ => Priority::NORMAL,
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_wide_watches_that_are_opened_in_a_loop_have_a_low_priority() {
+    use tidemark_kube::{Catalog, Request};
+    use tidemark_net::{Caller, Scheduler};
+
+    let catalog = Catalog::new("/registry/", "").unwrap();
+    let (scheduler, peer) = (Scheduler::new(1), Peer::detached(Caller::anonymous()));
+    let is_low = |plural: &str, options: &str| {
+        let (path, query) = (format!("/api/v1/{plural}"), format!("watch=true&{options}"));
+        let Ok(Request::Read(read)) = Request::parse(&catalog, "GET", &path, &query, "") else {
+            panic!("{path}?{query} is no read");
+        };
+        scheduler.is_busy(&peer.connection, 8 << 10);
+        default_priority(&read, &peer) == Priority::LOW
+    };
+    let resume = "resourceVersion=5";
+    assert!((0..100).all(|_| !is_low("pods", resume)));
+    assert!((0..100).any(|_| is_low("pods", resume)));
+    assert!(!is_low("services", resume));
+    assert!(!is_low(
+        "pods",
+        "resourceVersion=5&fieldSelector=spec.nodeName=a"
+    ));
+    assert!(!is_low("pods", ""), "it asks for an initial state");
+    assert!(is_low("pods", resume) && is_low("services", resume));
+    tokio::time::advance(std::time::Duration::from_secs(1)).await;
+    scheduler.is_busy(&peer.connection, 1 << 20);
+    assert!(
+        !is_low("pods", resume),
+        "it has paused as a stock client does"
+    );
 }

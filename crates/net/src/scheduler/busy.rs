@@ -27,10 +27,18 @@ const PROBES_TO_RECOVER: usize = 100;
 const LONG_QUEUE: usize = 64;
 /// A connection with this many [`Deferred`] requests opens no further batch of streams.
 const MAX_DEFERRED: usize = 64;
+/// Stock clients pause for longer than this before they try a request again.
+const REPEAT_WITHIN: Duration = Duration::from_millis(750);
 
-/// When a connection will have earned all that it has asked for.
 #[derive(Default)]
-pub(super) struct Allowance(Option<Instant>);
+pub(super) struct Allowance {
+    /// When the connection will have earned all that it has asked for.
+    earned: Option<Instant>,
+    /// When it last asked for more.
+    exceeded: Option<Instant>,
+    /// What it has asked about shortly after such a moment, and when.
+    subjects: Vec<(u64, Instant)>,
+}
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -50,6 +58,13 @@ impl Connection {
         Deferred(self.clone())
     }
 
+    /// Notes a request about `subject`. Says whether the connection is beyond its allowance, and has
+    /// only just asked about the same.
+    pub fn repeats_beyond_allowance(&self, subject: u64) -> bool {
+        let allowance = &mut self.shared.mailbox.lock().flow.allowance;
+        allowance.repeats(subject, Instant::now())
+    }
+
     /// If not, further requests are left unparsed, which costs neither memory nor time.
     pub(crate) fn takes_requests(&self) -> bool {
         self.shared.mailbox.lock().flow.deferred < MAX_DEFERRED
@@ -66,9 +81,24 @@ impl Allowance {
     /// Says whether `cost` was within it.
     fn spend(&mut self, cost: usize, now: Instant) -> bool {
         let share = cost.min(2 * FREE_COST) as f64 / FREE_COST as f64;
-        let earned = self.0.map_or(now, |it| it.max(now)) + RENEWAL.mul_f64(share);
-        self.0 = Some(earned.min(now + RENEWAL));
-        earned <= now + RENEWAL
+        let earned = self.earned.map_or(now, |it| it.max(now)) + RENEWAL.mul_f64(share);
+        self.earned = Some(earned.min(now + RENEWAL));
+        let is_within = earned <= now + RENEWAL;
+        if !is_within {
+            self.exceeded = Some(now);
+        }
+        is_within
+    }
+
+    fn repeats(&mut self, subject: u64, now: Instant) -> bool {
+        let is_recent = |at: Instant| now < at + REPEAT_WITHIN;
+        if !self.exceeded.is_some_and(is_recent) {
+            return false;
+        }
+        let repeats = (self.subjects.iter()).any(|&(it, at)| it == subject && is_recent(at));
+        (self.subjects).retain(|&(it, at)| it != subject && is_recent(at));
+        self.subjects.push((subject, now));
+        repeats
     }
 }
 

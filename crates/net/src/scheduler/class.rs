@@ -111,7 +111,7 @@ impl Class {
     /// connection does not poll all its clients' answers in the turn of one.
     pub(crate) fn bit(self, flow: &FlowId) -> u64 {
         let own = match self.takes_core() {
-            true => flow.principal % BITS_PER_CLASS,
+            true => flow.principal.wrapping_add(flow.priority.level.into()) % BITS_PER_CLASS,
             false => 0,
         };
         1 << (self as u64 * BITS_PER_CLASS + own)

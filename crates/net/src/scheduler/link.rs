@@ -27,6 +27,10 @@ const FUTILE_CUTS: u32 = 50;
 const PROMPT_SAMPLES: u32 = 8;
 /// An address that was on time among late ones is not paced for this many steps, or until it is late.
 const EXEMPT_STEPS: u32 = 1000;
+/// Below this rate, so few writes are sampled that a step seldom has both late and timely ones.
+const SPARSE_RATE: f64 = 4.0 * LOWEST_RATE;
+/// At such a rate, a cut exempts each address of which this many samples in a row were on time.
+const TIMELY_SAMPLES: u32 = 8;
 /// After deep cuts, the rate grows by this factor in each step, up to this part of [`Link::proven`].
 const RECOVERY: f64 = 1.5;
 const RECOVERED: f64 = 0.7;
@@ -41,6 +45,8 @@ const STALL_HALVING_PERIOD: Duration = Duration::from_millis(500);
 pub struct Link {
     /// The addresses that are not paced, each with the steps that it has left.
     exempt: BTreeMap<IpAddr, u32>,
+    /// Below [`SPARSE_RATE`], how many samples in a row each address has had on time.
+    timely: BTreeMap<IpAddr, u32>,
     rate: f64,
     tolerance: Duration,
     /// How many samples in a row were acknowledged within [`TOLERANCE`].
@@ -92,6 +98,7 @@ impl Default for Link {
     fn default() -> Self {
         Self {
             exempt: BTreeMap::new(),
+            timely: BTreeMap::new(),
             rate: FIRST_RATE,
             tolerance: TOLERANCE,
             prompt_samples: 0,
@@ -140,10 +147,15 @@ impl Link {
     pub fn hear(&mut self, witness: Witness) {
         if witness.is_late {
             self.exempt.remove(&witness.address);
+            self.timely.remove(&witness.address);
         } else if let Some(steps) = self.exempt.get_mut(&witness.address) {
             // It stays exempt for as long as the others' trouble lasts.
             *steps = (*steps).max(EXEMPT_STEPS.saturating_sub(self.steps_since_cut));
             return;
+        } else if self.rate < SPARSE_RATE {
+            *self.timely.entry(witness.address).or_default() += 1;
+        } else {
+            self.timely.clear();
         }
         let witnesses = &mut self.step.witnesses;
         witnesses.retain(|other| other.connection != witness.connection);
@@ -185,6 +197,8 @@ impl Link {
             if self.queueing.is_some() {
                 self.exempt_the_timely(&step.witnesses);
             }
+            let always_timely = self.timely.extract_if(.., |_, it| *it >= TIMELY_SAMPLES);
+            (self.exempt).extend(always_timely.map(|(address, _)| (address, EXEMPT_STEPS)));
             self.cut();
         } else if let Some(ended) = self.queueing.take() {
             self.learn_from(&ended);
