@@ -12,7 +12,7 @@ Every server now uses it, through `net::Queue` and the scheduler's turns, in pla
 | `nodes-flooded`: time to fresh with the flood, over that without | Not measured | Nodes 0.86 to 1.07, controllers 0.65 to 1.10 |
 | The same: p99 of an administrator's get; of a page of 500 pods | Not measured | 66 and 97 ms; 135 and 195 ms |
 
-All ran on 16 cleared cores of a machine whose other 16 were overloaded, built without LTO. `nodes-flooded` ran twice at a fifth of its size, with six cores for the three caches. It has not run at full size.
+All ran on 16 cleared cores of a machine whose other 16 were overloaded, built without LTO. `nodes-flooded` ran twice at a fifth of its size, with six cores for the three caches.
 The administrator's figures are from the flood between the restarts. Through a restart, which begins with 2 s of outage, its p99 was 1.8 to 3.3 s with the flood and 2.1 to 3.0 without.
 
 ## The problem
@@ -74,6 +74,25 @@ Each is one run before and one after, unless the table above has more.
 
 The first `nodes-flooded` showed a controller's resume at 119 s. The add-on's readers were inflating and parsing on the controllers' own threads in the simulator.
 They now discard what they get, and have workers of their own.
+
+## Floods of watches
+
+[A model tester's floods](independent-check.md#floods-that-someone-else-wrote) showed the price of the default priorities. A controller that lists in pages is low, and a flood of watches was normal, so the flood had 32 times its share.
+A wide watch is now low too, if its connection is beyond its allowance and has opened one of the same collection within 750 ms. Stock clients wait longer than that before they try again.
+
+| The slowest sync in 40 pages, s; 0.19 alone | Resumes with selectors | Plain resumes | A leak of 16 s |
+| --- | --- | --- | --- |
+| d8582f5c | 3.1 | 1.3, on an earlier build | 3.9 |
+| Such watches are low | 0.26 | 0.20 | 7.1 |
+| And a turn wakes only the streams of its priority (chosen) | | | 0.81, 0.87 |
+| And at most 128 of those (removed) | | | 0.63, 0.73, 0.60 |
+
+The cache had three cleared cores, and each figure is one run. In the second row, a connection's first watches were still normal, and each of their turns polled its 1,500 low ones for nothing.
+The last row gains a fifth, which was not worth a second rule for who is woken.
+
+A smaller gap between low and normal would have given a flood of lists a fifth of a restart. Making every wide watch of a busy connection low would have hit a controller that opens hundreds at its start. Neither was built.
+
+**One shape still misses the goal of 1 s.** Beside 10,000 loops of gets, that sync took 1.1 s at the median and 1.8 at worst, and a streamed one 0.4. Gets are normal, as heartbeats and administrators need them to be.
 
 ## Its cost
 

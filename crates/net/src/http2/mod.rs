@@ -40,9 +40,6 @@ const READS_PER_TURN: usize = 4;
 const POLLS_PER_TURN: usize = 256;
 /// Nor for a few that are slow, such as those that begin large lists.
 const LONGEST_TURN: Duration = Duration::from_millis(2);
-/// The scheduler's turn on a core has no time for more rows than this. Thousands would use it up
-/// on finding that out.
-const ROWS_PER_CORE_TURN: usize = 128;
 /// A client that leaves this much unread is not read either, or its pings could fill our memory.
 const MAX_UNSENT_BYTES: usize = 4 * WRITE_BYTES;
 /// How many turns a busy connection takes before other tasks may run.
@@ -194,7 +191,14 @@ impl Driver {
             }
         }
         for class in (Class::ALL.into_iter()).filter(|class| news.granted & class.bits() != 0) {
-            wake_for_turns(session, class, news.granted & class.bits());
+            let first = session.peer.connection.last_writer(class) + 1;
+            for ids in [first..u32::MAX, 0..first] {
+                for (&id, stream) in session.streams.range_mut(ids) {
+                    if stream.wishes.turns & news.granted & class.bits() != 0 {
+                        stream.wake(id, &mut session.woken);
+                    }
+                }
+            }
         }
         let now = self.earliest.map(|earliest| (earliest, Instant::now()));
         let Some((_, now)) = now.filter(|(earliest, now)| earliest <= now) else {
@@ -346,24 +350,6 @@ impl Driver {
             // The rest of the request is of no use.
             Pause::Finished => self.session.reset(id, Reason::NO_ERROR),
             Pause::Failed(reason) => self.session.reset(id, reason),
-        }
-    }
-}
-
-/// Wakes the rows that wait for the `granted` turns of `class`, beginning after the one that wrote last.
-fn wake_for_turns(session: &mut Session, class: Class, granted: u64) {
-    let connection = &session.peer.connection;
-    let (first, mut woken) = (connection.last_writer(class) + 1, 0);
-    for ids in [first..u32::MAX, 0..first] {
-        for (&id, stream) in session.streams.range_mut(ids) {
-            if stream.wishes.turns & granted == 0 {
-                continue;
-            }
-            if class.takes_core() && woken == ROWS_PER_CORE_TURN {
-                return connection.want_further_turns(class, granted, id);
-            }
-            stream.wake(id, &mut session.woken);
-            woken += 1;
         }
     }
 }

@@ -196,17 +196,6 @@ impl Connection {
         self.shared.mailbox.lock().flow.last_writers[class as usize]
     }
 
-    /// Of the answers that wait for the turns with these `bits`, those from stream `next` on have not been
-    /// woken. They go first if nobody writes, as when the others are of a flow that only shares the bit.
-    pub(crate) fn want_further_turns(&self, class: Class, bits: u64, next: u32) {
-        let turns = &mut self.shared.mailbox.lock().flow;
-        turns.last_writers[class as usize] = next - 1;
-        for slot in &mut turns.slots {
-            let Turn { class, flow, .. } = slot.turn;
-            slot.wants_another |= slot.stage == Stage::Held && class.bit(&flow) & bits != 0;
-        }
-    }
-
     /// The waker for a watcher in a crowd. It brings the connection a turn at its next beat, so an
     /// event starts no thousands of tasks at once, and what comes meanwhile leaves in one write.
     pub fn crowd_waker(

@@ -167,6 +167,15 @@ fn a_timely_client_is_found_even_if_it_is_never_sampled_together_with_the_late_o
     assert!(!link.paces(near.address), "at {} B/s", link.rate());
 }
 
+#[test]
+fn a_clients_turn_does_not_wake_its_streams_of_another_priority() {
+    for principal in [0, 11, u64::MAX] {
+        let normal = FlowId::new(1, principal);
+        let low = normal.or_priority(crate::Priority::LOW);
+        assert_ne!(Class::Medium.bit(&normal), Class::Medium.bit(&low));
+    }
+}
+
 fn turn(class: Class, is_paced: bool) -> Turn {
     Turn {
         class,
@@ -451,26 +460,19 @@ async fn time_until_all_watchers_are_served(events: usize) -> Duration {
         let response = http::Response::new(axum::body::Body::from_stream(events));
         std::future::ready(Ok::<_, crate::BoxError>(response))
     };
-    time_until_all_streams_are_served(300, tower::service_fn(watch)).await
-}
-
-async fn time_until_all_streams_are_served(
-    streams: usize,
-    service: impl crate::Service,
-) -> Duration {
     let peer = crate::Peer {
         connection: Connection::new(Some((Ipv4Addr::new(192, 0, 2, 1), 1).into())),
         ..crate::Peer::detached(crate::Caller::anonymous())
     };
     let (io, server) = tokio::io::duplex(1 << 20);
-    tokio::spawn(crate::serve_stream(server, service, peer));
+    tokio::spawn(crate::serve_stream(server, tower::service_fn(watch), peer));
     let mut settings = h2::client::Builder::new();
     settings.initial_window_size(1 << 30);
     settings.initial_connection_window_size(1 << 30);
     let (mut client, conversation) = settings.handshake::<_, &[u8]>(io).await.unwrap();
     tokio::spawn(conversation);
     let began = Instant::now();
-    let firsts = (0..streams).map(|_| {
+    let firsts = (0..300).map(|_| {
         let request = http::Request::get("http://cache/").body(()).unwrap();
         let (response, _) = client.send_request(request, true).unwrap();
         async {
@@ -494,38 +496,6 @@ async fn a_watcher_with_a_backlog_does_not_keep_the_later_streams_of_its_connect
     // A turn each is 34 MB, and all the backlogs are 600 MB.
     let took = time_until_all_watchers_are_served(500).await;
     assert!(took < 200 * MILLISECOND, "{took:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn thousands_of_streams_that_wait_for_a_core_are_all_served_and_not_all_polled_in_each_turn()
-{
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    const STREAMS: usize = 2000;
-    static POLLS: AtomicUsize = AtomicUsize::new(0);
-    let scheduler = Scheduler::new(1);
-    let answer = move |request: http::Request<axum::body::Body>| {
-        let peer: &crate::Peer = request.extensions().get().unwrap();
-        let (connection, scheduler) = (peer.connection.clone(), scheduler.clone());
-        async move {
-            // All have been opened by then.
-            tokio::time::sleep(MILLISECOND).await;
-            let turn = std::future::poll_fn(|_| {
-                POLLS.fetch_add(1, Relaxed);
-                match connection.take_turn(&scheduler, Class::Medium, &FlowId::SERVER) {
-                    true => Poll::Ready(()),
-                    false => Poll::Pending,
-                }
-            });
-            turn.await;
-            connection.spend(Class::Medium, &FlowId::SERVER, 0, MILLISECOND / 10);
-            Ok::<_, crate::BoxError>(http::Response::new(axum::body::Body::from("done")))
-        }
-    };
-    let serving = time_until_all_streams_are_served(STREAMS, tower::service_fn(answer));
-    let outcome = tokio::time::timeout(Duration::from_secs(1), serving).await;
-    outcome.expect("some were never woken");
-    assert!(POLLS.load(Relaxed) <= 20 * STREAMS, "{POLLS:?}");
 }
 
 /// How many turns of `class` nine connections are given at once.
