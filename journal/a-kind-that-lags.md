@@ -43,6 +43,14 @@ A kind is *stalled* once its oldest unserved change is 10 s old, or a reader has
 - A kind that kube-apiserver refuses, or that a webhook converts, does not count. Otherwise one tenant could empty one cache after another.
 - A watcher that no peer has room for stays, and gets bookmarks that do not advance.
 
+## At full size
+
+In [one run of 20,000 nodes](kubernetes-at-full-size.md) with 4926b721, the slow cache had its pods 2 s after its copy of etcd, and no kind stalled after the restart. **But no cache changed its server for pods,** so the resumed watch has run only on one machine.
+
+- Healthy caches were up to 16,000 events behind, which is over 5 s. Those that followed one server lagged alike, so the server sets that, and a much lower threshold would have moved clients for nothing.
+- At the first start, three of the six caches listed the pods at one server, which took 46 s against 18 to 20. They called themselves sick, 7 s after the others had their lists and 20 s before their own came. That is the rule at work.
+  It has a cost: a fourth cache then gave up its weight too, for a lag of 0.5 s in its feed from etcd. Caches do not agree on who follows which server.
+
 ## Can a watch skip a write at a start-over?
 
 We found no way. A history's head never passes an event that has not been shown, and bookmarks come from that head. A broken history ends its watchers with 410, and has an era that no reader accepts.
