@@ -652,3 +652,7 @@ All 210 reads after a revocation got 403, and no secret came from memory. After 
 Two of the check's rules were wrong, and were corrected without a second review. A patch may complete a pod's deletion, and a revision of two objects may arrive whole.
 
 Both faults have been fixed since: [the list](bugs/cut_off_watches_hide_changed_crd.md) and [the watch](bugs/cut_off_watch_strands_kind.md). All seven of the check's cases then passed, once each.
+
+## The question for the test cluster
+
+Does every confirmed write survive power cuts at 3,000 writes a second, now that values are packed in the log and some followers sync late? A killed process keeps the page cache, so only machines that lose power can tell. Five will do: three members, the caches and the clients.
