@@ -126,7 +126,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [fuzzing](fuzzing.md) | What judges each fuzz target, and what they found |
-| [independent-check](independent-check.md) | The audit's runs, and what it missed |
+| [independent-check](independent-check.md) | Each promise against a record of clients: at peak writes, in every mode, and with power cuts |
+| [earlier-checks](earlier-checks.md) | The audit's runs, what it missed, and the checks of earlier builds |
 | [reviews](reviews.md) | The bugs that reading found after all the fault tests had passed |
 | [review-of-the-mirror](review-of-the-mirror.md), [of rights](review-of-rights.md), [of the store](review-of-the-store.md), [of the front ends](review-of-the-front-ends.md) | The same for 0.2.0 |
 | [review-of-the-gateway](review-of-the-gateway.md), [of slices](review-of-slices.md) | The same for 0.3.0 |

@@ -73,5 +73,5 @@ shows a dead member before an event is due.
 
 Probes shared their connection with the calls that a cache passes on. On two busy cores, one client's 2,560 reads of a
 mebibyte delayed them until other clients' reads timed out. Our first answer, `e86b459`, let the test ask again, which the
-[independent check](independent-check.md#changed-fault-tests) found weaker. `e6f41db` gives the passed-on calls a connection of
+[independent check](earlier-checks.md#changed-fault-tests) found weaker. `e6f41db` gives the passed-on calls a connection of
 their own, at one more for each member in use, and restores the test. It then passed 16 runs of 16 on two cores.

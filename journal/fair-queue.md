@@ -77,7 +77,7 @@ They now discard what they get, and have workers of their own.
 
 ## Floods of watches
 
-[A model tester's floods](independent-check.md#floods-that-someone-else-wrote) showed the price of the default priorities. A controller that lists in pages is low, and a flood of watches was normal, so the flood had 32 times its share.
+[A model tester's floods](earlier-checks.md#floods-that-someone-else-wrote) showed the price of the default priorities. A controller that lists in pages is low, and a flood of watches was normal, so the flood had 32 times its share.
 A wide watch is now low too, if its connection is beyond its allowance and has opened one of the same collection within 750 ms. Stock clients wait longer than that before they try again.
 
 | The slowest sync in 40 pages, s; 0.19 alone | Resumes with selectors | Plain resumes | A leak of 16 s |

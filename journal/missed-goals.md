@@ -34,7 +34,7 @@ Tests that failed once at or after `a313cb3`, on a machine with a load of about 
 Another, `a_small_collection_is_compressed_once…`, showed that a block was forgotten 20 s after it was made even while it had readers. Now it stays. [A test now forces that case](bugs/loosened_checks.md).
 
 The short audit then passed its six scenarios, but missed one planted fault, "the same after several events, on a cache that was further". The plant let a cache go one revision
-further, which the [mended check](independent-check.md#the-check-of-040) does not take for a resume point if that revision has several events too. The plant now goes ten further, and all 45 are caught in the same records.
+further, which the [mended check](earlier-checks.md#the-check-of-040) does not take for a resume point if that revision has several events too. The plant now goes ten further, and all 45 are caught in the same records.
 A model reviewer found it a real fault still, but a little less strict: stopping exactly at the first resume point would also catch a checker that demands too much progress.
 A reader of the mended check advised counting one second from the first such revision, not one for each. That is not done.
 

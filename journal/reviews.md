@@ -1,6 +1,6 @@
 # Reading the code after every fault test had passed
 
-**Problem.** At `e86b459` the [simulation](simulation.md), the [audit](independent-check.md), the model tests and the
+**Problem.** At `e86b459` the [simulation](simulation.md), the [audit](earlier-checks.md), the model tests and the
 comparison with etcd had found no wrong answer for a long time. That showed only that nothing was left within their reach.
 More seeds would explore the same ground, so models that had written none of the code each read one part of it, looking
 for bugs. A bug counted once a test had failed on it. Each round's fixes were read in the next.

@@ -73,7 +73,7 @@ changes members, and two needed more than 4,000 seeds, so the 300 in `cargo test
 
 Three failures were the simulation's own. Seed 29261 had a reader that stopped being slow when the faults ended, but kept its
 window of 8 KiB, through which no server could send 3.3 MB in time. We tried two replacements that took away such a connection's
-latency (`8be2d59`, `7eb08d7`). The [independent check](independent-check.md#runs-of-the-simulation) found each a little weaker, so the
+latency (`8be2d59`, `7eb08d7`). The [independent check](earlier-checks.md#runs-of-the-simulation) found each a little weaker, so the
 original test is back: a rare false failure is better than a false pass. Seeds 20000..30000 pass it today. That includes 29261,
 but only because later changes to the servers changed what that seed does.
 
@@ -81,7 +81,7 @@ A third version leaves the network and the clients alone, and changes only the v
 control included. A late reader is excused only if its server could not have sent one more byte in any step for 10 s on end, sent no more
 bookmarks than events, and the reader still lacks events. No server could then have passed on that connection, so no run that a better
 server would have passed is excused. With 60% of objects large, 9 of 200 seeds were excused and one more still failed: its reader had changed from one slow
-connection to another. We left that, since allowing for a reconnect would also allow for a server's waste. With this version, seed 29261 [passes on the old servers too](independent-check.md#tests-that-changed-since-010).
+connection to another. We left that, since allowing for a reconnect would also allow for a server's waste. With this version, seed 29261 [passes on the old servers too](earlier-checks.md#tests-that-changed-since-010).
 
 The fourth version separates the two questions that the third had answered together. *Was it late?* A reader's clock stands still in each step
 in which its window is full, over all its connections. *Was any of that time wasted?* Once every server has recovered, a stream that is under way

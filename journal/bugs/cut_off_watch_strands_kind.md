@@ -2,7 +2,7 @@
 
 Status: fixed. No release had it.
 
-**Found by** a model that [checked the mode](../independent-check.md) and wrote none of it.
+**Found by** a model that [checked the mode](../earlier-checks.md) and wrote none of it.
 
 **How it showed.** The kube-apiserver with a resource's long watch was cut off from etcd, and the other two restarted. Watchers heard nothing of a write for 65 s, until the link was healed.
 

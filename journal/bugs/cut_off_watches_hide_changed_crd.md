@@ -2,7 +2,7 @@
 
 Status: fixed. No release had it.
 
-**Found by** a model that [checked the mode](../independent-check.md) and wrote none of it.
+**Found by** a model that [checked the mode](../earlier-checks.md) and wrote none of it.
 
 **How it showed.** One of three kube-apiservers was cut off from etcd, and a quiet CRD got a default. For over 16 s, one cache's consistent lists lacked the default that both healthy servers showed.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester, with [a flood](../independent-check.md#floods-that-someone-else-wrote) that opens 4,000 watches of all pods a second and closes none.
+**Found by** a model tester, with [a flood](../earlier-checks.md#floods-that-someone-else-wrote) that opens 4,000 watches of all pods a second and closes none.
 
 **How it showed.** On three cores, a controller's sync and an administrator's list stood still until the flood ended, after 7 s. Alone they take under 0.1 s.
 

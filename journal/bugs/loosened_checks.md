@@ -12,8 +12,8 @@ Status: fixed in part.
 | The audit's plant of a missing bookmark put the cache ten revisions further (464b16b) | One further again. It picks a revision whose successor is a single put, so that is exactly the first resume point |
 | Two tests' clients waited for late pings (3303de9, e3ffb8a) | Both use the usual client again, now that [pings go first](burst_of_requests_delays_ping.md) |
 | The audit's `wentPast` (956f891) | Kept. The old form demanded a bookmark from a cache whose only later revision had several events too, and the audit forbids a bookmark there. The plant above now shows that it excuses no more |
-| The audit takes no slice's past as proof that the feed has moved (2af331d) | Kept. That past comes straight from the store, so [the old form failed a correct run](../independent-check.md#what-failed) |
-| The simulation stops a slow reader's clock while its window is full (f490038) | Replaced. The old form failed runs that no server could pass, and this one was [less strict in two ways](../independent-check.md#the-rule-behind-seed-29261). Now a late reader's connections may waste only 2 s once the servers have recovered, where they had 10 s. A full window earns no time if the connection ends before the reader's copy advances |
+| The audit takes no slice's past as proof that the feed has moved (2af331d) | Kept. That past comes straight from the store, so [the old form failed a correct run](../earlier-checks.md#what-failed) |
+| The simulation stops a slow reader's clock while its window is full (f490038) | Replaced. The old form failed runs that no server could pass, and this one was [less strict in two ways](../earlier-checks.md#the-rule-behind-seed-29261). Now a late reader's connections may waste only 2 s once the servers have recovered, where they had 10 s. A full window earns no time if the connection ends before the reader's copy advances |
 | The simulation accepted a founder's exit beside a stray (91eb68a) | It fails on that exit again, and [the bug](stray_removes_founder.md) is fixed |
 | The simulated operator stayed with one member after the faults (26aa33b) | It asks any machine again, and [always rests](../simulation.md#an-operator-who-lost-time) |
 | `random_operators.rs` took an overrule's answer for its success, where it had waited until the member served (99ca44d) | The answer still counts, since the operator gets it. But unless it is killed, the member must then serve, or that history must never be served. No member may stop by itself either |

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** [the independent check](../independent-check.md#the-same-check-after-packed-records-fair-shares-and-shedding). No release has it.
+**Found by** [the independent check](../earlier-checks.md#the-same-check-after-packed-records-fair-shares-and-shedding). No release has it.
 
 **How it showed.** A cache in front of kube-apiserver was paused during a restore of etcd with a bump. For the next minute it held every resume from the replaced history for 10 s, and then answered 429 instead of 410.
 An informer that kept coming back to it did not list again, and stayed stale. No answer was wrong.

@@ -2,7 +2,7 @@
 
 Status: fixed. No release had it.
 
-**Found by** [the independent check](../independent-check.md#the-same-check-after-packed-records-fair-shares-and-shedding).
+**Found by** [the independent check](../earlier-checks.md#the-same-check-after-packed-records-fair-shares-and-shedding).
 
 **How it showed.** After a change of collections, a chained cache filled later than the others. It lost its weight, and got it back 51 s later.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** a model tester who [checked a record of clients](../independent-check.md).
+**Found by** a model tester who [checked a record of clients](../earlier-checks.md).
 
 **How it showed.** All members of Tidemark's store went back to older disks under a running cache. The cache's log said what to do, but `status` said only that the members serve another history.
 In front of etcd it already named `tidemark accept-restore`.
