@@ -16,6 +16,7 @@ use axum::body::Body;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_LENGTH, DATE, USER_AGENT};
 use http::request::Parts;
@@ -57,6 +58,9 @@ const LIMITED: &str = "limited";
 /// cache is ready, and turns to another if that takes longer than the timeout.
 const READINESS_INTERVAL: Duration = Duration::from_millis(250);
 const READINESS_TIMEOUT: Duration = Duration::from_millis(750);
+/// A read that waits for a starting cache turns to one that has been ready for this long. Caches that
+/// start together are usually ready within it, and then keep their even shares.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// For so long a cache that has failed is asked only after all others.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// A full cache's load counts as unknown, and so as none, once it is this old.
@@ -152,6 +156,8 @@ impl FullCaches {
         let mut candidates = Vec::from_iter(&self.caches);
         candidates.rotate_left((share * self.caches.len() as f64) as usize);
         let (mut failure, mut declined) = (Failure::Busier, 0);
+        // Each may take the read from a cache that is still starting, but only once.
+        let mut rivals = candidates.clone();
         while !candidates.is_empty() {
             candidates.sort_by_cached_key(|cache| (cache.has_failed(), cache.load()));
             // Among many reads an eighth more does not matter, and saves asking around.
@@ -169,6 +175,14 @@ impl FullCaches {
                 () = cache.falls_unready(), if next_best.is_some() => {
                     is_unready = true;
                     Err(Failure::Unreachable(format!("{} is not ready", cache.url)))
+                }
+                position = cache.is_overtaken(&rivals), if next_best.is_none() => {
+                    let rival = rivals.remove(position);
+                    *cache.failed_at.lock() = Some(Instant::now());
+                    *rival.failed_at.lock() = None;
+                    candidates.retain(|it| !std::ptr::eq(*it, rival));
+                    candidates.push(rival);
+                    continue;
                 }
             };
             // A refused connection costs nothing to try again, and all do that during a restart.
@@ -211,22 +225,40 @@ impl FullCache {
     async fn falls_unready(&self) {
         loop {
             sleep(READINESS_INTERVAL).await;
-            let mut checked = self.checked.lock().await;
-            checked.take_if(|(_, at)| at.elapsed() >= READINESS_INTERVAL);
-            if checked.is_none() {
-                let mut request = Request::new(tonic::body::Body::empty());
-                *request.uri_mut() = http::Uri::from_static("/readyz");
-                let channel = Channel::clone(&least_used(&self.watch_channels));
-                let answer = timeout(READINESS_TIMEOUT, channel.oneshot(request)).await;
-                *checked = Some((
-                    matches!(answer, Ok(Ok(it)) if it.status().is_success()),
-                    Instant::now(),
-                ));
-            }
-            if matches!(*checked, Some((false, _))) {
+            if !self.is_ready().await {
                 return;
             }
         }
+    }
+
+    /// Completes if it is still not ready a [`HEAD_START`] after one of `rivals` was, with that one's position.
+    async fn is_overtaken(&self, rivals: &[&Self]) -> usize {
+        loop {
+            self.falls_unready().await;
+            let are_ready = join_all(rivals.iter().map(|it| it.is_ready())).await;
+            if let Some(position) = are_ready.iter().position(|is_ready| *is_ready) {
+                sleep(HEAD_START).await;
+                if !self.is_ready().await {
+                    return position;
+                }
+            }
+        }
+    }
+
+    async fn is_ready(&self) -> bool {
+        let mut checked = self.checked.lock().await;
+        checked.take_if(|(_, at)| at.elapsed() >= READINESS_INTERVAL);
+        if checked.is_none() {
+            let mut request = Request::new(tonic::body::Body::empty());
+            *request.uri_mut() = http::Uri::from_static("/readyz");
+            let channel = Channel::clone(&least_used(&self.watch_channels));
+            let answer = timeout(READINESS_TIMEOUT, channel.oneshot(request)).await;
+            *checked = Some((
+                matches!(answer, Ok(Ok(it)) if it.status().is_success()),
+                Instant::now(),
+            ));
+        }
+        matches!(*checked, Some((true, _)))
     }
 
     async fn ask(
