@@ -27,7 +27,7 @@ took 30 and 5 s, which is less than the time between two snapshots, so their sha
 | Pods of 280 KB, from 32 writers | 1.8 | 1.8 | 1.8 | It refused the loading as too large |
 
 The last two columns and the last row had 16 cores of another machine for members and writers together. Our p99 for pods was 19 ms there, and etcd's 84. On the first machine, the simulator lost
-a writer process in the last row, with both builds. **Small, large and random values are no quicker than before,** although they take 3, 25 and 12% less processor time. Random ones had a p99 of 152 ms against 125. We did not profile them.
+a writer process in the last row, with both builds. Probably the pods outgrew the quota: a writer whose loading is refused ends with just that message. **Small, large and random values are no quicker than before,** although they take 3, 25 and 12% less processor time. Random ones had a p99 of 152 ms against 125. We did not profile them.
 
 ## The problem
 

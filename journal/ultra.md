@@ -17,6 +17,10 @@ On that one machine, with no shared collections, costs grew in step with the fle
 | 6 | 3.3 | 15; 37 | 7.7 | 40; 86 | 2.3 |
 | 12 | 8.5 | 39; 99 | 24.7 | 108; 308 | 5.2 |
 
+**What holds a controller back on a real link?** On one machine with a shaped link it is its share of the turns at some moments, and TCP at others.
+That link has no tunnel, which loses packets and competes for the edge's cores. Six machines with one edge can tell the two apart.
+They showed that the edge overfills its tunnel. So twelve machines were to tell **whether a stricter pace helps controllers and nodes.**
+
 ## The machines, and their floors
 
 There were 68 virtual machines. The members, the full caches and the coordinator had 8 cores, and 24 edges and 37 hosts of clients had 4. Traffic crosses tunnels that take about 3 core-seconds for a GB.

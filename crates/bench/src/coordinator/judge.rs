@@ -1,6 +1,9 @@
 //! After the last write: checks and measures everything that was observed.
 
+use std::thread::available_parallelism;
+
 use anyhow::Result;
+use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -15,8 +18,12 @@ use crate::report::Measurer;
 const DRAIN_POLL_SECONDS: f64 = 0.25;
 /// However steadily events still arrive, the wait for the last ends after this many `drain_seconds`.
 const LONGEST_DRAIN: f64 = 10.0;
+/// Workers differ in size, so with one judge for each core most cores would wait for the last.
+const JUDGES_PER_CORE: usize = 8;
 
-/// One thread's part of the judging. All of a worker's reports go to the same judge, in order.
+/// A part of the judging. All of a worker's reports go to the same judge, in order. Its counts change
+/// with every record, so it shares no cache line with its neighbours.
+#[repr(align(128))]
 struct Judge<'a> {
     checker: Checker,
     measurer: Measurer<'a>,
@@ -45,7 +52,7 @@ impl Judge<'_> {
     }
 }
 
-/// Gives each judge its own thread, and the items whose number falls to it.
+/// Gives each judge the items whose number falls to it. Each core takes one judge after another.
 fn in_parallel<T: Sync>(
     judges: &mut [Judge],
     items: &[(u32, T)],
@@ -60,12 +67,16 @@ fn in_parallel<T: Sync>(
             anyhow::Ok(work(judge, *number, item)? || any)
         })
     };
+    let waiting = Mutex::new((0..).zip(judges));
+    let take_turns = || {
+        std::iter::from_fn(|| waiting.lock().next()).try_fold(false, |any, (position, judge)| {
+            anyhow::Ok(share(position, judge)? || any)
+        })
+    };
+    let cores = available_parallelism()?.get();
     block_in_place(|| {
         std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..)
-                .zip(judges)
-                .map(|(position, judge)| scope.spawn(move || share(position, judge)))
-                .collect();
+            let threads = Vec::from_iter((0..cores).map(|_| scope.spawn(take_turns)));
             threads.into_iter().try_fold(false, |any, thread| {
                 Ok(thread.join().expect("a judge does not panic")? || any)
             })
@@ -75,9 +86,7 @@ fn in_parallel<T: Sync>(
 
 /// Goes through the reports that have come in. Says whether a follower got any further.
 fn examine(fleet: &Fleet, judges: &mut [Judge]) -> Result<bool> {
-    let mut reports = fleet.take_reports();
-    // One worker's readers then stay in the processor's cache.
-    reports.sort_by_key(|(worker, _)| *worker);
+    let reports = fleet.take_reports();
     let progressed = in_parallel(judges, &reports, |judge, worker, frame| {
         judge.examine(worker, frame)
     })?;
@@ -104,7 +113,7 @@ impl Run<'_> {
             checker: checker.sibling(),
             measurer: measurer.clone(),
         };
-        let mut judges: Vec<_> = (0..std::thread::available_parallelism()?.get())
+        let mut judges: Vec<_> = (0..JUDGES_PER_CORE * available_parallelism()?.get())
             .map(judge)
             .collect();
         examine(fleet, &mut judges)?;

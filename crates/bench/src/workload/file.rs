@@ -58,6 +58,7 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "real-nodes-timed",
     "ultra",
     "ultra-faults",
+    "ultra-real",
 ];
 
 const DEFAULTS: &str = include_str!("../../workloads/defaults.toml");
