@@ -1,6 +1,7 @@
 //! The state that all calls share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -85,6 +86,8 @@ pub struct Front<B> {
     pub slice_streams: Queue,
     pub slice_budget: Queue,
     pub join_storm: JoinStorm,
+    /// How many have greeted this server.
+    pub new_edges: AtomicU32,
     pub health_watches: Queue,
     pub range_streams: Queue,
     pub unsent_calls: Queue,
@@ -122,6 +125,7 @@ impl<B: Backend> Front<B> {
             passed_on_calls: budget(PASSED_ON_CALLS),
             large_reads: budget(LARGE_READS),
             scans: budget(SCANS),
+            new_edges: AtomicU32::new(0),
             slice_streams: budget(SLICE_STREAMS),
             slice_budget: budget(SLICE_BUDGET_BYTES),
             join_storm: JoinStorm::default(),

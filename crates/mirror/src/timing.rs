@@ -41,6 +41,8 @@ pub const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 
 // The feed.
 
+/// How long a starting edge waits for the last member's greeting, before it chooses among the others.
+pub const GREETING_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a member may stay silent about a revision that the store is known to have.
 pub const FEED_SILENCE: Duration = Duration::from_millis(300);
 /// A member that does deliver gets this many times as long to reach that revision.

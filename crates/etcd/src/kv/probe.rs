@@ -1,6 +1,8 @@
 //! The probe that tells a cache, in one round trip, both the store's revision and how much of the
 //! way there it need not wait for.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::{StoreKind, validate};
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
@@ -28,6 +30,8 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
             has_right_prefix: call.front.backend.has_right_prefix(),
             era: call.front.backend.era(),
             run_id: call.front.backend.run_id(),
+            is_sick: call.front.backend.is_sick(),
+            edge_number: (request.is_new_edge).then(|| call.front.new_edges.fetch_add(1, Relaxed)),
             ..ProbeResponse::default()
         },
         None => own_answer(&call.front, &request, Some(&keys)).await?,
@@ -86,6 +90,7 @@ async fn own_answer<B: Backend>(
         has_same_prefix: false,
         has_right_prefix: false,
         is_sick: front.backend.is_sick(),
+        edge_number: None,
     })
 }
 

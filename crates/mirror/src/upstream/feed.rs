@@ -54,13 +54,17 @@ pub fn feed<'a>(
     async_stream::stream! {
         // An edge that moves has to join all its slices again.
         let silence = if upstream.settings.edge { BULK_SILENCE } else { FEED_SILENCE };
+        let member = match upstream.settings.edge {
+            true => upstream.members.for_edge().await,
+            false => upstream.members.preferred(),
+        };
         let mut feed = Feed {
             upstream,
             slices,
             start,
             probed: upstream.proof.probed(),
             lag: Lag::new(start.revision, silence),
-            member: upstream.members.preferred(),
+            member,
             channel: None,
             opening: Patience::new(silence),
             fences: 0,
@@ -383,6 +387,12 @@ impl Feed<'_> {
         let (members, now) = (&self.upstream.members, Instant::now());
         let mut next = members.instead_of(self.member).position;
         if self.upstream.settings.edge {
+            // Joining all its slices again is costly enough to be worth a line.
+            if self.failures.count() == 1 {
+                let member = self.member.address();
+                tracing::info!(member, "leaving the member: {}", failure.root_cause());
+            }
+            next = members.for_edge_instead_of(self.member).position;
             let mut sources = members.sources.lock();
             sources.note(self.member.position, Decline::of(failure), now);
             next = sources.choose(next, now).unwrap_or(next);

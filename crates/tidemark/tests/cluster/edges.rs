@@ -512,6 +512,50 @@ async fn an_edge_turns_from_a_full_cache_that_is_not_ready() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_found_no_full_cache_ready_goes_to_whichever_fills_first() {
+    // Some end up waiting at each of the two.
+    const READS: usize = 12;
+    let cluster = start(Cluster::builder().caches(2), 1, &[]).await;
+    let (full_caches, edge) = (&cluster.caches[..2], &cluster.caches[2]);
+    for cache in full_caches {
+        cluster.link(cache, &cluster.stores[0], Link::Cut);
+        cache.kill();
+        cache.start();
+        cache.listening().await;
+    }
+    let fill_one = async {
+        let failures = "tidemark_cache_full_cache_failures_total";
+        until("one to be left", async || edge.metric(failures).await > 0.0).await;
+        cluster.link(&full_caches[0], &cluster.stores[0], Link::Open);
+    };
+    let (client, wide) = (edge.http(), format!("{PODS}?limit=1"));
+    let reads = join_all((0..READS).map(|_| client.get(&wide)));
+    for reply in tokio::join!(reads, fill_one).0 {
+        assert_eq!(reply.status, 200);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edges_that_start_together_spread_evenly_and_so_do_those_of_a_member_that_dies() {
+    let cluster = start(Cluster::builder().stores(3).caches(0), 12, &[]).await;
+    let each_feeds = async |members: &[Node], edges| {
+        let streams = members
+            .iter()
+            .map(|it| it.metric("tidemark_etcd_slice_streams"));
+        join_all(streams).await.iter().all(|it| *it == edges)
+    };
+    until("four on each", async || {
+        each_feeds(&cluster.stores, 4.0).await
+    })
+    .await;
+    cluster.stores[0].kill();
+    until("six on each", async || {
+        each_feeds(&cluster.stores[1..], 6.0).await
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn wide_lists_that_nobody_reads_take_little_of_an_edge() {
     let cluster = start(Cluster::builder(), 1, &[]).await;
     let (full, edge) = (&cluster.caches[0], &cluster.caches[1]);

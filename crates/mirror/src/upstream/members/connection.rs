@@ -229,8 +229,8 @@ impl Connection {
                 key,
                 range_end,
                 known: applied.0,
-                is_greeting: false,
                 timeline,
+                ..ProbeRequest::default()
             };
             let mut client = BarrierClient::new(self.channel.clone());
             return client.probe(request).await.map(tonic::Response::into_inner);
@@ -252,6 +252,15 @@ impl Connection {
 
 /// Asks a server what it is. It answers at once.
 pub async fn greet(channel: &Channel, keys: &KeyRange) -> tonic::Result<ProbeResponse> {
+    greet_as(channel, keys, false).await
+}
+
+/// The same, and a new edge gets a number.
+pub async fn greet_as(
+    channel: &Channel,
+    keys: &KeyRange,
+    is_new_edge: bool,
+) -> tonic::Result<ProbeResponse> {
     let (key, range_end) = keys.to_etcd();
     let greeting = ProbeRequest {
         key,
@@ -259,6 +268,7 @@ pub async fn greet(channel: &Channel, keys: &KeyRange) -> tonic::Result<ProbeRes
         known: i64::MAX,
         is_greeting: true,
         timeline: 0,
+        is_new_edge,
     };
     let answer = BarrierClient::new(channel.clone()).probe(greeting).await;
     answer.map(tonic::Response::into_inner)

@@ -156,6 +156,11 @@ impl Member {
         !(self.is_failing.load(Relaxed) || self.is_sick.load(Relaxed) || self.is_stray())
     }
 
+    /// Whether it is connected, and not known to be sick, failing or a stray.
+    pub(super) fn is_usable(&self) -> bool {
+        self.is_well() && self.control.lock().is_some()
+    }
+
     /// Notes that `answer` has come over `connection` from the history of `era`.
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
         self.trusted_run.store(answer.run.id, Relaxed);

@@ -10,13 +10,14 @@ mod origin;
 mod probing;
 mod roster;
 mod sentinel;
+mod spread;
 mod trust;
 mod version;
 mod vote;
 mod witness;
 
 use std::convert::Infallible;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -49,9 +50,11 @@ pub struct Members {
     by_url: Vec<usize>,
     /// The one that answered the latest probe.
     preferred: AtomicUsize,
-    /// Chosen at random, and returned to after trouble. Otherwise every mirror would end up on
-    /// whichever member was the last one standing.
-    home: usize,
+    /// Chosen at random or by `edge_number`, and returned to after trouble. Otherwise every mirror
+    /// would end up on whichever member was the last one standing.
+    home: AtomicUsize,
+    /// See [`spread`].
+    edge_number: OnceLock<usize>,
     /// Tells the feed that the home member answers, or that a member is sick.
     recall: Notify,
     /// The serial number of the latest connection to any member.
@@ -97,7 +100,8 @@ impl Members {
             all: (0..urls.len()).map(member).collect::<Result<_, _>>()?,
             by_url,
             preferred: home.into(),
-            home,
+            home: home.into(),
+            edge_number: OnceLock::new(),
             recall: Notify::new(),
             connections,
             followed: ArcSwap::from_pointee(followed),
@@ -150,7 +154,7 @@ impl Members {
     }
 
     pub fn home(&self) -> &Member {
-        &self.all[self.home]
+        &self.all[self.home.load(Relaxed)]
     }
 
     /// The length of the link to upstream. It is the least of several, since an election delays one.
@@ -182,9 +186,8 @@ impl Members {
         other.unwrap_or(&self.all[failed.position])
     }
 
-    /// A member that is connected, and not known to be sick, failing or a stray.
     fn well_instead_of(&self, sick: &Member) -> Option<&Arc<Member>> {
-        (self.others_than(sick)).find(|it| it.is_well() && it.control.lock().is_some())
+        (self.others_than(sick)).find(|it| it.is_usable())
     }
 
     /// From the preferred one on.
@@ -267,7 +270,7 @@ impl Members {
         loop {
             self.recall.notified().await;
             let preferred = self.preferred.load(Relaxed);
-            let is_better = preferred == self.home || member.is_sick.load(Relaxed);
+            let is_better = preferred == self.home().position || member.is_sick.load(Relaxed);
             if member.position != preferred && is_better {
                 return;
             }

@@ -125,7 +125,9 @@ impl Members {
             let reply = self.ask(member, probe, true).await.ok()?;
             if member.is_sick.load(Relaxed) {
                 self.recall.notify_one();
-            } else if member.position == self.home && reply.vote.is_none() && !reply.answer.is_cache
+            } else if member.position == self.home().position
+                && reply.vote.is_none()
+                && !reply.answer.is_cache
             {
                 self.believe(member, &reply);
                 self.recall.notify_one();
@@ -287,8 +289,8 @@ impl Members {
             (reply.connection.has_timelines).store(have_timelines, Relaxed);
             member.trust(&reply.connection, era, reply.answer);
             member.is_stray.store(false, Relaxed);
-            if member.position == self.home {
-                preferred = self.home;
+            if member.position == self.home().position {
+                preferred = member.position;
             }
         }
         self.believe(&self.all[preferred], won)

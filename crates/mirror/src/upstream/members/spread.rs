@@ -1,0 +1,66 @@
+//! Spreads the edges evenly over the members.
+//!
+//! The member with the most edges is the last to finish a restart's joins. Edges that start together
+//! cannot go by the members' loads, which are all zero. So each member numbers the edges that greet it,
+//! and every edge takes its number from the same member.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::connection::greet_as;
+use super::{Member, Members};
+use crate::timing::GREETING_TIMEOUT;
+
+impl Members {
+    /// The member on which an edge opens its feed. The first call also chooses its home.
+    pub async fn for_edge(&self) -> &Arc<Member> {
+        let (is_new, limit) = (
+            self.edge_number.get().is_none(),
+            GREETING_TIMEOUT + 2 * self.round_trip(),
+        );
+        let greetings = self.in_url_order().map(|member| async move {
+            let greeting = async {
+                let control = member.control(&self.keys).await.ok()?;
+                (greet_as(&control.channel, &self.keys, is_new).await).ok()
+            };
+            Some((member, timeout(limit, greeting).await.ok()??))
+        });
+        let answers = Vec::from_iter(join_all(greetings).await.into_iter().flatten());
+        // Members of 0.5.0 give no numbers.
+        let mut numbers = answers.iter().filter_map(|(_, answer)| answer.edge_number);
+        if let Some(number) = numbers.next()
+            && self.edge_number.set(number as usize).is_ok()
+        {
+            (self.home).store(self.by_url[number as usize % self.count()], Relaxed);
+        }
+        let well =
+            (answers.iter()).filter(|(member, answer)| !member.is_stray() && !answer.is_sick);
+        (self.home_or_share(well.map(|(member, _)| *member))).unwrap_or(self.preferred())
+    }
+
+    /// Where an edge goes when `failed` has let its feed down.
+    pub fn for_edge_instead_of(&self, failed: &Member) -> &Arc<Member> {
+        let has_lost_home = failed.position == self.home().position;
+        let others = (self.in_url_order())
+            .filter(|it| has_lost_home && it.position != failed.position && it.is_usable());
+        (self.home_or_share(others)).unwrap_or(self.instead_of(failed))
+    }
+
+    /// The edges whose home is not among `candidates` are spread evenly over those.
+    fn home_or_share<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a Arc<Member>>,
+    ) -> Option<&'a Arc<Member>> {
+        let candidates = Vec::from_iter(candidates);
+        let nth_of_home = self.edge_number.get()? / self.count();
+        let home = (candidates.iter()).position(|it| it.position == self.home().position);
+        Some(candidates[home.or(nth_of_home.checked_rem(candidates.len()))?])
+    }
+
+    fn in_url_order(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.by_url.iter().map(|&position| &self.all[position])
+    }
+}
