@@ -82,6 +82,7 @@ func (s *storm) restart(scenario string) {
 		whenFresh = s.beforeRestart(scenario)
 	}
 
+	s.crew.takeTraffic()
 	stopped := time.Now()
 	question, measure := Question{Start: stopped, OfInterruptions: true}, "longest interruption"
 	if s.isRolling {
@@ -131,6 +132,9 @@ func (s *storm) restart(scenario string) {
 	}
 	stopReading()
 	whenFresh()
+	traffic := s.crew.takeTraffic()
+	s.record(scenario+": handshakes for a node", "%.2f", float64(traffic.Handshakes)/float64(s.Nodes))
+	s.record(scenario+": requests from the kill on: unanswered, refused", "%d %d", traffic.Unanswered, traffic.Refused)
 	writes := slices.DeleteFunc(stopWrites(), func(write fleet.Timing) bool { return write.Due.After(fresh) })
 	sinceStart := millisecondsSince(question.Start, writes)
 	s.record(scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))

@@ -2,10 +2,12 @@ package main
 
 import (
 	"cmp"
+	"log"
 	"net"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +73,7 @@ func (s *storm) start(servers []*harness.Server) {
 	client, err := s.trust.HTTPClient()
 	require.NoError(s, err)
 	var starts sync.WaitGroup
+	began := time.Now()
 	for _, server := range servers {
 		starts.Go(func() {
 			server.Launch()
@@ -82,6 +85,7 @@ func (s *storm) start(servers []*harness.Server) {
 				s.admit(server, true)
 			}
 			server.Await()
+			log.Printf("%s is ready after %.1f s", server.Name, time.Since(began).Seconds())
 		})
 	}
 	starts.Wait()

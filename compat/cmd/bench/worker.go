@@ -69,6 +69,7 @@ type Worker struct {
 	number  int
 	share   Share
 	ledgers map[string]*fleet.Ledger
+	traffic trafficMeter
 	balancer
 
 	// running ends when the clients are stopped.
@@ -173,6 +174,7 @@ func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Sub
 	connect := func(identity pki.Pair) *rest.Config {
 		config := clientConfig(w.share.URL, w.share.CA, identity)
 		config.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) { return w.dial(ctx, member.Node) }
+		config.Wrap(w.traffic.wrap)
 		return fleet.Observed(config)
 	}
 	name := fleet.NodeName(member.Node)
