@@ -9,8 +9,6 @@ mod endpoints;
 #[cfg(test)]
 mod flags_page;
 mod gateway_status;
-#[cfg(target_os = "linux")]
-mod huge_pages;
 mod kubeconfig;
 mod limit;
 mod logging;
@@ -75,11 +73,6 @@ fn start(cli: Cli) -> anyhow::Result<()> {
         Command::Store(options) => {
             keep_freed_memory();
             tidemark_net::threads::overflow::runtime(options.threads.get())?
-        }
-        #[cfg(target_os = "linux")]
-        Command::Cache(_) => {
-            huge_pages::postpone();
-            tokio::runtime::Runtime::new()?
         }
         _ => tokio::runtime::Runtime::new()?,
     };
