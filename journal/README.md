@@ -33,7 +33,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [barrier](barrier.md) | How a read is proven fresh, and in how many round trips |
 | [refill](refill.md) | Getting a restarted cache its data, with no revision pinned; from the members, a cache or a checkpoint |
 | [starting-without-state](starting-without-state.md) | Serving resumes and a node's pods before the copy has arrived, and pacing that copy |
-| [gathering-crowds](gathering-crowds.md) | What gives way to a storm: crowds' writes, the initial sync and huge pages |
+| [gathering-crowds](gathering-crowds.md) | What gives way to a storm: crowds' writes and the initial sync. Why huge pages stay |
 | [shared-past](shared-past.md) | When a storm of resumes shares one past of all keys, and when each takes its slice |
 | [reaching-back](reaching-back.md) | Counting history as it is held, and refusing a hopeless past before fetching it |
 | [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |

@@ -1,7 +1,7 @@
 # Those who are back leave room for those who are not
 
-**Result.** While hundreds of watchers join a crowd, it writes a third as often, and its events are up to 200 ms late instead of 64. The initial sync also gives way to a storm of connections, and a cache's first minute
-uses no huge pages. The first two gain about a tenth each, which is near the noise. The third halved the cost on a fragmented machine, and changed nothing on a fresh one.
+**Result.** While hundreds of watchers join a crowd, it writes a third as often, and its events are up to 200 ms late instead of 64. The initial sync also gives way to a storm of connections.
+The two gain about a tenth each, which is near the noise. Doing without [huge pages](#huge-pages) in a cache's first minute was a third change, which we took out again.
 **8,000 real nodes now resume in 6.1 s,** where one earlier run took 10.7. That is 2.3 times as long as 4,000 take, which **misses the goal** of 2.2. The relist of 8,000, at 22 s, is no quicker.
 
 ## The problem
@@ -34,7 +34,18 @@ With 67 GB in the page cache, over half of a starting cache's profile was the ke
 | The same: relist | 8.7; 106 | 8.2; 105 |
 | The same with no fault: the caches' cores | 4.3 (4.2 to 4.4) | 4.7 (4.0 to 4.8) |
 
-They [help a running cache](packed-values.md#huge-pages), so they are allowed again after a minute. By default the kernel then joins 1.6 MB of small pages a second. We did not measure how much of the gain comes back.
+They [help a running cache](packed-values.md#huge-pages), so 4054d037 did without them only for a minute. **That was the wrong choice, and dd824016 undoes it.** We had judged by one pair of runs on a machine
+full of builds, and by the one workload that did not mind. Others did:
+
+| Alternating runs | Huge pages | None for a minute |
+| --- | --- | --- |
+| `nodes`, pinned, on a fresh machine, medians of three: resume, s; core-seconds | 1.55; 18.7 | 1.70; 20.3 |
+| The same: relist, s; cores with no fault | 6.44; 6.0 | 6.87; 6.8 |
+| 2,500 stock nodes on 16 cores, with 51 GB in the page cache and 72 free: resume, s | 3.1, 2.8 | 6.0, and 5.1 just before |
+| The same: the caches' core-seconds; handshakes a node | 18, 17; 4.1, 3.8 | 32, 27; 9.8, 7.9 |
+
+A second run without them printed no figures. The stock nodes lose so much because a slower cache reaches the limit of 2 s on parking, and then answers all [spare dials](spare-dials.md).
+The cost on a fragmented machine is back, as in 0.5.0. A process cannot ask for huge pages only if they are free. The kernel's `defrag=defer` means just that, so the manual recommends it, though we have not measured it.
 
 ## All together
 
@@ -59,7 +70,7 @@ ff8c22bc ran earlier, not in turn with it, and other changes lie between the two
 | Relist: a node's pods; whole nodes, s | 3.6; 8.3 | 2.9; 7.8 |
 | No fault: the caches' cores | 5.9 (5.8 to 6.3) | **6.6** (6.2 to 6.8) |
 
-[An earlier build](shared-past.md#at-full-size) had 0.92 of the baseline's core-seconds and 0.98 of its cores. The whole run lies within the caches' first minute, so the small pages are the likely cause. We did not measure them by themselves here.
+[An earlier build](shared-past.md#at-full-size) had 0.92 of the baseline's core-seconds and 0.98 of its cores. The whole run lies within the caches' first minute, and the [small pages](#huge-pages) proved to be the cause.
 
 ## What is left
 

@@ -85,7 +85,7 @@ A profile could not say why handshakes were made. A log of each dial for every s
 | A killed cache listened for up to a second more, since Linux closes descriptors from the highest down. Three quarters of the dials were reset there, and came again a second later | Listening sockets take the highest descriptors | | |
 | Such a repeated dial drew another cache, which split half of the nodes | An address draws again only after 3 s without a dial | 3.75, or 2.26 without [huge pages](gathering-crowds.md#huge-pages) | 4.4, or 3.7 |
 
-A request that came up to 2 s after a connection's first was counted as having dialled. It must now come within 100 ms of the first, or of the client's acknowledgement of our settings.
+A request that came up to 2 s after a connection's first was counted as having dialled. It must now come within 100 ms of the first ([500 for a read](#stock-nodes)), or of the client's acknowledgement of our settings.
 We expected fewer handshakes in a relist, and saw no change. It stays because it leaves less time for a match by chance.
 
 Three alternating runs at `--scale 0.5`, on 32 cores that ran nothing else. Both builds had two threads in each HAProxy, and their own files. The first sync lasted 14 s, so that its spare dials were over
@@ -123,12 +123,24 @@ BALANCERS=19 scripts/compare balanced real-nodes --set phase.sync.seconds=14 \
 
 At full size a resume takes **2.27 times** as long as at half size, where the goal was 2.2. A relist takes 2.7 times as long.
 
+## Stock nodes
+
+5,000 client-go nodes made 8.2 to 8.9 handshakes each on 127cee9d. The log of dials, with 2,500 nodes on 16 cores, showed two causes.
+
+| Change | Handshakes a node |
+| --- | --- |
+| | 9.6 (one run) |
+| A connection's reads count for 500 ms, and a heartbeat counts even if it is over before the last watch comes (08782bcb) | 7.9 and 9.8. In the sampled worker, 4% of the nodes got all their handshakes, where 14% had |
+| And [huge pages](gathering-crowds.md#huge-pages) from the start | 4.1 and 3.8 |
+
+Each of a node's three handshakes waits behind one of every other node. If three such rounds take over 2 s, the limit on parking answers all the rest, which makes the rounds longer still.
+**That cliff remains** for a cache with more nodes than its cores can greet in that time. The limit is what bounds another program's wait at a shared address, so we left it.
+
 ## What is left
 
 - In a relist each watch first waits out its own backoff, so the two programs' dials are shuffled. Finding one of kube-proxy's 4 among 21 then takes 4.4 tries on average. After 2 s all the rest are answered, which makes 8 in all.
 - A program that starts its watches one by one makes more requests than dials. All of its node's dials are then answered, after those of the others.
 - The first 256 dials at each cache are all answered, since they are no storm yet.
-- 1,000 stock client-go nodes made about 4.5 handshakes each (63 addresses sampled, one run). Their benchmark then gave them random ports, which hides the order of their dials.
 
 ## Not built
 
