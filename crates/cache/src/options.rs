@@ -32,11 +32,11 @@ pub struct Options {
         default_value = "0.0.0.0/0,::/0"
     )]
     pub proxy_protocol_from: Vec<tidemark_net::Network>,
-    /// The time over which a stopping cache sends its clients away, so that they do not all arrive
-    /// at the other caches at once. With 0s it sends 4,000 watchers a second, and takes at most 2s
-    // It spreads the handshakes that the other caches must make. That gain has not been measured. It is
-    // off because it lengthens every restart. Turn it on if the caches that remain cannot take a whole
-    // cache's handshakes in seconds. See journal/moving-watchers.md.
+    /// The least time over which a stopping cache sends its clients away. One that knows of other
+    /// caches takes up to 10s anyway
+    // It spreads the handshakes that the other caches must make. It is off because it would only delay a
+    // lone cache's restart. Turn it on for caches that cannot hear of each other, or that cannot each take
+    // 4,000 watchers a second. See journal/pacing-moves.md.
     #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub shutdown_watch_termination_grace_period: Duration,
     /// A TOML file that declares further collections and indexes, if the store has no record of them yet

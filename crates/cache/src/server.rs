@@ -154,9 +154,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
             tokio::time::sleep(options.gateway.shutdown_delay_duration).await;
         }
         let grace = options.shutdown_watch_termination_grace_period;
-        if !grace.is_zero() {
-            steering.send_clients_away_over(grace).await;
-        }
+        cache.hand_over(&steering, grace).await;
         shutdown.cancel();
     };
     let following = async {

@@ -87,8 +87,12 @@ pub const UNREADY_STALENESS: Duration = Duration::from_secs(3);
 pub const LONGEST_DEPARTURE: Duration = Duration::from_secs(10);
 /// Watchers that all left at once would queue at the next cache, or overflow its port.
 pub const DEPARTURE_GAP: Duration = Duration::from_micros(250);
-/// However many watchers there are, all have been told to leave after this long.
+/// However many watchers there are, each leaves within this time of its connection being told to close.
 pub const LONGEST_DRAIN: Duration = Duration::from_secs(2);
+/// Until the balancer and the peers know that a cache is stopping. HAProxy needs two checks, 250 ms apart.
+pub const STOP_NOTICE: Duration = Duration::from_secs(1);
+/// However many connections a stopping cache has, it has told all of them to close after this long.
+pub const LONGEST_HANDOVER: Duration = Duration::from_secs(10);
 
 /// How often each of the `audience` of one topic writes at most, if they are a crowd.
 pub fn period_of_crowd(audience: usize) -> Option<Duration> {

@@ -64,6 +64,8 @@ pub fn encode(post: Post) -> LoadReport {
         speed_per_million: (report.speed * MILLION) as u32,
         waiting_watches: report.waiting_watches as u32,
         is_ready: report.is_ready,
+        has_room: report.has_room,
+        is_draining: report.is_draining,
     }
 }
 
@@ -88,6 +90,8 @@ pub fn decode(sent: LoadReport) -> Post {
             speed: part(sent.speed_per_million),
             waiting_watches: sent.waiting_watches as usize,
             is_ready: sent.is_ready,
+            has_room: sent.has_room,
+            is_draining: sent.is_draining,
         },
     }
 }

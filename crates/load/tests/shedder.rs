@@ -19,6 +19,9 @@ const HANDSHAKE: f64 = 1.0;
 /// Clients time out, so no queue grows beyond this.
 const LONGEST_DELAY: f64 = 30.0;
 const GOAL: f64 = 0.25;
+/// A stopping cache gives notice, and then sends its clients away.
+const NOTICE_STEPS: usize = 10;
+const HANDOVER_STEPS: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Balancer {
@@ -50,6 +53,10 @@ enum Health {
     Lossy,
     /// Its feed is late, whether it has clients or not.
     Lagging,
+    /// The same, by a fifth of a second.
+    SlightlyLate,
+    /// It has been told to stop, and does so in this many steps.
+    Stopping(usize),
     Dead,
 }
 
@@ -60,6 +67,8 @@ struct Cache {
     /// In seconds of one client.
     backlog: f64,
     past: VecDeque<Advice>,
+    /// The clients that have come in this second.
+    arrivals: usize,
 }
 
 struct Fleet {
@@ -80,6 +89,9 @@ struct Outcome {
     /// The part of all clients' time in which they were later than the goal.
     late: f64,
     mean_delay: f64,
+    /// The most that came to one cache in a second, and the most that one had.
+    most_arrivals: usize,
+    most_connections: usize,
 }
 
 fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet> {
@@ -91,6 +103,7 @@ fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet>
             connections: CLIENTS / caches,
             backlog: 0.0,
             past: VecDeque::new(),
+            arrivals: 0,
         })),
         balancer,
         capacity: (CLIENTS / caches) as f64 / utilization,
@@ -131,8 +144,10 @@ impl Cache {
             Health::Thin(_) => [0.0, 0.0, waiting],
             Health::Lossy if self.connections > 0 => [0.0, waiting, 10.0],
             Health::Lagging => [5.0, waiting, 0.0],
+            Health::SlightlyLate => [0.2, waiting, 0.0],
             _ => [0.0, waiting, 0.0],
         };
+        let is_stopping = matches!(self.health, Health::Stopping(_));
         let mut measure =
             |it: f64| Duration::from_secs_f64((it + 0.005) * random.random_range(0.9..1.1));
         Load {
@@ -147,8 +162,9 @@ impl Cache {
             weight_requests: 0,
             waiting_dials: 0,
             connections: self.connections,
-            is_ready: true,
+            is_ready: !is_stopping,
             is_starting_over: false,
+            is_stopping,
         }
     }
 }
@@ -157,7 +173,7 @@ impl Fleet {
     fn dial(&mut self, left: usize) {
         let open = (0..self.caches.len()).filter_map(|number| {
             let cache = &self.caches[number];
-            let advice = cache.heard()?;
+            let advice = cache.heard().filter(|it| it.report.is_ready)?;
             let weight = match self.balancer {
                 Balancer::WeightedRandom | Balancer::WeightedLeastConnections
                     if advice.report.weight > 0.0 =>
@@ -181,12 +197,13 @@ impl Fleet {
             _ => open.iter().min_by(|a, b| a.1.total_cmp(&b.1)).unwrap().0,
         };
         self.caches[chosen].connections += 1;
+        self.caches[chosen].arrivals += 1;
         self.caches[chosen].backlog += HANDSHAKE;
     }
 
     fn run(&mut self, seconds: usize) -> Outcome {
         let (mut outcome, steps) = (Outcome::default(), seconds * STEPS_PER_SECOND);
-        for _ in 0..steps {
+        for step in 0..steps {
             self.now += STEP;
             for left in std::mem::take(&mut self.dialing) {
                 self.dial(left);
@@ -195,7 +212,21 @@ impl Fleet {
             outcome.late += part(self.dialing.len());
             let heard = Vec::from_iter(self.caches.iter().map(|it| Some(it.heard()?.report)));
             for (number, cache) in self.caches.iter_mut().enumerate() {
-                if let Health::Dead = cache.health {
+                outcome.most_connections = outcome.most_connections.max(cache.connections);
+                outcome.most_arrivals = outcome.most_arrivals.max(cache.arrivals);
+                if step % STEPS_PER_SECOND == 0 {
+                    cache.arrivals = 0;
+                }
+                if let Health::Stopping(left @ 1..) = &mut cache.health {
+                    let leaving = usize::from(*left <= HANDOVER_STEPS) * cache.connections / *left;
+                    self.dialing.extend(vec![number; leaving]);
+                    cache.connections -= leaving;
+                    *left -= 1;
+                }
+                if let Health::Dead | Health::Stopping(0) = cache.health {
+                    if let Health::Stopping(_) = cache.health {
+                        cache.health = Health::Well;
+                    }
                     self.dialing
                         .extend(vec![number; std::mem::take(&mut cache.connections)]);
                     (cache.shedder, cache.backlog) =
@@ -367,6 +398,80 @@ fn a_restarted_cache_is_given_its_share() {
 }
 
 #[test]
+fn many_peers_fill_a_restarted_cache_no_faster_than_two_would() {
+    for mut fleet in fleets(&HEEDING[..2], 24, 0.4) {
+        fleet.set(0..1, Health::Dead);
+        fleet.run(60);
+        fleet.set(0..1, Health::Well);
+        assert!(fleet.run(120).most_arrivals < CLIENTS / 24 / 8);
+        assert!(fleet.connections()[0] > CLIENTS / 24 * 85 / 100);
+    }
+}
+
+#[test]
+fn a_quick_rolling_restart_sends_no_cache_a_crowd() {
+    for mut fleet in fleets(&HEEDING[..2], 24, 0.4) {
+        let share = CLIENTS / 24;
+        let outcomes = Vec::from_iter((0..28).map(|nth| {
+            if let Some(cache) = fleet.caches.get_mut(nth) {
+                cache.health = Health::Stopping(NOTICE_STEPS + HANDOVER_STEPS);
+            }
+            fleet.run(2)
+        }));
+        let arrivals = outcomes.iter().map(|it| it.most_arrivals).max().unwrap();
+        let fullest = outcomes.iter().map(|it| it.most_connections).max().unwrap();
+        // One that draws lots has to favour the emptied caches, or the last would get three shares.
+        let (most_arrivals, most_connections) = match fleet.balancer {
+            Balancer::WeightedRandom => (share / 2, share * 5 / 2),
+            _ => (share / 4, share * 5 / 4),
+        };
+        assert!(
+            arrivals < most_arrivals && fullest < most_connections,
+            "{arrivals} {fullest}"
+        );
+    }
+}
+
+#[test]
+fn equally_late_caches_send_one_on_trial_only_what_it_asks_for() {
+    for mut fleet in [6, 24]
+        .into_iter()
+        .flat_map(|caches| fleets(&HEEDING[..2], caches, 0.4))
+    {
+        let (caches, share) = (fleet.caches.len(), CLIENTS / fleet.caches.len());
+        fleet.set(0..1, Health::Lagging);
+        fleet.run(15);
+        fleet.set(0..1, Health::Well);
+        fleet.set(1..caches, Health::SlightlyLate);
+        let outcome = fleet.run(120);
+        assert!(outcome.most_arrivals < share / 8);
+        assert!(fleet.connections()[0] > share * 85 / 100);
+    }
+}
+
+#[test]
+fn a_cache_that_is_only_slightly_late_does_not_make_the_others_later() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        fleet.set(0..1, Health::SlightlyLate);
+        assert!(fleet.run(10).late < 0.01);
+        assert_eq!(fleet.connections()[0], 0);
+    }
+}
+
+#[test]
+fn a_cache_resets_nobody_on_a_link_that_most_of_its_clients_stay_on() {
+    for (utilization, resets) in [(0.4, true), (0.75, false)] {
+        for mut fleet in fleets(&HEEDING[..2], 3, utilization) {
+            fleet.set(0..1, Health::Lossy);
+            fleet.run(5);
+            let advice = fleet.caches[0].heard().unwrap();
+            assert!(advice.report.weight < 1.0);
+            assert_eq!(advice.resets_stuck, resets);
+        }
+    }
+}
+
+#[test]
 fn a_sick_cache_takes_everybody_once_the_others_have_died() {
     for mut fleet in fleets(&HEEDING, 3, 0.4) {
         fleet.set(0..1, Health::Lagging);
@@ -523,6 +628,7 @@ fn relist(speeds: &[usize], dials: &[usize]) -> (u32, usize) {
                 waiting_dials: dials[own],
                 is_ready: true,
                 is_starting_over: false,
+                is_stopping: false,
             };
             let reports = heard
                 .iter()

@@ -123,9 +123,10 @@ impl Steering {
         self.advance_all(State::Dismissed);
     }
 
-    /// The same, but one after another, evenly over `period`.
+    /// The same, but evenly over `period`. The oldest go first, since the newest may not be fresh yet.
     pub async fn send_clients_away_over(&self, period: Duration) {
-        let (all, began) = (self.all(), Instant::now());
+        let (mut all, began) = (self.all(), Instant::now());
+        all.sort_unstable_by_key(Connection::id);
         for (nth, connection) in all.iter().enumerate() {
             let due = began + period.mul_f64(nth as f64 / all.len() as f64);
             if due > Instant::now() {

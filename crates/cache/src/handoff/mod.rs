@@ -3,8 +3,9 @@
 //! All that a cache can do is end a watch cleanly and close the connection, after which the client
 //! dials again. [`policy`] decides when all watchers must go, because the cache has nothing for them.
 //! This module gathers its facts from the mirror and the clock. [`shedding`] moves some connections,
-//! because other caches would serve them sooner.
+//! because other caches would serve them sooner. [`drain`] moves all of them before the cache stops.
 
+mod drain;
 mod policy;
 mod processors;
 mod shedding;
@@ -91,6 +92,10 @@ impl HandOff {
         *self.checked.lock() = Some(Instant::now());
     }
 
+    fn is_checked(&self) -> bool {
+        (self.checked.lock()).is_some_and(|at| at.elapsed() < BALANCER_SILENCE)
+    }
+
     /// While the store is known to be down for everybody, no other cache has more for a watcher.
     pub fn keep_watchers(&self, keeps: bool) {
         self.keeps_watchers.store(keeps, Relaxed);
@@ -120,10 +125,7 @@ impl HandOff {
             store_revision: mirror.probed_revision(),
             is_cut_off: mirror.is_cut_off() && !self.keeps_watchers.load(Relaxed),
             feed_lag: mirror.feed_lag(),
-            is_checked: self
-                .checked
-                .lock()
-                .is_some_and(|at| at.elapsed() < BALANCER_SILENCE),
+            is_checked: self.is_checked(),
         }
     }
 }

@@ -9,9 +9,10 @@ use prometheus_client::metrics::counter::Counter;
 use tidemark_load::{Advice, Cause, Load, Pressure, Shedder};
 use tidemark_mirror::Exchange;
 use tidemark_net::{Connection, Steering, threads};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::drain::Stage;
 use super::processors::{RunQueue, Speed, Utilization};
 use crate::timing::{BALANCER_SILENCE, LONGEST_DEPARTURE, SHEDDER_STEP, UNREADY_STALENESS};
 use crate::{Cache, Settings};
@@ -24,6 +25,7 @@ pub struct Shedding {
     /// When a balancer last asked for the weight.
     weighed: Mutex<Option<Instant>>,
     weight_requests: Counter,
+    pub(super) stage: Mutex<Stage>,
     pub(crate) moved: Counter,
 }
 
@@ -47,6 +49,7 @@ impl Shedding {
             latest: Mutex::default(),
             weighed: Mutex::default(),
             weight_requests: Counter::default(),
+            stage: Mutex::default(),
             moved: Counter::default(),
         }
     }
@@ -59,9 +62,10 @@ impl Shedding {
     pub fn percent_for_balancer(&self) -> u8 {
         *self.weighed.lock() = Some(Instant::now());
         self.weight_requests.inc();
-        let weight = self
-            .latest()
-            .map_or(1.0, |it| it.advice.weight_for_balancer);
+        let weight = match *self.stage.lock() {
+            Stage::RepellingClients => 0.0,
+            _ => (self.latest()).map_or(1.0, |it| it.advice.weight_for_balancer),
+        };
         ((100.0 * weight).round() as u8).max(1)
     }
 
@@ -147,6 +151,7 @@ impl Cache {
                 && !cache.hand_off.is_evacuating()
                 && can_serve(),
             is_starting_over: cache.mirror.as_ref().is_some_and(|it| !it.has_window()),
+            is_stopping: *cache.shedding.stage.lock() != Stage::Serving,
         };
         // In a storm, each step would otherwise wait for seconds behind the clients that it is to move.
         let acting = threads::run_apart(async move { self.follow_advice(&steering, load).await });
@@ -165,7 +170,6 @@ impl Cache {
         let mut shedder = Shedder::new(Instant::now().into_std(), shedding.id);
         let mut leaving: Vec<(Instant, Connection)> = Vec::new();
         loop {
-            sleep(SHEDDER_STEP).await;
             let (peers, now) = (exchange.peers(), Instant::now());
             let load = load(steering.clients());
             let advice = shedder.step(now.into_std(), &load, &peers);
@@ -175,12 +179,11 @@ impl Cache {
             shedding.record(Step { advice, peers });
 
             shedding.moved.inc_by(advice.connections_to_move as u64);
-            let has_bad_link = advice.sickness == Some(Cause::Link);
             for _ in 0..advice.connections_to_move {
                 match advice.is_urgent {
                     true => leaving.extend(
                         steering
-                            .dismiss_newest_client(has_bad_link)
+                            .dismiss_newest_client(advice.resets_stuck)
                             .map(|it| (now, it)),
                     ),
                     false => _ = steering.move_oldest_client(),
@@ -193,12 +196,14 @@ impl Cache {
             steering.refuse_crowd(advice.is_outpaced);
             // A clean end would wait behind bytes that this link may need a minute for.
             leaving.retain(|(since, connection)| {
-                let is_stuck = has_bad_link && connection.has_backlog();
+                let is_stuck = advice.resets_stuck && connection.has_backlog();
                 if is_stuck {
                     connection.abort();
                 }
                 !is_stuck && now - *since < LONGEST_DEPARTURE
             });
+            // In a rolling restart, thousands of clients a second come until it has lowered its weight.
+            _ = timeout(SHEDDER_STEP, exchange.first_answer()).await;
         }
     }
 }

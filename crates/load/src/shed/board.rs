@@ -111,6 +111,8 @@ mod tests {
             capacity: 0,
             weight: 1.0,
             is_ready: true,
+            has_room: true,
+            is_draining: false,
         };
         let age = Duration::ZERO;
         Post {

@@ -9,6 +9,7 @@ mod board;
 mod moves;
 mod queue;
 mod report;
+mod slow_start;
 mod storm;
 mod weight;
 
@@ -19,6 +20,7 @@ use moves::{Moves, Urgency, Wish};
 use queue::Queue;
 use report::{Capacity, NOTICEABLE_DELAY};
 pub use report::{Cause, Load, Pressure, Report};
+use slow_start::SlowStart;
 use storm::Storm;
 use weight::{Facts, Standing, Weight};
 
@@ -34,6 +36,10 @@ const NEARLY_ALL: f64 = 0.9;
 const MOST_OF: f64 = 0.8;
 /// A healthy cache may lack this many clients by chance.
 const CHANCE: f64 = 20.0;
+/// All its peers together send a cache at most this part of a full share in a second.
+const FILL_RATE: f64 = 0.06;
+/// Nor do they send what it lacks in less time than this, since its reports take about half of that.
+const SHORTEST_FILL: Duration = Duration::from_secs(2);
 /// The part of its weight that a cache shows the balancer while a peer lacks clients.
 const GIVING_WAY: f64 = 1.0 / 8.0;
 /// The same while it passes its queue on. One idle peer has to outweigh dozens that do so.
@@ -72,6 +78,11 @@ pub struct Advice {
     /// Whether a crowd has just arrived that its peers would serve far sooner. Even those who have
     /// made no request yet should go.
     pub is_outpaced: bool,
+    /// Whether moved connections are reset if their bytes are stuck on the link. That can cost a client
+    /// a relist, so it is not done while the link is good enough for most of them to stay.
+    pub resets_stuck: bool,
+    /// How many peers could take its clients if it stopped now.
+    pub successors: usize,
     /// Why the cache is sick, or was when it lost the weight that it has yet to regain.
     pub sickness: Option<Cause>,
 }
@@ -82,6 +93,7 @@ pub struct Shedder {
     capacity: Capacity,
     storm: Storm,
     queue: Queue,
+    slow_start: SlowStart,
     weight: Weight,
     moves: Moves,
     sickness: Option<Cause>,
@@ -108,6 +120,22 @@ fn lacks_clients(connections: usize, share: f64) -> bool {
     (connections as f64) < (share * NEARLY_ALL).floor()
 }
 
+/// The connections a second that a cache with `excess` sends to the `lacking` ones among its peers. All
+/// that have too many share what those can take, in proportion to their excess.
+fn gradual_rate(
+    excess: f64,
+    peers: &[Report],
+    lacking: &[Report],
+    share_of_weight: impl Fn(f64) -> f64,
+) -> f64 {
+    let excess_of = |peer: &Report| peer.connections as f64 - share_of_weight(peer.weight);
+    let intake_of = |peer| {
+        (-excess_of(peer) / SHORTEST_FILL.as_secs_f64()).min(FILL_RATE * share_of_weight(1.0))
+    };
+    let peers_excess: f64 = peers.iter().map(|it| excess_of(it).max(0.0)).sum();
+    lacking.iter().map(intake_of).sum::<f64>() * excess / (excess + peers_excess).max(1.0)
+}
+
 impl Shedder {
     /// A cache with fewer connections keeps its full weight. It could not tell whether they arrive
     /// at its peers, or have nowhere else to go.
@@ -123,6 +151,7 @@ impl Shedder {
             capacity: Capacity::default(),
             storm: Storm::default(),
             queue: Queue::default(),
+            slow_start: SlowStart::default(),
             weight: Weight::default(),
             moves: Moves::new(now),
             sickness: None,
@@ -177,15 +206,15 @@ impl Shedder {
             let is_settled = peer.weight == 1.0 && !self.being_filled.contains(&peer.id);
             let chance = if is_settled { CHANCE } else { 0.0 };
             lacks_clients(peer.connections, share_of(peer.weight, weight) - chance)
-                && peer.is_ready
-                && !peer.pressure.is_late()
-                && peer.waiting_watches == 0
+                && peer.has_room
                 && now - heard.as_of < RECENT
         };
-        // A peer that is still on trial is no measure of sickness, but may be the only place to go.
+        // A peer that is still on trial is quick for want of clients, so it is no measure of sickness. It
+        // gets late ones even after a storm, but all at once only if it is the only place to go.
         let is_refuge =
             |peer: &Report| peer.weight < 1.0 && is_far_later(facts.delay, peer.pressure.delay());
         let lacking = Vec::from_iter(peers.iter().filter(is_lacking).copied());
+        let has_refuge = lacking.iter().any(is_refuge);
         let on_trial = peers.iter().filter(|it| it.weight < 1.0);
         self.being_filled = on_trial.chain(&lacking).map(|it| it.id).collect();
         if weight == 1.0 {
@@ -194,11 +223,16 @@ impl Shedder {
         let is_announced = self.sickness != Some(Cause::Link)
             || !(1..self.last_full.1 + WEIGHT_REQUESTS).contains(&load.weight_requests)
             || now - self.last_full.0 >= LONGEST_ANNOUNCEMENT;
+        // The clients of a draining peer are enough for the others to take.
+        let is_peer_draining = heard.reports.iter().any(|it| it.is_draining);
         let (urgency, receivers) = if is_outpaced || (self.weight.must_shed(now) && is_announced) {
             (Urgency::AtOnce, &peers)
-        } else if lacking.iter().any(is_refuge) {
+        } else if has_refuge && facts.standing == Standing::Indispensable {
             (Urgency::AtOnce, &lacking)
-        } else if lacking.is_empty() || self.storm.is_recent(now) {
+        } else if lacking.is_empty()
+            || (self.storm.is_recent(now) && !has_refuge)
+            || is_peer_draining
+        {
             (Urgency::NotNow, &lacking)
         } else {
             (Urgency::Gradually, &lacking)
@@ -214,6 +248,13 @@ impl Shedder {
             connections: load.connections,
             share: share as usize,
             receivers,
+            gradual_rate: gradual_rate(
+                load.connections as f64 - share.floor(),
+                &peers,
+                &lacking,
+                |of_peer| share_of(of_peer, weight),
+            ),
+            delay: facts.delay,
         };
         let connections_to_move = self.moves.step(now, elapsed, &wish, heard);
         let is_shedding = peers.iter().any(|it| it.weight < 1.0);
@@ -222,32 +263,48 @@ impl Shedder {
             true => self.queue.step(now, elapsed, load.waiting_watches, &peers),
             false => 0,
         };
-        let weight_for_balancer = if waiting_to_move > 0 {
+        let slow_start = self.slow_start.step(now - self.started, &heard.reports);
+        let waiting_watches = load.waiting_watches + queue::storm_of(load.waiting_dials);
+        // A cache that asks the balancer for more than its part may get all the clients of a drain.
+        let may_be_favoured = slow_start == 1.0 && (weight == 1.0 || !is_peer_draining);
+        let has_room = may_be_favoured
+            && load.is_ready
+            && waiting_watches == 0
+            && !self.capacity.was_just_late(now);
+        let successors = match load.connections >= Self::FEWEST_CONNECTIONS {
+            true => peers.iter().filter(|it| it.is_ready).count(),
+            false => 0,
+        };
+        let weight_for_balancer = if self.queue.turns_clients_away(now) {
             weight * PASSING_ON
-        } else if lacks_clients(load.connections, wish.share as f64) {
+        } else if may_be_favoured && lacks_clients(load.connections, wish.share as f64) {
             1.0
-        } else if lacking.is_empty() || self.capacity.is_filling(load) {
+        } else if lacking.is_empty() || (self.capacity.is_filling(load) && !is_peer_draining) {
             weight
         } else {
             weight * GIVING_WAY
         };
         Advice {
-            weight_for_balancer,
+            weight_for_balancer: weight_for_balancer * slow_start,
             report: Report {
                 id: self.id,
                 pressure: load.pressure,
                 connections: load.connections - connections_to_move,
-                waiting_watches: load.waiting_watches + queue::storm_of(load.waiting_dials),
+                waiting_watches,
                 speed: load.speed,
                 capacity,
                 weight,
                 is_ready: load.is_ready,
+                has_room,
+                is_draining: load.is_stopping && successors > 0,
             },
             wants_clients: weight == 1.0 || load.connections < wish.share,
             connections_to_move,
             waiting_to_move,
             is_urgent: urgency == Urgency::AtOnce,
             is_outpaced,
+            resets_stuck: self.sickness == Some(Cause::Link) && weight < 0.5,
+            successors,
             sickness: self.sickness,
         }
     }
@@ -266,7 +323,9 @@ impl Shedder {
         // Caches that start together compare themselves, whichever is ready first.
         let demands_readiness = load.is_ready && now - self.started >= Self::START;
         let can_stand_in = |peer: &Report| {
-            peer.is_ready >= demands_readiness && !self.unreached.contains(&peer.id)
+            peer.is_ready >= demands_readiness
+                && !peer.is_draining
+                && !self.unreached.contains(&peer.id)
         };
         peers.iter().copied().filter(can_stand_in).collect()
     }

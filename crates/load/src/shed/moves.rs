@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use super::{Peers, Report, Shedder};
 
-/// The part of its connections that a cache moves in a second.
-const RATE_AT_ONCE: f64 = 1.0;
+/// A sick cache moves all its connections in a second if it is that late. One that is less late takes
+/// up to this long, or its clients would wait longer at the peers than they do now.
+const LONGEST_SHEDDING: Duration = Duration::from_secs(4);
+/// The most of its connections that a healthy cache moves in a second.
 const RATE_GRADUALLY: f64 = 0.02;
 /// While a crowd of clients arrives, every peer's last report looks low.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -38,6 +40,10 @@ pub struct Wish<'a> {
     pub share: usize,
     /// Where the others should go.
     pub receivers: &'a [Report],
+    /// How many may go in a second, if they go gradually.
+    pub gradual_rate: f64,
+    /// How late they are served now.
+    pub delay: Duration,
 }
 
 struct Round {
@@ -99,13 +105,14 @@ impl Moves {
             self.last_content = now;
         }
         let excess = wish.connections.saturating_sub(wish.share);
-        let per_second = match wish.urgency {
-            _ if excess == 0 || self.is_paused(now, wish) => return 0,
-            Urgency::NotNow => return 0,
-            Urgency::Gradually if now - self.last_content < SETTLING => return 0,
-            Urgency::Gradually => RATE_GRADUALLY,
-            Urgency::AtOnce => RATE_AT_ONCE,
+        let is_due = match wish.urgency {
+            Urgency::NotNow => false,
+            Urgency::Gradually => now - self.last_content >= SETTLING,
+            Urgency::AtOnce => true,
         };
+        if !is_due || excess == 0 || self.is_paused(now, wish) {
+            return 0;
+        }
         let round = self.round.get_or_insert_with(|| Round {
             began: now,
             urgency: wish.urgency,
@@ -114,7 +121,13 @@ impl Moves {
             moved: 0,
         });
         round.connections = round.connections.max(wish.connections);
-        self.credit += per_second * round.connections as f64 * elapsed.min(ROUND / 5).as_secs_f64();
+        let per_second = if wish.urgency == Urgency::AtOnce {
+            let slowest = LONGEST_SHEDDING.as_secs_f64().recip();
+            round.connections as f64 * wish.delay.as_secs_f64().clamp(slowest, 1.0)
+        } else {
+            (wish.gradual_rate).min(RATE_GRADUALLY * round.connections as f64)
+        };
+        self.credit += per_second * elapsed.min(ROUND / 5).as_secs_f64();
         // A few come back before the balancer knows. If all do, they should not be moved again.
         let allowance = round.connections + round.connections / 4 + Shedder::FEWEST_CONNECTIONS;
         let paced = (self.credit as usize).min(allowance.saturating_sub(round.moved));

@@ -39,6 +39,11 @@ impl Queue {
         self.last_passed_on.is_some_and(|at| now - at < AFTERMATH)
     }
 
+    /// Clients that peers have passed on dial seconds later, and should not join this queue.
+    pub fn turns_clients_away(&self, now: Instant) -> bool {
+        self.since.is_some() && self.is_being_passed_on(now)
+    }
+
     /// How many of the connections that wait should go now.
     pub fn step(
         &mut self,

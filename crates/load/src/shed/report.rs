@@ -62,6 +62,8 @@ pub struct Load {
     pub is_ready: bool,
     /// Whether it is starting over, so that its feed lags until the new copy is whole.
     pub is_starting_over: bool,
+    /// Whether it has been told to stop.
+    pub is_stopping: bool,
 }
 
 /// What a cache tells the others behind the same balancer, a few times a second.
@@ -83,6 +85,10 @@ pub struct Report {
     pub weight: f64,
     /// See [`Load::is_ready`].
     pub is_ready: bool,
+    /// Whether a further client would be served at once.
+    pub has_room: bool,
+    /// Whether it is stopping, and sends its clients to the others.
+    pub is_draining: bool,
 }
 
 impl Pressure {
@@ -121,6 +127,8 @@ impl Report {
         let flags = |it: &Self| {
             (
                 it.is_ready,
+                it.has_room,
+                it.is_draining,
                 it.weight == 1.0,
                 it.pressure.is_late(),
                 it.waiting_watches > 0,
@@ -181,12 +189,16 @@ impl Capacity {
             false => (self.link_limit.map(|it| it * doublings.exp2()))
                 .filter(|it| *it > connections * LINK_MARGIN),
         };
-        let limit = match self.last_late.is_some_and(|at| now - at <= MEMORY) {
+        let limit = match self.was_just_late(now) {
             true => connections,
             false => self.link_limit.unwrap_or(f64::INFINITY),
         };
         let growth = (HIGHEST_UTILIZATION / self.utilization).min(MOST_GROWTH);
         limit.min(self.connections * growth) as usize
+    }
+
+    pub fn was_just_late(&self, now: Instant) -> bool {
+        self.last_late.is_some_and(|at| now - at <= MEMORY)
     }
 
     /// While a crowd of clients arrives, every peer's last report looks low.

@@ -138,12 +138,13 @@ impl Weight {
 
     fn stay_sick(&mut self, now: Instant, elapsed: Duration, facts: &Facts) {
         let is_relapse = self.lowered.is_some_and(|at| now - at < 2 * LONGEST_REST);
+        let was_growing = self.value < 1.0 || (is_relapse && facts.is_untried);
         let spell = self.spell.get_or_insert(Spell {
             began: now,
             evidence: Duration::ZERO,
             trial: None,
             // One that was growing was well with a little less. Any other may be of no use at all.
-            kept: if self.value < 1.0 { 0.6 } else { 0.0 },
+            kept: if was_growing { 0.6 } else { 0.0 },
             first_cut: None,
         });
         let worth = if facts.is_in_storm {

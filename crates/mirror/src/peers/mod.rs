@@ -15,6 +15,7 @@ use tidemark_etcd::peers::{decode, encode};
 use tidemark_load::{Board, Peers, Post, Report, Shedder, Side};
 use tidemark_proto::tidemark::v1::peers_client::PeersClient;
 use tidemark_proto::tidemark::v1::{LoadReport, LoadReports};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
@@ -39,6 +40,7 @@ pub struct Exchange {
     pub board: Arc<Mutex<Board>>,
     own: Mutex<Option<Post>>,
     heard: Mutex<Option<Peers>>,
+    first_heard: Notify,
 }
 
 impl Exchange {
@@ -65,6 +67,11 @@ impl Exchange {
         })
     }
 
+    /// Completes only once, when upstream has first said which peers there are.
+    pub async fn first_answer(&self) {
+        self.first_heard.notified().await;
+    }
+
     /// Whether any cache that it knows of could give clients away.
     fn is_needed(&self) -> bool {
         let (peers, now) = (self.peers(), Instant::now().into_std());
@@ -75,6 +82,9 @@ impl Exchange {
 
     fn hear(&self, asked: Instant, reports: Vec<Report>) {
         let (mut heard, as_of) = (self.heard.lock(), asked.into_std());
+        if heard.is_none() {
+            self.first_heard.notify_one();
+        }
         if heard.as_ref().is_none_or(|it| it.as_of <= as_of) {
             *heard = Some(Peers { as_of, reports });
         }
@@ -105,12 +115,12 @@ async fn exchange_with(mirror: &Mirror, position: usize) -> Infallible {
     let (began, mut asked) = (Instant::now(), Instant::now());
     loop {
         let is_starting = began.elapsed() < IDLE_INTERVAL;
-        sleep(if is_starting {
-            FIRST_INTERVAL
-        } else {
-            INTERVAL
-        })
-        .await;
+        let pause = match is_starting {
+            true if exchange.heard.lock().is_none() => FIRST_INTERVAL / 8,
+            true => FIRST_INTERVAL,
+            false => INTERVAL,
+        };
+        sleep(pause).await;
         let member = members.at(position);
         let is_due = is_starting || exchange.is_needed() || asked.elapsed() >= IDLE_INTERVAL;
         let is_usable = !mirror.store_kind().is_etcd() && !member.is_stray();

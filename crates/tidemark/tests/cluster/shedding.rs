@@ -111,6 +111,21 @@ async fn a_restarted_cache_is_sent_watchers_whatever_the_upstream_and_they_resum
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stopping_cache_keeps_its_port_open_and_its_weight_low_while_its_watchers_leave() {
+    let (cluster, _) = pair("slices").await;
+    let (stopping, other) = (&cluster.caches[0], &cluster.caches[1]);
+    let (mut leaving, _staying) = (watchers(stopping, 3000).await, watchers(other, 16).await);
+    // By then it has heard of the other's clients, and nobody seems to check its health.
+    sleep(Duration::from_secs(3)).await;
+    let watching = async {
+        leaving.next().await;
+        assert_eq!(weight(stopping).await, "HTTP/1.0 200 1%");
+        assert_eq!(leaving.count().await, 2999);
+    };
+    assert!(tokio::join!(stopping.stop(), watching).0.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_starved_cache_says_so_and_gives_its_watchers_away_until_it_is_the_last() {
     let (cluster, _) = pair("members").await;
     let (sick, well) = (&cluster.caches[0], &cluster.caches[1]);
