@@ -31,6 +31,8 @@ type managedRun struct {
 	token   string
 	period  time.Duration
 	ways    ways
+	// isCustom says that the config maps are a custom resource.
+	isCustom bool
 }
 
 // managed measures caches that have only the Kubernetes API, in front of three kube-apiservers behind a balancer.
@@ -48,7 +50,7 @@ func managed(args []string, figures *table) {
 	choice(flags, (*string)(&load.release), "kubernetes", "kube-apiserver's release", string(harness.Newest), string(harness.Oldest))
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
 	scenarios := subset(flags, "scenarios", "streamed,streamed-direct,barrier,outage,faults",
-		"streamed", "streamed-direct", "listed", "listed-direct", "barrier", "outage", "faults")
+		"streamed", "streamed-direct", "listed", "listed-direct", "barrier", "barrier-custom", "outage", "faults")
 	_ = flags.Parse(args)
 	if flags.NArg() > 0 || load.Nodes < 1 || *objects < 100 || load.writesPerSecond <= 0 {
 		log.Fatal("-clients and -writes must be positive, -objects at least 100, and nothing may follow the flags")
@@ -62,6 +64,7 @@ func managed(args []string, figures *table) {
 			note := func(row, format string, args ...any) { column(scenario+": "+row, format, args...) }
 			m := &managedRun{storm: storm{T: t, workload: &load, record: note}, objects: record.ConfigMaps(*objects), period: *period}
 			name, isDirect := strings.CutSuffix(scenario, "-direct")
+			name, m.isCustom = strings.CutSuffix(name, "-custom")
 			m.setUp(isDirect, strings.Fields(*cacheFlags))
 			map[string]func(){
 				"streamed": func() { m.startAtOnce(streamState) },
@@ -78,10 +81,18 @@ func (m *managedRun) setUp(isDirect bool, cacheFlags []string) {
 	members, store := harness.OnEtcd.StartMembers(m, 1)
 	m.etcd = harness.EtcdClient(m, store, store.Endpoints()...)
 	m.writer = fleet.NewWriter(m.objects, m.Seed, m.etcd, serializer(runtime.ContentTypeProtobuf).Serializer)
+	if m.isCustom {
+		m.writer = fleet.NewWriter(record.CustomMaps{ConfigMaps: m.objects}, m.Seed, m.etcd, serializer(runtime.ContentTypeJSON).Serializer)
+	}
 	m.writer.RetriesRefusals = true
 	require.NoError(m, m.writer.Load(m.Context()))
 	m.Managed = m.release.StartControlPlane(m, store, 3).Install()
 	m.token, m.servers = m.NewReader(), m.APIServers
+	if m.isCustom {
+		m.Kubectl("create clusterrolebinding all-kinds --clusterrole=reader --serviceaccount=tidemark:tidemark")
+		m.Kubectl("create -f " + harness.WriteFile(m, record.CustomDefinition))
+		m.Kubectl("wait --for=jsonpath={.status.acceptedNames.kind}=ConfigMap --for=condition=Established crd/configmaps.example.com")
+	}
 	m.pin("stores", members...)
 	m.pin("apiservers", m.APIServers...)
 	if !isDirect {
@@ -114,6 +125,9 @@ func (m *managedRun) config(token string) *rest.Config {
 }
 
 func (m *managedRun) client() kubernetes.Interface {
+	if m.isCustom {
+		return record.CustomClient(m.config(m.token))
+	}
 	return kubernetes.NewForConfigOrDie(m.config(m.token))
 }
 

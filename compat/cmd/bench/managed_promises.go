@@ -25,7 +25,7 @@ import (
 
 // timeBarrier times small consistent lists, reviews included.
 func (m *managedRun) timeBarrier() {
-	answers := record.Start(m.Context(), m.etcd, m.writer.Ledger.Newest)
+	answers := record.Start(m.Context(), m.etcd, m.writer.Prefix(), m.writer.Ledger.Newest)
 	// Each cache has a barrier of its own.
 	m.servers = m.servers[:1]
 	small := record.Selection{Namespace: "team-0000", Color: "0"}
@@ -159,7 +159,7 @@ func selectionOf(client int) record.Selection {
 
 // startClients starts watchers whose every event is recorded, and waits until they have their states.
 func (m *managedRun) startClients() *record.Record {
-	answers := record.Start(m.Context(), m.etcd, m.writer.Ledger.Newest)
+	answers := record.Start(m.Context(), m.etcd, m.writer.Prefix(), m.writer.Ledger.Newest)
 	for i := range 15 {
 		go answers.Follow(m.Context(), m.client(), selectionOf(i))
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,8 @@ func (m *managedRun) startAtOnce(read firstRead) {
 
 	var starts sync.WaitGroup
 	cpuBefore, memoryBefore := m.usage(m.APIServers)
+	var restarts atomic.Int64
+	ownCPUBefore, _ := m.usage(m.servers)
 	began, seconds, done := time.Now(), make([]float64, len(pods)), make(chan struct{})
 	for i, pod := range pods {
 		starts.Go(func() {
@@ -48,6 +51,7 @@ func (m *managedRun) startAtOnce(read firstRead) {
 			for ; err != nil; objects, err = read(m.Context(), request) {
 				require.Less(m, time.Since(began), 10*time.Minute, "a pod keeps failing: %v", err)
 				klog.InfoS("a pod starts over", "why", err)
+				restarts.Add(1)
 				time.Sleep(time.Second)
 			}
 			seconds[i] = time.Since(began).Seconds()
@@ -67,7 +71,9 @@ func (m *managedRun) startAtOnce(read firstRead) {
 	slices.Sort(seconds)
 	m.record("fresh, p50 last, s", "%.1f %.1f", quantile(seconds, 0.5), quantile(seconds, 1))
 	m.record("kube-apiservers' CPU s, memory growth MB", "%.1f %.0f", cpu-cpuBefore, 1000*(peak-memoryBefore))
-	m.record("responses", "%s", &m.ways)
+	ownCPU, ownMemory := m.usage(m.servers)
+	m.record("the pods' servers' CPU s, memory MB", "%.1f %.0f", ownCPU-ownCPUBefore, 1000*ownMemory)
+	m.record("responses", "%s; %d reads began again", &m.ways, restarts.Load())
 }
 
 // streamState is what client-go does from 0.35 on.

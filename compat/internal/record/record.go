@@ -12,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/watch"
-	"k8s.io/client-go/kubernetes/scheme"
 )
 
 // Record holds etcd's changes to the config maps, and all that the clients have been given of them.
@@ -73,16 +72,16 @@ func (s *stream) position() int64 {
 	return s.events[len(s.events)-1].revision
 }
 
-// Start follows etcd from its first revision until ctx ends.
-func Start(ctx context.Context, etcd clientv3.Watcher, acknowledged func() int64) *Record {
+// Start follows a prefix of etcd from its first revision until ctx ends.
+func Start(ctx context.Context, etcd clientv3.Watcher, prefix string, acknowledged func() int64) *Record {
 	r, current := &Record{acknowledged: acknowledged}, map[string]*version{}
 	go func() {
-		for batch := range etcd.Watch(ctx, ConfigMaps(0).Prefix(), clientv3.WithPrefix(), clientv3.WithRev(1)) {
+		for batch := range etcd.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(1)) {
 			for _, stored := range batch.Events {
 				next := change{revision: stored.Kv.ModRevision, before: current[string(stored.Kv.Key)]}
 				if stored.Type == clientv3.EventTypePut {
 					var object corev1.ConfigMap
-					if _, _, err := scheme.Codecs.UniversalDeserializer().Decode(stored.Kv.Value, nil, &object); err != nil {
+					if _, _, err := codecs.UniversalDeserializer().Decode(stored.Kv.Value, nil, &object); err != nil {
 						panic(err)
 					}
 					next.after = &version{object.Namespace, object.Labels["color"], contents(&object), next.revision}
