@@ -42,6 +42,7 @@ pub struct Attributes {
     pub name: String,
     pub field_selector: String,
     pub label_selector: String,
+    pub has_shard_selector: bool,
     /// The revision that a list asks for, unless a later one will do.
     pub past_revision: Option<i64>,
     /// Whether it is a list, or a watch that begins with the objects.
@@ -116,7 +117,9 @@ impl Attributes {
         for (option, value) in form_urlencoded::parse(query.as_bytes()) {
             match &*option {
                 _ if seen.contains(&option) => return None,
-                "watch" | "fieldSelector" | "labelSelector" if self.verb == Verb::Get => {
+                "watch" | "fieldSelector" | "labelSelector" | "shardSelector"
+                    if self.verb == Verb::Get =>
+                {
                     return None;
                 }
                 "watch" if is_true(&value) => self.verb = Verb::Watch,
@@ -126,8 +129,8 @@ impl Attributes {
                     self.past_revision = value.parse().ok().filter(|revision| *revision > 0);
                 }
                 "resourceVersionMatch" => matching = value.into_owned(),
-                // kube-apiserver ignores a shard selector unless a feature gate is on.
-                "pretty" | "shardSelector" => return None,
+                "shardSelector" => self.has_shard_selector = !value.is_empty(),
+                "pretty" => return None,
                 "limit" | "timeoutSeconds" if value.is_empty() => return None,
                 "limit" => is_paged = value.parse().is_ok_and(|limit: i64| limit > 0),
                 _ => {}
@@ -343,7 +346,7 @@ pub mod tests {
             "/api/v1/namespaces/a%2Fb/secrets",
             "/api/v1/namespaces/a/secrets/b?watch=1",
             "/api/v1/secrets?watch=0&watch=1",
-            "/api/v1/secrets?shardSelector=any",
+            "/api/v1/namespaces/a/secrets/b?shardSelector=any",
             "/api/v1/secrets?fieldSelector=metadata.name=a;",
             "/api/v1/secrets?fieldSelector=metadata.name=a%zz",
             "/api/v1/secrets?fieldSelector=metadata.name=+a",

@@ -90,7 +90,7 @@ pub async fn list(
     let limit = limit.map_or(usize::MAX, |limit| limit as usize);
     let meta = ListMeta {
         revision,
-        shard_selector: call.read.selector.shard_selector(),
+        shard_selector: call.read.shard_info(),
         ..ListMeta::default()
     };
     let tiny = selection.if_tiny();

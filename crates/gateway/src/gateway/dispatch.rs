@@ -355,6 +355,11 @@ impl Gateway {
                 return divert(Finding::KindIsUndecided { has_current_copy }).await;
             }
         };
+        if read.has_shard_selector
+            && !Box::pin(self.sharding.is_on(&self.servers, &self.routes, read)).await
+        {
+            return Ok(Outcome::pass_on(Why::NotAPlainRead));
+        }
         let meter = self.new_meter(visit, Some(user));
         visit.meter = Some(meter.clone());
         let admitted = self.flow_control.admit(user, read, meter.clone()).await?;

@@ -27,7 +27,7 @@ use crate::fallback::Fallback;
 use crate::flow_control::FlowControl;
 use crate::form;
 use crate::forward::Cancellations;
-use crate::kinds::{ApiOnly, KindReport, Routes};
+use crate::kinds::{ApiOnly, KindReport, Routes, Sharding};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::passed_watch::PassedWatch;
@@ -49,6 +49,7 @@ pub struct Gateway {
     servers: Arc<ApiServers>,
     authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
+    sharding: Sharding,
     rights: Arc<Rights>,
     resume_points: Arc<ResumePoints>,
     watch_timeouts: Arc<WatchTimeouts>,
@@ -140,6 +141,7 @@ impl Gateway {
             servers,
             authorities,
             routes,
+            sharding: Sharding::default(),
             rights: rights.into(),
             resume_points,
             watch_timeouts,

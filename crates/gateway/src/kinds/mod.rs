@@ -16,6 +16,7 @@ mod reason;
 mod reflector;
 mod routes;
 mod schema;
+mod sharding;
 mod supplier;
 mod wire;
 
@@ -40,6 +41,7 @@ use self::reason::Reason;
 use self::reflector::Reflector;
 pub use self::reflector::{ApiOnly, current_revision};
 pub use self::routes::{KindReport, Route, Routes, Way};
+pub use self::sharding::Sharding;
 use self::supplier::{Since, Supplier};
 pub use self::wire::{Event, PROTOBUF, Wire, parse_event};
 use crate::apiservers::ApiServers;

@@ -353,6 +353,10 @@ impl Routes {
         })
     }
 
+    pub(super) fn is_custom(&self, read: &Attributes) -> bool {
+        (self.entry(&read.kind())).is_some_and(|entry| entry.borrow().is_custom)
+    }
+
     fn entry(&self, name: &KindName) -> Option<SharedEntry> {
         self.entries.read().get(name).cloned()
     }

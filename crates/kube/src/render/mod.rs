@@ -57,7 +57,7 @@ pub struct ListMeta {
     pub next: Option<Continue>,
     /// How many objects later pages hold. Given only if the selector takes its whole key range.
     pub remaining: Option<u64>,
-    /// The request's [`shard_selector`](crate::Selector::shard_selector).
+    /// The request's [`shard_info`](crate::Read::shard_info).
     pub shard_selector: Option<String>,
     /// The sum of what [`Renderer::prepare`] returned for its items.
     pub item_bytes: usize,

@@ -17,7 +17,7 @@ use self::options::Options;
 use crate::catalog::Catalog;
 use crate::collection::{Collection, FieldId};
 use crate::discovery;
-use crate::format::{Encoding, Format};
+use crate::format::{Encoding, Format, Shape};
 use crate::render::Renderer;
 use crate::selector::Selector;
 use crate::status::Status;
@@ -154,6 +154,15 @@ impl Read {
     /// The collection that is read.
     pub fn collection(&self) -> &Arc<Collection> {
         self.selector.collection()
+    }
+
+    /// The selector that a list repeats in its `shardInfo`. kube-apiserver leaves that out for custom
+    /// kinds and for metadata, and so does a cache in front of it.
+    pub fn shard_info(&self) -> Option<String> {
+        let collection = self.collection();
+        let is_left_out = collection.is_behind_gateway
+            && (collection.is_custom || self.format.shape == Shape::Metadata);
+        self.selector.shard_selector().filter(|_| !is_left_out)
     }
 
     /// The bounds of `keys`.

@@ -8,6 +8,8 @@ use crate::collection::Collection;
 
 const UID: &str = "object.metadata.uid";
 const NAMESPACE: &str = "object.metadata.namespace";
+/// As in Kubernetes. The parentheses of a call count too.
+const MAX_DEPTH: usize = 249;
 
 /// Ranges of the hash of one key. The end of a range may be 2^64.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -32,9 +34,7 @@ impl Shards {
                 "it may have {MAX_SELECTOR_BYTES} bytes and {MAX_REQUIREMENTS} ranges at most"
             ));
         }
-        if text.matches('(').count() != text.matches(')').count() {
-            return Err("its parentheses do not match".into());
-        }
+        check_syntax(text.trim())?;
         let terms: Vec<_> = text.split("||").map(term).collect::<Result<_, _>>()?;
         let key = terms[0].0;
         if terms.iter().any(|(other, _)| *other != key) {
@@ -73,6 +73,26 @@ impl Selector {
         let hashes = shards.ranges.iter().map(inclusive).collect();
         Some((!shards.is_by_uid, hashes))
     }
+}
+
+/// Refuses what Kubernetes' CEL parser does, and [`term`] would overlook.
+fn check_syntax(text: &str) -> Result<(), String> {
+    const UNMATCHED: &str = "its parentheses do not match";
+    let mut depth = 0;
+    for character in text.chars() {
+        match character {
+            '(' if depth == MAX_DEPTH => {
+                return Err(format!("its parentheses may nest {MAX_DEPTH} deep at most"));
+            }
+            '(' => depth += 1,
+            ')' => depth = depth.checked_sub(1).ok_or(UNMATCHED)?,
+            _ if character.is_whitespace() && !character.is_ascii_whitespace() => {
+                return Err(format!("{character:?} is not allowed as white space"));
+            }
+            _ => {}
+        }
+    }
+    (depth == 0).then_some(()).ok_or_else(|| UNMATCHED.into())
 }
 
 fn term(text: &str) -> Result<(&'static str, Range<u128>), String> {

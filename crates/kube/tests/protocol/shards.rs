@@ -61,6 +61,15 @@ fn a_bad_shard_selector_is_refused_with_its_cause() {
             "is not shardRange",
         ),
         (range("uid", 0, 1) + ")", "parentheses"),
+        (format!("{0}) || ({0}", range("uid", 0, 1)), "parentheses"),
+        (
+            "(".repeat(249) + &range("uid", 0, 1) + &")".repeat(249),
+            "nest",
+        ),
+        (
+            format!("{0} ||\u{a0}{0}", range("uid", 0, 1)),
+            "white space",
+        ),
         (" ".into(), "is not shardRange"),
     ] {
         let message = sharded(&text).unwrap_err();

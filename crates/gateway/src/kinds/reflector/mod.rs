@@ -22,9 +22,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::prover::Prover;
-pub use self::requests::current_revision;
-use self::requests::{dial_and_probe, probe_path, revision_of};
-pub use self::survey::ApiOnly;
+pub use self::requests::{current_revision, probe_path};
+use self::requests::{dial_and_probe, revision_of};
+pub use self::survey::{ApiOnly, definitions};
 use self::upstream::KindUpstream;
 use super::Shared;
 use super::archive::KindArchive;

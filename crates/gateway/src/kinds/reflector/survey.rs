@@ -92,7 +92,8 @@ pub(super) fn last_change_of(answer: &Answer) -> Option<i64> {
         .ok()
 }
 
-fn definitions() -> Kind {
+/// The kind of the CRDs.
+pub fn definitions() -> Kind {
     Kind {
         group: "apiextensions.k8s.io".into(),
         version: "v1".into(),
