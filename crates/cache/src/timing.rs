@@ -28,8 +28,12 @@ pub const RETRY_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_
 /// How long `/readyz` waits for a proof of freshness.
 pub const READINESS_TIMEOUT: Duration = Duration::from_millis(900);
 
-/// While its class is full, an answer that has waited this long for its reader is dropped.
-pub const EVICT_AFTER: Ticks = seconds(2);
+/// An answer counts as unread once it has waited this long for its reader.
+pub const UNREAD_AFTER: Ticks = seconds(2);
+
+/// While others of its class are being read, an unread answer keeps its seat for this long, since its
+/// client may only be short of CPU. Whoever waits for that seat is refused after 10 s at the soonest.
+pub const EVICT_AFTER: Ticks = seconds(8);
 
 // Watches.
 

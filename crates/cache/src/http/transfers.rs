@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::HttpApi;
 use crate::Settings;
-use crate::timing::EVICT_AFTER;
+use crate::timing::{EVICT_AFTER, UNREAD_AFTER};
 
 const NOT_BLOCKED: Ticks = Ticks::MAX;
 /// A shorter chunk never waits for a turn.
@@ -142,6 +142,8 @@ impl Transfer {
 pub struct Transfers {
     open: Mutex<Slab<Arc<Transfer>>>,
     now: AtomicU64,
+    /// By class, when a connection last took a chunk of a list or an initial state.
+    last_read: [AtomicU64; Class::ALL.len()],
     /// The memory of all the versions that writes have replaced.
     replaced_bytes: Counter,
     list_stall_limit: Ticks,
@@ -169,6 +171,7 @@ impl Transfers {
         Self {
             open: Mutex::default(),
             now: AtomicU64::new(0),
+            last_read: Default::default(),
             replaced_bytes,
             list_stall_limit: ticks(settings.stall_timeout),
             watch_stall_limit: ticks(
@@ -214,11 +217,12 @@ impl Transfers {
             return;
         }
         let lowest_allowed = (self.replaced_bytes.get()).saturating_sub(allowance_bytes as u64);
+        let evict_after = Class::ALL.map(|class| self.evict_after(class, scheduler, now));
         for (_, transfer) in &*self.open.lock() {
             let (standing, connection) = (*transfer.standing.lock(), &transfer.connection);
             let blocked = now.saturating_sub(standing.blocked_since);
             let must_give_way = !standing.only_follows
-                && ((blocked >= EVICT_AFTER && scheduler.memory(standing.class).is_full())
+                && (blocked >= evict_after[standing.class as usize]
                     || standing.replaced_before_snapshot < lowest_allowed);
             // Its client may be busy with the connection's other streams. It goes on when it is read.
             let may_pause = standing.only_follows && connection.is_multiplexed();
@@ -228,9 +232,32 @@ impl Transfers {
                 connection.abort_answer();
             } else if blocked > standing.stall_limit && !may_pause {
                 connection.abort_answer_if_stalled(stall_timeout, dropped);
-            } else if blocked >= EVICT_AFTER && !connection.is_multiplexed() {
+            } else if blocked >= UNREAD_AFTER && !connection.is_multiplexed() {
                 connection.allow_pause(stall_timeout);
             }
+        }
+    }
+
+    /// How long an unread answer of `class` may keep its seat at present. A reset wastes all that it
+    /// has sent, so it is quick only if the class has come to a standstill.
+    fn evict_after(&self, class: Class, scheduler: &Scheduler, now: Ticks) -> Ticks {
+        let seats = scheduler.memory(class);
+        if !(seats.is_full() && seats.has_waiting()) {
+            Ticks::MAX
+        } else if self.last_read[class as usize].load(Relaxed) + UNREAD_AFTER <= now {
+            UNREAD_AFTER
+        } else {
+            EVICT_AFTER
+        }
+    }
+
+    fn note_chunk(&self, standing: &mut Standing) {
+        let now = self.now.load(Relaxed);
+        standing.blocked_since = now;
+        // Read first, so that the cores do not fight over it at every chunk.
+        let last_read = &self.last_read[standing.class as usize];
+        if !standing.only_follows && last_read.load(Relaxed) < now {
+            last_read.store(now, Relaxed);
         }
     }
 }
@@ -296,7 +323,7 @@ impl OpenTransfer {
             .connection
             .spend(class, flow, bytes, Duration::ZERO);
         transfer.meter.sent(bytes);
-        transfer.standing.lock().blocked_since = api.transfers.now.load(Relaxed);
+        api.transfers.note_chunk(&mut transfer.standing.lock());
         api.metrics.tallies.count_sent(bytes);
         Poll::Ready(())
     }
@@ -319,15 +346,46 @@ mod tests {
     use super::*;
     use crate::http::encoding::{self, Piece};
 
+    fn api_with(flags: &[&str]) -> Arc<HttpApi> {
+        let arguments = ["cache", "--upstream", "http://127.0.0.1:1"];
+        let settings = Settings::parse_from(arguments.iter().chain(flags));
+        let catalog = Catalog::new("/registry/", "").unwrap();
+        let (cache, _) =
+            crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
+        cache.http().clone()
+    }
+
+    #[tokio::test]
+    async fn an_unread_list_loses_its_seat_only_to_one_that_waits_and_soon_only_at_a_standstill() {
+        let seconds_kept = |is_awaited: bool, is_another_read: bool| {
+            let (api, peer) = (api_with(&[]), Peer::detached(Caller::new("slow", [])));
+            let [unread, other, watch] = [(); 3].map(|()| {
+                let transfer = Transfer::new(peer.flow().into(), peer.connection.clone());
+                OpenTransfer::new(&api, &transfer)
+            });
+            watch.transfer.follow_changes();
+            let seats = api.scheduler.memory(Class::Small);
+            let mut all = seats.try_admit(peer.flow(), 1).unwrap();
+            all.resize(100_000);
+            let _waiting = is_awaited.then(|| seats.wait_for(peer.flow(), 1));
+            assert!(unread.poll_send(1).is_ready());
+            let dropped = Counter::default();
+            (1..1000).find(|second| {
+                (api.transfers).tick(seconds(*second), 0, &api.scheduler, &dropped);
+                assert!(watch.poll_send(1).is_ready());
+                assert!(!is_another_read || other.poll_send(1).is_ready());
+                dropped.get() > 0
+            })
+        };
+        assert_eq!(seconds_kept(false, false), Some(31));
+        assert_eq!(seconds_kept(true, true), Some(8));
+        assert_eq!(seconds_kept(true, false), Some(2));
+    }
+
     #[tokio::test]
     async fn an_unread_watch_is_kept_far_longer_than_a_list_unless_the_flags_say_otherwise() {
         let seconds_kept = |flags: &[&str], is_watch: bool| {
-            let arguments = ["cache", "--upstream", "http://127.0.0.1:1"];
-            let settings = Settings::parse_from(arguments.iter().chain(flags));
-            let catalog = Catalog::new("/registry/", "").unwrap();
-            let (cache, _) =
-                crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
-            let (api, peer) = (cache.http(), Peer::detached(Caller::new("slow", [])));
+            let (api, peer) = (&api_with(flags), Peer::detached(Caller::new("slow", [])));
             let transfer = Transfer::new(peer.flow().into(), peer.connection);
             let open = match is_watch {
                 true => {
@@ -351,11 +409,7 @@ mod tests {
     #[tokio::test]
     async fn a_slow_reader_of_the_largest_object_is_not_taken_for_a_stalled_one() {
         const BYTES_PER_TICK: usize = 14_000 / seconds(1) as usize;
-        let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
-        let catalog = Catalog::new("/registry/", "").unwrap();
-        let (cache, _) =
-            crate::Cache::new(settings, catalog, Security::default().dialer(), 0).unwrap();
-        let api = cache.http();
+        let api = &api_with(&[]);
         let peer = Peer::detached(Caller::new("slow", []));
         let transfer = Transfer::new(peer.flow().into(), peer.connection);
         let object = Bytes::from_iter((0..3 << 19).map(|at| (at % 251) as u8));

@@ -94,6 +94,11 @@ impl Queue {
         self.0.line.lock().is_full()
     }
 
+    /// Whether any request waits for a seat.
+    pub fn has_waiting(&self) -> bool {
+        self.0.line.lock().waiting() > 0
+    }
+
     async fn admit_with(
         &self,
         request: Request,

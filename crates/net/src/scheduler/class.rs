@@ -42,7 +42,8 @@ const PATIENCE_SPREAD: Duration = Duration::from_secs(4);
 const BITS_PER_CLASS: u64 = 12;
 
 impl Class {
-    pub(crate) const ALL: [Self; 5] = [
+    /// In the order of their numbers.
+    pub const ALL: [Self; 5] = [
         Self::Small,
         Self::Medium,
         Self::Shared,
