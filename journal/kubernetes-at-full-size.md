@@ -75,3 +75,4 @@ etcd counts the rest of a range for every page, under the lock that writes need.
 - **All informers of pods had to relist,** by the count: 20,004 got `sparing_etcd`. The replay fell about 3 s short; kube-apiserver keeps only 34 s of these writes. So long resumes went untested. The relisting controllers saturated their machines.
 
 **The next question,** for the same machines: with [the gap](one-replay.md#the-gap) and the stall mended, does every informer resume and hold what was written? Both faults showed only at this size.
+And for 8,000 nodes: what do outages of 2, 30, 37 and 60 s cost? The gap has run only with 20,000 pods, since 400,000 do not fit one machine.

@@ -37,35 +37,39 @@ func layOut(args []string) {
 	harness.Script(func(t harness.T) { harness.Release(release).WriteLayout(t, absolute, hosts, *firstPort) })
 }
 
-// awaitOutage returns once no server listens. Its result is the last moment at which all of them did.
-func awaitOutage(servers []*harness.Server) time.Time {
+// awaitOutage returns once every server has stopped listening, with the last moment at which all of them listened.
+// awaitReturn then returns once all listen again, with the last moment at which none did. Each server is
+// polled without a break, since after a short outage they may be back before awaitReturn is called.
+func awaitOutage(servers []*harness.Server) (stopped time.Time, awaitReturn func() time.Time) {
 	log.Print("kill the caches now, and start them again")
-	return lastMomentWhile(true, servers)
-}
-
-// awaitReturn returns once every server listens. Its result is the last moment at which none did.
-func awaitReturn(servers []*harness.Server) time.Time { return lastMomentWhile(false, servers) }
-
-func lastMomentWhile(isListening bool, servers []*harness.Server) time.Time {
-	moments := make([]time.Time, len(servers))
-	var polls sync.WaitGroup
+	lastUp, lastDown := make([]time.Time, len(servers)), make([]time.Time, len(servers))
+	var gone, back sync.WaitGroup
 	for i, server := range servers {
-		polls.Go(func() {
-			for moments[i] = time.Now(); ; time.Sleep(20 * time.Millisecond) {
-				asked := time.Now()
-				connection, err := net.DialTimeout("tcp", server.Address(), time.Second)
-				if err == nil {
-					connection.Close()
-				} else if !errors.Is(err, syscall.ECONNREFUSED) {
-					continue
-				}
-				if (err == nil) != isListening {
-					return
-				}
-				moments[i] = asked
-			}
+		gone.Go(func() {
+			lastUp[i] = lastMomentWhile(true, server, time.Now())
+			back.Go(func() { lastDown[i] = lastMomentWhile(false, server, lastUp[i]) })
 		})
 	}
-	polls.Wait()
-	return slices.MinFunc(moments, time.Time.Compare)
+	gone.Wait()
+	return slices.MinFunc(lastUp, time.Time.Compare), func() time.Time {
+		back.Wait()
+		return slices.MinFunc(lastDown, time.Time.Compare)
+	}
+}
+
+// lastMomentWhile returns last if the server's state has changed by the first poll.
+func lastMomentWhile(isListening bool, server *harness.Server, last time.Time) time.Time {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		asked := time.Now()
+		connection, err := net.DialTimeout("tcp", server.Address(), time.Second)
+		if err == nil {
+			connection.Close()
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			continue
+		}
+		if (err == nil) != isListening {
+			return last
+		}
+		last = asked
+	}
 }

@@ -92,9 +92,10 @@ func (s *storm) restart(scenario string) {
 			time.Sleep(settling)
 		}
 	} else if s.isElsewhere {
-		stopped, measure = awaitOutage(s.servers), "fresh"
+		var awaitReturn func() time.Time
+		stopped, awaitReturn = awaitOutage(s.servers)
 		s.crew.tell("StartAddOns", None{})
-		question = Question{Start: awaitReturn(s.servers)}
+		question, measure = Question{Start: awaitReturn()}, "fresh"
 		stopReading = s.readAsAdministrator(scenario)
 	} else {
 		all := s.machines(0, len(s.servers))
@@ -139,6 +140,7 @@ func (s *storm) restart(scenario string) {
 	sinceStart := millisecondsSince(question.Start, writes)
 	s.record(scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))
 	s.record(scenario+": writes from the start on, p99 last, ms", "%.0f %.0f", quantile(sinceStart, 0.99), quantile(sinceStart, 1))
+	log.Print("the slowest write of each second, ms: ", slowestBySecond(question.Start, writes))
 	refused := slices.DeleteFunc(writes, func(write fleet.Timing) bool { return !write.WasRefused })
 	s.record(scenario+": writes that the store refused at first", "%d", len(refused))
 	s.crew.check()
@@ -171,6 +173,18 @@ func millisecondsSince(start time.Time, writes []fleet.Timing) []float64 {
 	}
 	slices.Sort(latencies)
 	return latencies
+}
+
+// slowestBySecond gives the longest latency among the writes that were due in each second from start on, in milliseconds.
+func slowestBySecond(start time.Time, writes []fleet.Timing) (slowest []int64) {
+	for _, write := range writes {
+		if write.Due.After(start) {
+			second := int(write.Due.Sub(start).Seconds())
+			slowest = append(slowest, make([]int64, max(0, second+1-len(slowest)))...)
+			slowest[second] = max(slowest[second], write.Took.Milliseconds())
+		}
+	}
+	return slowest
 }
 
 func quantile[V any](sorted []V, q float64) V {
