@@ -45,7 +45,7 @@ A kind is *stalled* once its oldest unserved change is 10 s old, or a reader has
 
 ## At full size
 
-In [one run of 20,000 nodes](kubernetes-at-full-size.md) with 4926b721, the slow cache had its pods 2 s after its copy of etcd, and no kind stalled after the restart. **But no cache changed its server for pods,** so the resumed watch has run only on one machine.
+In [one run of 20,000 nodes](kubernetes-at-full-size.md) with 4926b721, the slow cache had its pods 2 s after its copy of etcd, and no kind stalled after the restart. **But no cache changed its server for pods,** so the resumed watch did not run. In the next run the slow cache did change, resumed its watch 9,000 revisions back, and did not stall.
 
 - Healthy caches were up to 16,000 events behind, which is over 5 s. Those that followed one server lagged alike, so the server sets that, and a much lower threshold would have moved clients for nothing.
 - At the first start, three of the six caches listed the pods at one server, which took 46 s against 18 to 20. They called themselves sick, 7 s after the others had their lists and 20 s before their own came. That is the rule at work.

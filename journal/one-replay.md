@@ -83,3 +83,6 @@ Now etcd names up to 30,000 revisions more, and each version is fetched from kub
 
 With 300 nodes, 20,000 pods and three caches on one machine at a load of 65, an outage of 37 s left a gap of 21,800 events. One cache read it in 1.2 s, and the slowest write took 0.95 s.
 The fetches took 15 s, at 1,400 a second. Nobody relisted, and the nodes were fresh after 35 s. So a long gap is slower for the nodes than their relist, and is there for the controllers.
+
+[Between machines](kubernetes-at-full-size.md), with 8,000 nodes and 400,000 pods, 36 s left a gap of 13,800 events. One cache read it in 3.1 s, and writes waited for up to 1.8 s, though none was refused.
+The fetches took 22 s, since only 32 run at once, at one kube-apiserver. More at once has not been tried. Nobody relisted.
