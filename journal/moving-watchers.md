@@ -1,6 +1,6 @@
 # Moving watchers between caches
 
-The sections on evening out and on coming to rest are superseded by [the shedder](shedder.md), with which caches know each other. The rest stands.
+The sections on evening out and on coming to rest are superseded by [the shedder](shedder.md), with which caches know each other. The pace of a drain is superseded by [pacing-moves](pacing-moves.md). The rest stands.
 
 A cache knows neither the other caches nor the balancer. All it can do is end a watch and close the connection. A 429
 would cost client-go a second or more, but after a bookmark and a clean end it asks again at once.

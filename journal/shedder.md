@@ -2,7 +2,7 @@
 
 **Result.** Caches tell each other how late they are, and a sick one gives its clients to the others. From 10 s into loss, a thin link or a starved processor, the fleet's p99 is no worse than with
 that cache dead, where it was 6 to 35 s. In a restart storm, a cache at a quarter of its speed costs 1.0 to 1.3 times as much as a dead one, which is not reliably within the 1.15 that we wanted.
-This supersedes the surges of [moving-watchers](moving-watchers.md). [The rules](#the-rules-in-060) are at the end.
+This supersedes the surges of [moving-watchers](moving-watchers.md). [The rules](#the-rules-in-060) are at the end, and [pacing-moves](pacing-moves.md) has since slowed their moves.
 
 ## The problem
 

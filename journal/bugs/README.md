@@ -398,6 +398,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind a proxy, one passed-on watch too many silenced its whole stream](watch_beyond_proxy_limit_silences_stream.md)
 - [After starting over in front of etcd, a cache held resumes for a minute](refilled_cache_holds_resumes.md)
 - [A cache that took longer than its peers to start over counted as sick](refilling_cache_counts_as_sick.md)
+- [A rolling restart sent crowds of clients to one cache](drain_sends_a_crowd.md)
+- [Healthy caches swamped a slow one with their clients](healthy_caches_swamp_one_on_trial.md)
 - [A cache on a busy host left its link nearly idle](stalls_idle_the_link.md)
 - [A near client was sometimes held to the pace of far ones for many seconds](near_client_stays_paced.md)
 - [Edges crowded one member, and then moved in the middle of a storm](edges_crowd_one_member.md)

@@ -453,7 +453,8 @@ fn equally_late_caches_send_one_on_trial_only_what_it_asks_for() {
 fn a_cache_that_is_only_slightly_late_does_not_make_the_others_later() {
     for mut fleet in fleets(&HEEDING, 3, 0.4) {
         fleet.set(0..1, Health::SlightlyLate);
-        assert!(fleet.run(10).late < 0.01);
+        let outcome = fleet.run(10);
+        assert!(outcome.late < 0.01 && outcome.most_arrivals < CLIENTS / 16);
         assert_eq!(fleet.connections()[0], 0);
     }
 }
