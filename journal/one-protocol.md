@@ -28,6 +28,27 @@ Deleting the flag would have brought [a fault of slow links](bugs/large_entry_on
 
 Two things look like code for old programs, and stay. Two fields of the report are `optional`, because 0.5.0 takes their absence for 0.4.0. And a path that starts with `~/` is still taken literally if it exists, because a member's data may lie there.
 
+## Checking the upgrade
+
+The audit's upgrades have no TLS, edges, balancer or kube-apiserver, and allow a relist. So `compat/cmd/upgrade` takes the changelog's steps from 0.5.0, the balancer's new file last,
+while 402 client-go informers follow 600 writes a second. Half of them never get an event. No informer listed again, each got every one of its writes once, and no write failed.
+
+| Installation | Writes | Slowest write | Longest that an informer had no watch |
+| --- | --- | --- | --- |
+| Three members and three caches, with TLS | 32,631; 30,070 | 348; 39 ms | 1.6; 1.6 s |
+| The same with three edges | 43,045; 41,170 | 235; 26 ms | 1.6; 1.6 s |
+| Three caches in front of etcd | 19,188; 18,747 | 107; 29 ms | 1.2; 1.5 s |
+| Three in front of two kube-apiservers | 24,904; 24,093 | 104; 40 ms | 1.6; 1.6 s |
+
+The first figures are of d8582f5c on a very busy machine, and the second of dd824016. With the new caches' window cut to 1 ms, 181 informers listed again and the check failed, as it should.
+The audit's three upgrades passed at ef91b24c.
+
+The first run in front of etcd stopped at `tidemark status`, which looks for a store on loopback unless `--endpoints` names etcd. That was the check's mistake, but the output showed
+[advice for a flag that does not exist](bugs/status_advises_missing_flag.md).
+
+The tests' fixtures are lone stores. So three members of each release from 0.1.0 to 0.5.0 also took 600 pod writes, were killed, and were started as 0.6.0. Every member had every key,
+at the last revision and 400 before it, and each release's backup restored to the same.
+
 ## What went
 
 The tests and scripts that needed a process of 0.3.0 or 0.4.0 are deleted. Four faults of the step to 0.5.0 moved from the known issues to that release's changelog: they still happen there, and no later release can mend them.
