@@ -16,6 +16,7 @@ fn report(bytes: &[u8]) -> Report {
 struct Period<'a> {
     steps: u8,
     is_starting_over: bool,
+    is_stopping: bool,
     waiting_dials: u16,
     weight_requests: u16,
     own: &'a [u8],
@@ -28,6 +29,7 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
     for Period {
         steps,
         is_starting_over,
+        is_stopping,
         waiting_dials,
         weight_requests,
         own,
@@ -50,6 +52,7 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
             connections,
             is_ready,
             is_starting_over,
+            is_stopping,
             waiting_watches,
             waiting_dials: waiting_dials.into(),
             weight_requests: weight_requests.into(),
