@@ -41,7 +41,7 @@ while 402 client-go informers follow 600 writes a second. Half of them never get
 | Three in front of two kube-apiservers | 24,904; 24,093 | 104; 40 ms | 1.6; 1.6 s |
 
 The first figures are of d8582f5c on a very busy machine, and the second of dd824016. With the new caches' window cut to 1 ms, 181 informers listed again and the check failed, as it should.
-The audit's three upgrades passed at ef91b24c.
+All four passed again at 6daa1f0c, with no write over 113 ms. The audit's three upgrades passed at ef91b24c.
 
 The first run in front of etcd stopped at `tidemark status`, which looks for a store on loopback unless `--endpoints` names etcd. That was the check's mistake, but the output showed
 [advice for a flag that does not exist](bugs/status_advises_missing_flag.md).

@@ -9,8 +9,8 @@ metadata:
 spec:
   hostNetwork: true
   priorityClassName: system-node-critical
-  # The shutdown delay, and then up to 70 s for open requests.
-  terminationGracePeriodSeconds: 80
+  # The shutdown delay, up to 13 s to move clients, and then up to 70 s for open requests.
+  terminationGracePeriodSeconds: 100
   containers:
     - name: tidemark
       image: localhost/tidemark

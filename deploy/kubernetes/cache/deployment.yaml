@@ -20,8 +20,8 @@ spec:
       serviceAccountName: tidemark
       # The service would otherwise set TIDEMARK_PORT and the like, which the cache takes for settings.
       enableServiceLinks: false
-      # The shutdown delay, and then up to 70 s for open requests.
-      terminationGracePeriodSeconds: 80
+      # The shutdown delay, up to 13 s to move clients, and then up to 70 s for open requests.
+      terminationGracePeriodSeconds: 100
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
