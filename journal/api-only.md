@@ -1,8 +1,8 @@
 # A cache with only the Kubernetes API
 
 **Result.** A cache with no `--upstream` proves freshness through the Kubernetes API alone, and broke no promise in any record. When 2,000 pods start at once, kube-apiserver
-does about a fiftieth to a ninetieth of the work. A consistent list of a quiet resource takes 0.3 s, against 4 ms with etcd. The decision stands. **Two goals were missed in one run of four each:** a tenth of
-kube-apiserver's growth in memory, and the last pod fresh five times sooner. It took 2,400 lines of source, where 2,000 were planned. No provider was tested.
+does about a fiftieth to a ninetieth of the work. A consistent list of a quiet resource takes 0.3 s, against 4 ms with etcd. The decision stands. **[Some goals are missed](#the-storm-without-resets):** kube-apiserver's memory grows
+by up to an eighth of the direct figure, not a tenth, and a read of a busy custom resource takes 0.2 s at p99, not 50 ms. It took 2,400 lines of source, where 2,000 were planned. No provider was tested.
 
 ## The problem
 
@@ -117,3 +117,48 @@ The replay's own change and the bookmarks were not measured apart. It still take
 
 No promise was broken in 779 lists and 182,880 events. 79 responses did not come from memory, and 16 were refusals. A restore of etcd is tested only against the barrier's model.
 
+## The storm without resets
+
+The suspect above was right: [the eviction of unread answers](bugs/storm_resets_live_readers.md) reset the lists. These runs had 16 cores of a shared machine at a load of 30 to 250, so trust the counts more than the times.
+The old build is d8582f5c, and the new one 6daa1f0c. The first new run on each release had the fix, but an earlier base and no LTO. Old and new took turns.
+
+| Streamed lists | Lists reset | kube-apiservers' core-seconds | Their growth in MB | Fresh at p50, s | The last, s |
+| --- | --- | --- | --- | --- | --- |
+| 1.37, old | 769, 671, 615 | 8.1, 6.3, 9.1 | 174, 169, 207 | 5.0, 5.0, 7.8 | 7.4, 7.2, 11.8 |
+| 1.37, new | 0, 0, 0 | 6.1, 5.9, 8.6 | 163, **209, 177** | 7.7, 6.1, 13.7 | 8.2, 6.4, **16.6** |
+| 1.37, directly, one run | | 915 | 1,700 | 46.6 | 79.1 |
+| 1.34, new | 0, 0, 0 | 6.0, 5.0, 6.7 | 191, 157, 128 | 7.2, 6.5, 9.5 | 7.6, 7.0, 10.1 |
+| 1.34, directly, one run | | 909 | 2,058 | 61.4 | 109.7 |
+
+Bold figures miss their goals. **We had guessed that the resets caused both misses, and these runs show no such gain.** The median even got worse, perhaps because each reset thinned the crowd for a second.
+
+- **Memory.** With 12 pods, the three caches' lists grew kube-apiserver by 33 MB. So the rest comes with the 4,000 reviews. One review for each pod, in place of two, was not tried.
+- **Time.** In a profile of the old build, set-up included, the process that plays all pods had 56% of the samples and the caches 17%. Nearly half of the former were in the kernel's spin locks and halts. The caches send over 40 GB of TLS in about 30 core-seconds.
+
+**The barrier,** at p50 and p99 in ms, with reviews. Each is one run, and broke no promise. The goals at p99 are 50, 1,000 and 2,500.
+
+| | Busy | Quiet, steady reads | The first read |
+| --- | --- | --- | --- |
+| Config maps, 1.37 | 14, 42 | 300, 1027 | 644, 1197 |
+| Config maps, 1.34 | 17, 51 | 327, 988 | 877, 1118 |
+| Custom, 1.37, a tenth of the objects and writes | 137, 218 | 433, 993 | 668, 955 |
+
+Config maps lie right at two of the goals. **A busy custom resource misses its goal fourfold,** even at a tenth of the load. Its probe also lists the CRD consistently. CRDs are quiet, so that list probably waits
+for kube-apiserver to ask etcd for progress, which it does every 100 ms. That was not traced.
+
+The first three runs of `barrier-custom` failed. The one whose log was kept had a state that was not etcd's: the scenario stored objects with no generation, and kube-apiserver shows those with generation 1. It now stores that, and the check is unchanged.
+
+**All caches away for 25 s,** one run on each release: none of 2,000 informers listed again, and the last was fresh after 23 and 24 s.
+
+## Shard selectors
+
+In front of kube-apiserver, with or without etcd, a read with a `shardSelector` comes from memory only if kube-apiserver applies one too. Without its feature gate it ignores the option. No speed was measured.
+
+| How to learn of the gate | Verdict |
+| --- | --- |
+| `/metrics` | A managed cluster forbids it |
+| Send a bad selector | The answer is a 500, which counts towards the cluster's alerts |
+| Ask when a resource is first listed | Every cluster would pay, and a cache with only the API would miss a restart with other gates |
+| **Look for `shardInfo` in a list of one name, every 10 s while such reads come** | Chosen. Lists of custom resources never have it, so for those the CRDs are listed |
+
+Lists of metadata lack `shardInfo` too, and the cache leaves it out in both cases. Our parser took unmatched or very deep parentheses and Unicode spaces, which CEL refuses. It now refuses them, and whatever it refuses is forwarded.

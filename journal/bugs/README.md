@@ -366,6 +366,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's watches of long names used up an edge](one_node_uses_up_edge.md)
 - [One slow reader took a cache's whole share of large reads at a member](one_reader_takes_caches_share.md)
 - [Unread answers of up to 2 MiB were never reset](unread_answers_never_reset.md)
+- [A storm reset the lists of clients that were only short of CPU](storm_resets_live_readers.md)
 - [One pod's row blocked a serving thread](one_pod_table_hangs_cache.md)
 - [Stalled anonymous uploads held up every other anonymous request](unfinished_requests_hold_up_strangers.md)
 - [Silent connections locked out clients that have certificates](silent_connections_fill_server.md)

@@ -36,7 +36,9 @@ func (CustomMaps) Prefix() string { return "/registry/example.com/configmaps/" }
 
 // Object is the config map of that number and serial, in the custom group.
 func (c CustomMaps) Object(number, serial int) fleet.Stored {
-	object := c.ConfigMaps.Object(number, serial)
+	object := c.ConfigMaps.Object(number, serial).(*corev1.ConfigMap)
+	// kube-apiserver would show a custom object that has no generation with this one.
+	object.Generation = 1
 	object.GetObjectKind().SetGroupVersionKind(customVersion.WithKind("ConfigMap"))
 	return object
 }
