@@ -1,5 +1,12 @@
 # Goals, met and missed
 
+## 0.6.0
+
+[Its figures](figures-of-0.6.0.md) list every goal. Those for sick machines, floods, history, a member's start and heartbeats were met. Most for the time of a restart, and both for the cost of writes, were missed.
+[Some figures are worse](figures-of-0.6.0.md#worse-than-050) than 0.5.0's.
+
+## Earlier releases
+
 The figures and their method are in [performance](figures-of-0.5.0.md). Times are p99 unless they are of controllers, where they are the slowest one's.
 A goal is met if the median meets it. A cause that says "probably" has no profile behind it.
 
