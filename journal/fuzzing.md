@@ -33,6 +33,8 @@ demands the same objects however the bytes are cut. It and the targets whose cod
 | 300,000 to 530,000 | `apiserver_wire`, `crd`, `feed`, `http2`, `write` |
 | 10,000 to 71,000 | `backup`, `command`, `crd_strings`, `grpc`, `log`, `snapshot` |
 
+`load_report`, `request`, `selector` and the new `shard_selector` ran for two more minutes at 0be4966f, after the last changes to their code.
+
 ## What is weak
 
 - `grpc` starts two members for each input, and tried only 12,000 in its last run.
