@@ -200,9 +200,12 @@ fn supply(script: &mut Script, request: &Parts) -> Response<Body> {
         script.own_lists += 1;
         return Response::new(page(&script.pods, REVISION, request).to_string().into());
     }
-    script
-        .own_watches
-        .push(format!("https://{}", request.uri.authority().unwrap()));
+    // A large kind is watched over HTTP/1.1, which names the host in a header.
+    let host = match request.uri.authority() {
+        Some(authority) => authority.as_str(),
+        None => request.headers["host"].to_str().unwrap(),
+    };
+    script.own_watches.push(format!("https://{host}"));
     let silence = futures::stream::pending::<Result<Vec<u8>, std::convert::Infallible>>();
     let silence = silence.take_until(script.watches.clone().cancelled_owned());
     let response = Response::builder().status(script.watch_refusal.unwrap_or(200));
