@@ -50,6 +50,8 @@ const WEIGHT_REQUESTS: u64 = 3;
 const LONGEST_ANNOUNCEMENT: Duration = Duration::from_millis(2500);
 /// Clients are moved to even out the load only while the peers' reports are this recent.
 const RECENT: Duration = Duration::from_secs(2);
+/// One answer over a bad link may name no peer, so a cache believes that all are gone only after this long.
+const ALONE_AFTER: Duration = Duration::from_millis(500);
 
 /// What a cache has last heard of the others in its pool.
 #[derive(Clone, Debug)]
@@ -108,6 +110,8 @@ pub struct Shedder {
     outpaced: Option<Instant>,
     /// When it last had its full weight, and [`Load::weight_requests`] by then.
     last_full: (Instant, u64),
+    /// When it last knew of any peer.
+    had_peers: Option<Instant>,
     started: Instant,
     stepped: Instant,
 }
@@ -160,6 +164,7 @@ impl Shedder {
             being_filled: Vec::new(),
             outpaced: None,
             last_full: (now, 0),
+            had_peers: None,
             started: now,
             stepped: now,
         }
@@ -168,6 +173,11 @@ impl Shedder {
     /// Call it about ten times a second.
     pub fn step(&mut self, now: Instant, load: &Load, heard: &Peers) -> Advice {
         let elapsed = now - std::mem::replace(&mut self.stepped, now);
+        if !heard.reports.is_empty() {
+            self.had_peers = Some(now);
+        }
+        let may_have_peers =
+            heard.reports.is_empty() && self.had_peers.is_some_and(|at| now - at < ALONE_AFTER);
         let peers = self.stand_ins(now, load, &heard.reports);
         let all = (load.connections + peers.iter().map(|it| it.connections).sum::<usize>()) as f64;
         self.usual_connections =
@@ -180,7 +190,10 @@ impl Shedder {
         self.storm.step(now, is_filling, load.pressure.is_late());
         let share_so_far = share_of(self.weight.get(), self.weight.get());
         let facts = Facts {
-            standing: self.standing(now, load, &peers),
+            standing: match may_have_peers {
+                true => Standing::Well,
+                false => self.standing(now, load, &peers),
+            },
             peers_as_of: heard.as_of,
             delay: load.pressure.delay(),
             is_link_late: load.pressure.is_link_late(),
