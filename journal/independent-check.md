@@ -1,6 +1,7 @@
 # The independent check of 0.6.0
 
-**Result.** So far no run has lost a confirmed write or given a wrong answer, at about 3,000 writes a second in every mode, and through power cuts. The release candidate has yet to be checked.
+**Result. No run lost a confirmed write, repeated one, or gave a wrong answer:** in every mode, at about 3,000 writes a second, and through 29 power cuts.
+On the final servers, `6daa1f0c`, 18 of 21 runs passed. [Of the others](#what-failed), one shows that a short delay can keep a cache unready for about a minute, which is not fixed. One was the check's mistake, and in one kube-apiserver did not come back in time.
 
 The checker is a model that wrote none of the servers. Its loads share no code with them, and are not in this repository. [Earlier checks](earlier-checks.md) found several wrong answers, which are fixed.
 
@@ -58,7 +59,59 @@ Five will do: three members, the caches and the clients.
 The cuts hit the leader, a follower, two members and all three. After four cuts of all, one member also lost its disk, which shows whether a majority had really synced. Five cuts came during the upgrade from 0.5.0.
 For others a member was frozen first: while it wrote a snapshot, just after that, and while it fetched one.
 
-On `d8582f5c`, 14 cuts lost none of 988,578 confirmed writes. Half of those came before the first cut, on 0.5.0. The median second had 3,279. That run took 2.1 core-hours.
+| Build | Cuts | Confirmed writes | In the median second | Lost | Core-hours |
+| --- | --- | --- | --- | --- | --- |
+| `d8582f5c` | 14 | 988,578, half of them before the first cut | 3,279 | None | 2.1 |
+| `dd824016`, whose store is the final one | 15 | 624,653 | 3,292 | None | About 2.1 |
+
+These runs had 8,000 objects, so that snapshots came often. With the default `--commit-delay`, no follower was seen to sync late between these machines. So the last cuts of each run had 20 ms.
+Just before three of those in the second run, one follower made under half as many syncs as the leader. No log mentions a torn record, so that path still rests on the simulation.
+
+## Runs on one machine
+
+All ran on 32 cores beside other work, at a load average of 20 to 250. So only limits of 40 s and more were judged. Rates count confirmed writes that made a revision, through all the faults.
+
+| Peak load on `6daa1f0c`, with 3,600 writes offered a second | Faults | Confirmed writes | Over HTTP | A second: mean; median | Result |
+| --- | --- | --- | --- | --- | --- |
+| Three members, two caches and two edges | 18 | 389,657 | 34% | 3,274; 3,598 | Pass |
+| Five members, some wiped | 12 | 302,432 | 31% | 3,360; 3,581 | Pass |
+| Sick machines | 9 | 349,279 | 25% | 2,750; 2,813 | Pass |
+| Only HTTP | 11 | 200,880 | All | 2,257; 2,482 | Pass |
+| Only HTTP, on 1,000 objects of which a few are very busy | 15 | 197,071 | All | 2,214; 2,342 | Pass |
+| In front of etcd | 18 | 588,305 | 31% | 3,286; 3,487 | Pass |
+| In front of kube-apiserver | 9 | 482,258 | 6% | 2,649; 2,697 | Pass |
+| With only the API | 8 | 567,436 | 7% | 2,940; 3,252 | **Fails** on time |
+| Only HTTP, again | 12 | 286,713 | All | 3,185; 3,622 | Pass |
+| In front of kube-apiserver, again | 12 | 602,783 | 7% | 3,464; 3,586 | Pass |
+| With only the API, again | 16 | 646,570 | 6% | 3,298; 3,550 | **Fails** on time |
+
+The last three had missed the rate on a starved machine, and ran again with the same seeds on a quieter one. The 21 runs above do not count them.
+With kube-apiserver, most writes go straight to etcd, since it could not take that rate here.
+
+The thirteen earlier loads also ran on that build, with new seeds and about 170,000 writes. They cover overrules, restores, imports, changes of members and collections, HAProxy and the upgrade. Eleven passed.
+
+Before that, 18 runs at peak on `d8582f5c`, `59d7855b` and `dd824016` found no wrong answer either. Sixteen passed. They include sick machines in front of etcd and with only the API.
+
+### What failed
+
+| Run | Flag | Cause |
+| --- | --- | --- |
+| Changes of collections | A cache was unready 40 s after the faults | **The servers; not fixed.** Its link was slowed for its first 3 s. It counted as sick just before it was filled, [rested](shedder.md#the-rules-in-060), and had its full weight after 51 s. It served correctly meanwhile. An earlier run in front of etcd failed alike |
+| Overrules | A lease ended early | The check's own new rule, [below](#the-checkers-own-rules). The same record passes without that rule, and with it mended |
+| Peak with only the API | Two restarted kube-apiservers were unready for a minute | Every answer was right. The load average was up to 250, but one was as late on the quieter machine, where etcd refused it with "too many requests". In an earlier run a paused member of etcd was. So this load is at etcd's limit. We did not find out how much the caches' forwarded lists add |
+
+### What else showed
+
+- **With a starved kube-apiserver and etcd, the caches served no list from memory for 95 s,** in which they were down for 16. They refused, and recovered as the writes ended. It did not happen on the quieter machine.
+- **One very busy object can slow all its writers.** With about an eighth of all requests on it, through four caches, the rate fell from 3,600 to about 1,300 with no fault, and in one run to 800.
+  [An object takes one write for each round trip](writes-over-http.md#many-writers-of-one-object), and these clients stop at 300 open requests to a cache. We did not profile it.
+
+## What was left out
+
+- The brief's 400,000 objects and 8,000 nodes. [Other runs](ultra.md) have those, with the project's own checks.
+- At peak: old disks, overrules, restores, changes of members, leases, locks, protobuf, HAProxy, [a past from another cache](shared-past.md), and whether a 410 was needed.
+- TLS and nodes' rights on the own store, schemas, `generateName`, Events, quotas, damaged values and faulty clocks.
+- Power cuts with five members, with slow disks, or that tear a block.
 
 ## The checkers' own rules
 
@@ -83,3 +136,7 @@ Three rules demanded more than the manual, and failed two runs on `d8582f5c`:
 | A deleted key was back after an overrule | The deletion was confirmed just as all members were killed. The overruled member had served it, and not yet written it. The others had it, and paused until the operator discarded their history | A member that was killed within 60 ms of serving may begin from any whole revision of that time |
 | A continue token expired needlessly | It was the overrule's, and the edge still followed the old majority | Excused on the same evidence as a 504 |
 | A cache in front of etcd was unready a minute after its link had been silent for 3.8 s | It served again at once, but took its lag for sickness, and [rested](shedder.md#the-rules-in-060). It was well after 75 s | It must be ready, or say that it rests and serve a consistent list |
+
+A model that did not write these changes accepted the first two. It found the third too loose, since a cache could stay sick for ever. So after the last fault a cache must also be ready within its rest and its trial, and it accepted that.
+
+Judging each end of a lease then failed a correct run. A lease ended on time, came back with a restore, and was renewed there. A renewal no longer binds a history that had been replaced. Another model read and accepted that too.
