@@ -127,4 +127,4 @@ Agents' resumes were level among large objects (0.49 s against 0.47) and beside 
 
 ## Not measured
 
-**None of these rows ran on the release's own servers (6daa1f0c),** which have huge pages again, count dials differently and pace their moves. The store ran beside etcd only once, on cd3be8aa.
+**None of these rows ran on the release's own servers (75996e06),** which have huge pages again, count dials differently and pace their moves. The store ran beside etcd only once, on cd3be8aa.
