@@ -1,7 +1,8 @@
 # 100,000 whole nodes
 
-**Result.** A resume stays flat: 100,000 nodes on 24 edges took 5.4 and 7.5 s at p99, and an eighth of them on three edges took 7.8. The relist of shared collections stays flat too.
-A node's own objects and the controllers do not, because three members serve them all. No promise was broken in any run. **Most goals were missed,** and every run lost watches.
+**Result.** On 6daa1f0c, 100,000 nodes on 24 edges resumed in 16.7 and 5.7 s at p99, and relisted in 65 and 38 s. No promise was broken in any run. **Most goals were missed,** and every run lost watches.
+On the quieter machines, the resume and the shared collections stay flat as edges are added. A node's own objects and the controllers do not, because three members serve them all.
+Real nodes behind HAProxy are far slower: 10,000 on three edges resumed in 21 s.
 
 ## The question
 
@@ -34,10 +35,34 @@ A machine of 4 cores sent 500 MB/s or 70,000 small writes a second, and took 8,3
 | Shared collections | 31 | 310 GB at 12 GB/s, while the events of those who are done grow to 2.7 GB/s |
 | Controllers | About 5 | The slices, three copies of 1.8 GB, and 0.73 GB through an edge |
 
-## The runs
+## The runs of 0.6.0
+
+All three used 6daa1f0c with TLS, were valid, and ended only when every watch was fresh. They checked 980, 719 and 66 million events.
+A *sick* restart has one edge at a quarter of its speed, and the leader loses power 1 to 2 s after the caches start.
+
+| p99 or the last controller, s | Whole, first | Whole, second | Goal | Real nodes, a tenth |
+| --- | --- | --- | --- | --- |
+| Resume | 16.7 | 5.7 | 2.7 | 21 |
+| Sick resume | 18.3 | 5.2 | 1.25 times that | 30 |
+| Relist: a node's pods | 9.7 | 7.9 | 4 | 22 |
+| Shared collections | 65 | 38 | 39 | 52 |
+| Controllers | 38 | 36 | 20 | 18 |
+| Sick relist: the same three | 14; 78; 41 | 13; 38; 48 | 1.25 times those | Spoilt |
+| Rolling restart: relists; lost watches | 756; 4,893 | 0; 656 | None | 34,007; 44,062 |
+| Lost watches in the whole run | 60,938 | 2,203 | None | 112,703 |
+| Time taken from the edges: resume; relist | 12%; 8% | 7%; 5% | | 9%; 8% |
+
+In the first run, the worst edge lost about 60% of its time. Its first sync had not ended when the resume began, and some of its relists ran into the next phase.
+
+**Real nodes** ran `ultra-real` on three edges, behind 24 HAProxies with the shipped file. Their full caches had 4 cores, and their leader was killed and kept its power.
+A node made about 8 handshakes in a resume. Those took half of the edges' time, and each edge reached its limit of 19,600 connections.
+The rolling restart began a server every 8 s, but a drain took up to 15. So two of the three edges drained at once, which is harsher than the runbook's way.
+The last drain overlapped the next kill, and `scripts/fleet` started that edge twice. The surviving process escaped the last kill, which spoilt the sick relist.
+It also kept the port from the next run, so **the frugal eighth did not run on this build.** The comparison rests on the earlier eighths below.
+
+## Earlier runs
 
 `ultra-faults` with TLS. All were valid, and the large ones checked 656, 778 and 861 million events. The first two builds had no link-time optimization.
-A *sick* restart has one edge at a quarter of its speed, and the leader loses power 1 to 2 s after the caches start.
 
 | p99 or the last controller, s | Eighth, 3df4bc53 | Whole, with the first two changes | Eighth, 34894236 | Whole, 34894236 | Whole, 9031532a | Goal |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -64,26 +89,50 @@ In the last, a member lost a third of its time, and 688 watches were not fresh w
 | A cache passes the end of its queue on to idle peers, and its crowds write every 400 ms meanwhile (34894236) | Not measured apart. With 3,000 nodes on links of 60, 240 and 240 MB/s, and the row above, a relist went from 37 to 24 s, and from 4,133 lost watches to 25. Before, an edge's speed halved as its clients went live |
 | A silent peer is kept while many connections lose packets (8fd7de45) | With 640 nodes and 20% loss, from 137, 34 and 65 broken watches to none. In one run of each build the cache refused reads and closed watches, 47 before and 1,231 after |
 | A crowd's watcher leaves without its backlog (57169eb9, removed) | Nothing: an overloaded link drained no sooner |
+| [Edges are dealt out to the members](bugs/edges_crowd_one_member.md) (0f59ddc3) | With nine edges on 16 cores and members' links of 40 MB/s, a node's pods took 2.7, 2.2 and 2.3 s against 3.0, 2.8 and 3.8. At 20 MB/s on an overloaded machine it gained nothing, and two of its three runs were not valid, which we did not trace. At full size the members now finish within a second of each other |
+| [A waiting controller goes to the first filled cache](bugs/controller_waits_for_slowest_cache.md) | Not measured apart. In the first run one cache took 37 s to fill, and the controllers were done after 38 |
+| The check shares its work evenly among cores | 89 and 58 ns for each event, against 105 and 128, on other machines. It is still bound by the coordinator's 8 cores |
+
+## What holds a controller back
+
+**It is TCP's window.** These machines use BBR, which sizes the window by the shortest round trip. On both hops it stayed near 1.3 MB, while the edge's own traffic raised the round trip from 2 ms to about 20.
+That gives 60 MB/s. The controller's connection lost almost nothing, and often had unsent bytes waiting. We tried these with one edge, once each, as temporary constants:
+
+| | The controller, MB/s | The nodes' relist, s |
+| --- | --- | --- |
+| 4,167 nodes on two hosts, unchanged | 80 | 28 at the median |
+| Bulk answers have the weight 12, not 4 | 95 | 30 |
+| And turns of 512 KiB | 105 | 27 |
+| And Reno in place of BBR, for all connections | 115 | 42 |
+| 3,000 nodes on eight hosts, unchanged | 50 | 27 at p99 |
+| Weight 12, and no address is exempt from the pace | 55 | 20 |
+| That, and the pace is cut when 40% of its samples are late, not 75% | 62 | 23 |
+| The same with 20% | 64 | 29 |
+| The same with 50%, and no tolerance for stalls | 71 | 22 |
+
+None removed the limit. The edge's stolen time fell from 15% to 1% over the last five rows, which may explain their gains. So we kept none.
+We did not try a loss-based congestion control for the controller's connection alone. It would not reach 20 s either, since the full caches need 15 s to fill.
 
 ## Lost watches and late events
 
 A watch counts as lost if it ends with no restart to explain it, and is not fresh again within a second. The results list them by edge and by how they ended.
 
-| Seen | Cause |
-| --- | --- |
-| Ended cleanly in the rolling restart, and back within 3 s | They went to an edge that had just started, and that was taking thousands of connections |
-| Ended cleanly in a storm, and back within seconds, or much later for shared collections | Their connection was moved, or closed after a refusal. On the next edge they waited behind its own crowd. This is the largest group, and we did not trace the longest waits |
-| Broken in a relist | The network dropped 5 to 20% of the bytes, and the edge took live clients for dead. Some remain after the fix, when a sick edge resets its connections |
-| Broken 3 s after a kill | Probably the dead edge's kernel was still sending. These may be the 10 to 24 watches of [earlier runs](figures-of-0.4.0.md) |
-| A few nodes fresh only after 13 to 16 s | The reset of their old connection was lost, and Go's keepalive takes 15 s. The times fit, but we captured no packets |
-| Events 2 to 6 s late in a restart | An edge that is out of cores serves new clients first |
-| Events 15 to 50 s late in a relist | Probably TCP's backoff. Where we looked, most went to the host that lost half of its time |
+A watch that is interrupted while any cache starts is not counted, so the counts of a rolling restart are too low. Its agents' interruptions had a p99 of 5.0 and 0.34 s.
+
+| Seen in the two whole runs of 0.6.0 | Count | Cause |
+| --- | --- | --- |
+| Ended cleanly outside the rolling restart, and back within 13 s | 54,172; 1,304 | Mostly a slow edge that moved its clients. In the first run, 97% left the two edges that called themselves sick with no fault of ours. In the second, 58% left the one that we slowed |
+| Ended cleanly in the rolling restart, and back within 2.5 and 1.4 s | 4,893; 656 | Their move took over a second |
+| Relisted in the rolling restart | 756; 0 | None was told "too old". They were probably still catching up at the next phase's kill, which demands a relist. A member had lost half of its time, and two edges fell 6 s behind. The real nodes' relists had no "too old" either |
+| Broken | 1,873; 243 | Most came in a relist, when the tunnel drops about 7% of the bytes. Earlier runs showed edges taking live clients for dead then. We captured no packets |
+| A few nodes fresh only after 13 to 16 s | | Probably the reset of their old connection was lost, and Go's keepalive takes 15 s |
+| Events up to 28 and 5 s late in a resume | 11 and 1.1 million | An edge that is out of cores serves new clients first |
+| Events up to 48 and 23 s late in a relist | 4.1 and 0.24 million | Probably TCP's backoff. With no fault, about half went to one or two hosts of clients. In the first sick relist, three quarters came from two edges |
 
 ## What is left
 
 - **An edge's processor sets the resume.** A node costs it 2.2 ms: 0.6 in handshakes, 0.2 for slices, and the rest in a flat profile. With no fault, an edge and its tunnel already use 2.8 of 4 cores.
-- **The busiest member sets a node's own objects.** Edges choose a member at random, and one run had 11, 4 and 9. They finished after 9, 4 and 6 s. An even choice should give about 6.
-- **A controller gets 30 to 50 MB/s** through an edge that is sending shared collections, after 10 s or more for the copy. It is no longer bound by one core. We did not find its limit.
-- An edge whose own link loses packets blames its member, moves, and joins 50,000 slices again.
+- **The members' joins set a node's own objects.** Each member makes about 150,000 a second for 6.5 s, on 4 of its 8 cores. Compression and searches of the tree lead a flat profile, with 11 and 7%. We did not find why the other cores stay idle.
+- **The pace does not see loss.** It waits for three quarters of its samples to be late. With two hosts of clients, an edge's tunnel dropped a quarter of its bytes.
+- An edge that has left a sick or dead member returns as soon as that is well, even in a storm. Its feed then lags for up to a second.
 - Filled caches still pass no copies on. All start together here, so none is filled when it would help.
-- The check takes 70 to 110 s, with all machines idle. Sorting its reports by worker gained nothing that we could see.
