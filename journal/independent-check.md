@@ -1,7 +1,7 @@
 # The independent check of 0.6.0
 
 **Result. No run lost a confirmed write, repeated one, or gave a wrong answer:** in every mode, at about 3,000 writes a second, and through 29 power cuts.
-On the final servers, `6daa1f0c`, 18 of 21 runs passed. [Of the others](#what-failed), one shows that a short delay can keep a cache unready for about a minute, which is not fixed. One was the check's mistake, and in one kube-apiserver did not come back in time.
+On `6daa1f0c`, which lacks only [one fix of the shedder](bugs/empty_answer_heals_sick_cache.md), 18 of 21 runs passed. [Of the others](#what-failed), one shows that a short delay can keep a cache unready for about a minute, which is not fixed. One was the check's mistake, and in one kube-apiserver did not come back in time.
 
 The checker is a model that wrote none of the servers. Its loads share no code with them, and are not in this repository. [Earlier checks](earlier-checks.md) found several wrong answers, which are fixed.
 
