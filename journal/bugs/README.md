@@ -65,6 +65,38 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import copied a stray etcd against a healthy majority](import_takes_stray_etcd.md)
 - [An import ended the leases that a lagging member did not list](import_trusts_lagging_lease_list.md)
 - [An overrule could undo a confirmed removal](overrule_undoes_removal.md)
+- [Revocation deletes guarded object](revocation_deletes_guarded_object.md) (**open**)
+- [Revocation at cache deletes guarded object](revocation_at_cache_deletes_guarded_object.md) (**open**)
+- [Foreign key ends guarded lease](foreign_key_ends_guarded_lease.md) (**open**)
+- [Undeclared status is dropped](undeclared_status_is_dropped.md) (**open**)
+- [Prefix delete skips finalizer](prefix_delete_skips_finalizer.md) (**open**)
+- [Patch repairs stored bytes](patch_repairs_stored_bytes.md) (**open**)
+- [Moved item loses newer field](moved_item_loses_newer_field.md) (**open**)
+- [Protobuf write changes bytes](protobuf_write_changes_bytes.md) (**open**)
+- [Status write changes numbers](status_write_changes_numbers.md) (**open**)
+- [Long comparison ends go clients leases](long_comparison_ends_go_clients_leases.md) (**open**)
+- [Sick member keeps cache at frozen one](sick_member_keeps_cache_at_frozen_one.md) (**open**)
+- [Lost connection ends leases](lost_connection_ends_leases.md) (**open**)
+- [Writers check ends leases in comparison](writers_check_ends_leases_in_comparison.md) (**open**)
+- [Missing volume founds empty store](missing_volume_founds_empty_store.md) (**open**)
+- [Lone store misses deleted segment](lone_store_misses_deleted_segment.md) (**open**)
+- [Move leaves late write behind](move_leaves_late_write_behind.md) (**open**)
+- [Lost revision passes precondition](lost_revision_passes_precondition.md) (**open**)
+- [New collections end go clients leases](new_collections_end_go_clients_leases.md) (**open**)
+- [Refused renewal ends unrelated leases](refused_renewal_ends_unrelated_leases.md) (**open**)
+- [Overrule drops write that member served](overrule_drops_write_that_member_served.md) (**open**)
+- [Import accepts lone stores alias](import_accepts_lone_stores_alias.md) (**open**)
+- [Overrule beside restored majority](overrule_beside_restored_majority.md) (**open**)
+- [Copy of history lacks last write](copy_of_history_lacks_last_write.md) (**open**)
+- [Overrule drops stalled members writes](overrule_drops_stalled_members_writes.md) (**open**)
+- [Export loses renewal](export_loses_renewal.md) (**open**)
+- [Delete skips unread finalizers](delete_skips_unread_finalizers.md) (**open**)
+- [Burst of renewals ends others lease](burst_of_renewals_ends_others_lease.md) (**open**)
+- [Renewals wait behind comparison](renewals_wait_behind_comparison.md) (**open**)
+- [Restored disk forks with retired members](restored_disk_forks_with_retired_members.md) (**open**)
+- [Import calls overtaken copy complete](import_calls_overtaken_copy_complete.md) (**open**)
+- [Move misses applied collections](move_misses_applied_collections.md) (**open**)
+- [Full etcd lifts imports fence](full_etcd_lifts_imports_fence.md) (**open**)
 
 ## Wrong answer
 
@@ -197,6 +229,58 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The bump of one restore of etcd passed for that of the next](earlier_bump_covers_later_restore.md)
 - [Any writer could change the note on restores and the record of defaults](writer_changes_caches_records.md)
 - [After a change of collections, an edge's slice missed events for good](outdated_read_spoils_slice.md)
+- [Namespaces ignore least revision](namespaces_ignore_least_revision.md) (**open**)
+- [Serializable read misses http write](serializable_read_misses_http_write.md) (**open**)
+- [New cache resumes after crd change](new_cache_resumes_after_crd_change.md) (**open**)
+- [Write after crd change spares informer](write_after_crd_change_spares_informer.md) (**open**)
+- [Put keeps string data](put_keeps_string_data.md) (**open**)
+- [Crd octal is read as decimal](crd_octal_is_read_as_decimal.md) (**open**)
+- [Status default is dropped](status_default_is_dropped.md) (**open**)
+- [Contended write too large for etcd](contended_write_too_large_for_etcd.md) (**open**)
+- [Cut off cache denies new kind](cut_off_cache_denies_new_kind.md) (**open**)
+- [Namespace watch resumes inside batch](namespace_watch_resumes_inside_batch.md) (**open**)
+- [Starting cache hides declared kinds](starting_cache_hides_declared_kinds.md) (**open**)
+- [Starting cache forbids heartbeat](starting_cache_forbids_heartbeat.md) (**open**)
+- [Cut off cache denies new field](cut_off_cache_denies_new_field.md) (**open**)
+- [Repeated join revives released lock](repeated_join_revives_released_lock.md) (**open**)
+- [Forwarded read calls served revision future](forwarded_read_calls_served_revision_future.md) (**open**)
+- [Long watch at late apiserver](long_watch_at_late_apiserver.md) (**open**)
+- [Reopened watch at late apiserver](reopened_watch_at_late_apiserver.md) (**open**)
+- [Replay from late apiserver](replay_from_late_apiserver.md) (**open**)
+- [Paused cache refuses by old schema](paused_cache_refuses_by_old_schema.md) (**open**)
+- [Late page under old definition](late_page_under_old_definition.md) (**open**)
+- [Namespaces resume across definition](namespaces_resume_across_definition.md) (**open**)
+- [Apply drops omitted kinds](apply_drops_omitted_kinds.md) (**open**)
+- [Early apply spares old caches clients](early_apply_spares_old_caches_clients.md) (**open**)
+- [Bare apply drops declared kinds](bare_apply_drops_declared_kinds.md) (**open**)
+- [Move from mistyped prefix](move_from_mistyped_prefix.md) (**open**)
+- [Resume across declared namespaces](resume_across_declared_namespaces.md) (**open**)
+- [Downgraded cache resumes across apply](downgraded_cache_resumes_across_apply.md) (**open**)
+- [Lagging cache omits new kind](lagging_cache_omits_new_kind.md) (**open**)
+- [Upgrade step accepts lost history](upgrade_step_accepts_lost_history.md) (**open**)
+- [Idle entries hide etcd restore](idle_entries_hide_etcd_restore.md) (**open**)
+- [Third restore repeats revisions](third_restore_repeats_revisions.md) (**open**)
+- [Resume across end of aggregation](resume_across_end_of_aggregation.md) (**open**)
+- [Forwarded resume keeps old defaults](forwarded_resume_keeps_old_defaults.md) (**open**)
+- [New group header drops callers groups](new_group_header_drops_callers_groups.md) (**open**)
+- [Resume across end of override](resume_across_end_of_override.md) (**open**)
+- [Managed cache keeps old defaults](managed_cache_keeps_old_defaults.md) (**open**)
+- [Managed cache misses etcd restore](managed_cache_misses_etcd_restore.md) (**open**)
+- [New apiservice leaves old objects](new_apiservice_leaves_old_objects.md) (**open**)
+- [Export gives lock two holders](export_gives_lock_two_holders.md) (**open**)
+- [Way back freezes kube apiserver](way_back_freezes_kube_apiserver.md) (**open**)
+- [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md) (**open**)
+- [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md) (**open**)
+- [Early move spares old caches clients](early_move_spares_old_caches_clients.md) (**open**)
+- [Proxy makes client write twice](proxy_makes_client_write_twice.md) (**open**)
+- [Watch from unissued revision skips changes](watch_from_unissued_revision_skips_changes.md) (**open**)
+- [Managed list shows part of revision](managed_list_shows_part_of_revision.md) (**open**)
+- [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md) (**open**)
+- [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md) (**open**)
+- [Range stream read is rolled back](range_stream_read_is_rolled_back.md) (**open**)
+- [Replay from other etcd](replay_from_other_etcd.md) (**open**)
+- [Restore by slow clock reuses revisions](restore_by_slow_clock_reuses_revisions.md) (**open**)
+- [Dotted key skips validation](dotted_key_skips_validation.md) (**open**)
 
 ## Security
 
@@ -232,6 +316,52 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)
 - [A slow check of the cache's proxy certificate locked out a front proxy](slow_check_locks_out_front_proxy.md)
 - [Callers without a certificate could make a cache give its clients away](strangers_make_cache_shed.md)
+- [Websocket pings fill memory](websocket_pings_fill_memory.md) (**open**)
+- [Read ignores impersonation](read_ignores_impersonation.md) (**open**)
+- [Web page reads loopback cache](web_page_reads_loopback_cache.md) (**open**)
+- [Mutex txn passes writers](mutex_txn_passes_writers.md) (**open**)
+- [Top names secrets to monitor](top_names_secrets_to_monitor.md) (**open**)
+- [Slash opens own keys to writers](slash_opens_own_keys_to_writers.md) (**open**)
+- [Revocation deletes caches own key](revocation_deletes_caches_own_key.md) (**open**)
+- [Writer deletes other tenants record](writer_deletes_other_tenants_record.md) (**open**)
+- [Tenants cache ignores writers](tenants_cache_ignores_writers.md) (**open**)
+- [Writer with secrets changes collections](writer_with_secrets_changes_collections.md) (**open**)
+- [Lock makes guarded listing](lock_makes_guarded_listing.md) (**open**)
+- [Planted load report moves watchers](planted_load_report_moves_watchers.md) (**open**)
+- [Broken link prolongs revoked watch](broken_link_prolongs_revoked_watch.md) (**open**)
+- [Revoked reader reviewed at cut off apiserver](revoked_reader_reviewed_at_cut_off_apiserver.md) (**open**)
+- [Starting member lets writer delete record](starting_member_lets_writer_delete_record.md) (**open**)
+- [Paused cache lets former writer in](paused_cache_lets_former_writer_in.md) (**open**)
+- [Paused member lets former writer revoke](paused_member_lets_former_writer_revoke.md) (**open**)
+- [Starting cache renews guarded lease](starting_cache_renews_guarded_lease.md) (**open**)
+- [Paused member lets former writer in](paused_member_lets_former_writer_in.md) (**open**)
+- [Writer deletes marks of waiters](writer_deletes_marks_of_waiters.md) (**open**)
+- [Late page aborts cache](late_page_aborts_cache.md) (**open**)
+- [Second event kind aborts cache](second_event_kind_aborts_cache.md) (**open**)
+- [Unready apiserver keeps dropped authority](unready_apiserver_keeps_dropped_authority.md) (**open**)
+- [Refused cache keeps dropped authority](refused_cache_keeps_dropped_authority.md) (**open**)
+- [Unpublished namesake keeps replaced authority](unpublished_namesake_keeps_replaced_authority.md) (**open**)
+- [Comparison note names secrets](comparison_note_names_secrets.md) (**open**)
+- [Unready apiserver keeps dropped proxy](unready_apiserver_keeps_dropped_proxy.md) (**open**)
+- [Latin comment voids revocation](latin_comment_voids_revocation.md) (**open**)
+- [Moved secrets are unguarded](moved_secrets_are_unguarded.md) (**open**)
+- [Tunnel writes after upgrade](tunnel_writes_after_upgrade.md) (**open**)
+- [Removed authority keeps watching](removed_authority_keeps_watching.md) (**open**)
+- [Client certificate of cache skips writers](client_certificate_of_cache_skips_writers.md) (**open**)
+- [Edge trusts denied full cache](edge_trusts_denied_full_cache.md) (**open**)
+- [Writers recorded beside old member](writers_recorded_beside_old_member.md) (**open**)
+- [etcd port ignores files writers](etcd_port_ignores_files_writers.md) (**open**)
+- [Node reads others object by metrics](node_reads_others_object_by_metrics.md) (**open**)
+- [Deleted value is recovered](deleted_value_is_recovered.md) (**open**)
+- [Node reads others object by other metrics](node_reads_others_object_by_other_metrics.md) (**open**)
+- [Settings frames stop the store](settings_frames_stop_the_store.md) (**open**)
+- [Settings frames stop a cache](settings_frames_stop_a_cache.md) (**open**)
+- [etcd port lends caches certificate](etcd_port_lends_caches_certificate.md) (**open**)
+- [Client with host name skips writers](client_with_host_name_skips_writers.md) (**open**)
+- [Node takes controllers lease](node_takes_controllers_lease.md) (**open**)
+- [Refused thread aborts server](refused_thread_aborts_server.md) (**open**)
+- [Endless period aborts cache](endless_period_aborts_cache.md) (**open**)
+- [Visible proxy may write](visible_proxy_may_write.md) (**open**)
 
 ## Outage or memory
 
@@ -407,6 +537,66 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Edges crowded one member, and then moved in the middle of a storm](edges_crowd_one_member.md)
 - [A controller waited for the slowest full cache](controller_waits_for_slowest_cache.md)
 - [Clients that left a cache with a bad link were sent back to it](clients_leave_before_balancer_knows.md)
+- [Edge keeps a base for each event](edge_keeps_a_base_for_each_event.md) (**open**)
+- [Bases of short lived directories fill memory](bases_of_short_lived_directories_fill_memory.md) (**open**)
+- [Kept values outrun the history limit](kept_values_outrun_the_history_limit.md) (**open**)
+- [Late pages keep uncounted indexes](late_pages_keep_uncounted_indexes.md) (**open**)
+- [Edge resets long namespace list](edge_resets_long_namespace_list.md) (**open**)
+- [Forwarded ranges use up ports](forwarded_ranges_use_up_ports.md) (**open**)
+- [Unread forwarded lists stay](unread_forwarded_lists_stay.md) (**open**)
+- [Many watched kinds starve probes](many_watched_kinds_starve_probes.md) (**open**)
+- [Withdrawn right delays every list](withdrawn_right_delays_every_list.md) (**open**)
+- [Waiting lists fill priority level](waiting_lists_fill_priority_level.md) (**open**)
+- [Balancer ignores partial weights](balancer_ignores_partial_weights.md) (**open**)
+- [Balancer cuts paused upload](balancer_cuts_paused_upload.md) (**open**)
+- [Balancer cuts paused reader](balancer_cuts_paused_reader.md) (**open**)
+- [Unread gets take gigabytes](unread_gets_take_gigabytes.md) (**open**)
+- [Stranger writes to audit log](stranger_writes_to_audit_log.md) (**open**)
+- [Writers in line never win](writers_in_line_never_win.md) (**open**)
+- [Unread namespace lists take memory](unread_namespace_lists_take_memory.md) (**open**)
+- [Edge resumes at cut off cache](edge_resumes_at_cut_off_cache.md) (**open**)
+- [Lagging member holds up slices](lagging_member_holds_up_slices.md) (**open**)
+- [Edge stays with late member](edge_stays_with_late_member.md) (**open**)
+- [Cache stays at second slow member](cache_stays_at_second_slow_member.md) (**open**)
+- [Starting cache runs lock itself](starting_cache_runs_lock_itself.md) (**open**)
+- [Late forwarded watch holds stream](late_forwarded_watch_holds_stream.md) (**open**)
+- [Dead member holds starting gateway](dead_member_holds_starting_gateway.md) (**open**)
+- [Forwarded watches stay at cut off apiserver](forwarded_watches_stay_at_cut_off_apiserver.md) (**open**)
+- [Long watch stays at lagging apiserver](long_watch_stays_at_lagging_apiserver.md) (**open**)
+- [Busy level makes apiserver look dead](busy_level_makes_apiserver_look_dead.md) (**open**)
+- [Brief lag keeps cache unready](brief_lag_keeps_cache_unready.md) (**open**)
+- [Dead first address hides the rest](dead_first_address_hides_the_rest.md) (**open**)
+- [Sick cache sheds to full peer](sick_cache_sheds_to_full_peer.md) (**open**)
+- [Stalled member is left behind at election](stalled_member_is_left_behind_at_election.md) (**open**)
+- [Leader behind shared uplink stays](leader_behind_shared_uplink_stays.md) (**open**)
+- [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md) (**open**)
+- [Catching up holds two histories](catching_up_holds_two_histories.md) (**open**)
+- [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md) (**open**)
+- [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md) (**open**)
+- [New owner fails running caches](new_owner_fails_running_caches.md) (**open**)
+- [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
+- [Label redirects without authority](label_redirects_without_authority.md) (**open**)
+- [Image lacks included file](image_lacks_included_file.md) (**open**)
+- [Limit slows other caches feed](limit_slows_other_caches_feed.md) (**open**)
+- [Limit on bytes burns cores](limit_on_bytes_burns_cores.md) (**open**)
+- [Limited lists hold all seats](limited_lists_hold_all_seats.md) (**open**)
+- [Vouched object is damaged after upgrade](vouched_object_is_damaged_after_upgrade.md) (**open**)
+- [Old member gets vote and aborts](old_member_gets_vote_and_aborts.md) (**open**)
+- [Import makes good object unreadable](import_makes_good_object_unreadable.md) (**open**)
+- [Burst of renewals fills member](burst_of_renewals_fills_member.md) (**open**)
+- [Slow first list never ends](slow_first_list_never_ends.md) (**open**)
+- [Unfinished messages fill member](unfinished_messages_fill_member.md) (**open**)
+- [Repeated headers multiply memory](repeated_headers_multiply_memory.md) (**open**)
+- [Unread write answers stop other nodes](unread_write_answers_stop_other_nodes.md) (**open**)
+- [Unread watches keep old events](unread_watches_keep_old_events.md) (**open**)
+- [Removals hold up large writes](removals_hold_up_large_writes.md) (**open**)
+- [Unchanged values take gigabytes](unchanged_values_take_gigabytes.md) (**open**)
+- [Defaults multiply one write](defaults_multiply_one_write.md) (**open**)
+- [Small patches hold up gets](small_patches_hold_up_gets.md) (**open**)
+- [One write takes gigabytes](one_write_takes_gigabytes.md) (**open**)
+- [Empty containers take gigabytes](empty_containers_take_gigabytes.md) (**open**)
+- [Edge stays at member that hears nothing](edge_stays_at_member_that_hears_nothing.md) (**open**)
+- [Departed watcher keeps its seat](departed_watcher_keeps_its_seat.md) (**open**)
 
 ## Needless "too old"
 
@@ -461,6 +651,28 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch that resumed just as the collections changed got 410](resume_during_apply_expires.md)
 - [In a quiet store that is not the cache's, watches from new lists get 410 after a write of several keys](quiet_other_store_expires_watches.md) (**open**)
 - [A crowd that was catching up had to list again when its cache died](backlog_rests_at_split_revision.md)
+- [Long past expires short resume](long_past_expires_short_resume.md) (**open**)
+- [Edge behind cache expires resume](edge_behind_cache_expires_resume.md) (**open**)
+- [Late range stream breaks connection](late_range_stream_breaks_connection.md) (**open**)
+- [Compacted replay expires other resumes](compacted_replay_expires_other_resumes.md) (**open**)
+- [Old resume expires reflected kind](old_resume_expires_reflected_kind.md) (**open**)
+- [Idle cache expires resume after changed crd](idle_cache_expires_resume_after_changed_crd.md) (**open**)
+- [Custom page expires at other cache](custom_page_expires_at_other_cache.md) (**open**)
+- [Resume without watch cache expires](resume_without_watch_cache_expires.md) (**open**)
+- [Unbuilt index expires resume](unbuilt_index_expires_resume.md) (**open**)
+- [Namespace watch expires at restart](namespace_watch_expires_at_restart.md) (**open**)
+- [Failed advance ends holding back](failed_advance_ends_holding_back.md) (**open**)
+- [Quiet resume expires behind new cache](quiet_resume_expires_behind_new_cache.md) (**open**)
+- [Compacted resume expires others at edge](compacted_resume_expires_others_at_edge.md) (**open**)
+- [Restarted cache refuses recent resume](restarted_cache_refuses_recent_resume.md) (**open**)
+- [Outage makes future watches too old](outage_makes_future_watches_too_old.md) (**open**)
+- [Silent replayer outlasts watch cache](silent_replayer_outlasts_watch_cache.md) (**open**)
+- [Reset during copy expires watches](reset_during_copy_expires_watches.md) (**open**)
+- [Interrupted replay expires resumes](interrupted_replay_expires_resumes.md) (**open**)
+- [Rolling apiservers expire busy custom kind](rolling_apiservers_expire_busy_custom_kind.md) (**open**)
+- [Chained watch from now is too old](chained_watch_from_now_is_too_old.md) (**open**)
+- [Rolling restart interrupts watches](rolling_restart_interrupts_watches.md) (**open**)
+- [Second port cuts stopping caches writes](second_port_cuts_stopping_caches_writes.md) (**open**)
 
 ## Smaller
 
@@ -542,6 +754,50 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The manual did not say that a learner's successor votes if a server of 0.4.0 answers](old_members_replace_learner_with_voter.md) (no bug in the program)
 - [An election of etcd made a cache refuse resumes](election_refuses_resume.md)
 - [`tidemark status` named no cure after all disks had gone back](status_names_no_cure_for_rollback.md)
+- [Edge calls expired token too wide](edge_calls_expired_token_too_wide.md) (**open**)
+- [Oldest version is preferred](oldest_version_is_preferred.md) (**open**)
+- [Progress request is outrun](progress_request_is_outrun.md) (**open**)
+- [Audit omits object of some paths](audit_omits_object_of_some_paths.md) (**open**)
+- [Older apiserver is answered otherwise](older_apiserver_is_answered_otherwise.md) (**open**)
+- [Older apiserver leaves cache idle](older_apiserver_leaves_cache_idle.md) (**open**)
+- [First lists count as refills](first_lists_count_as_refills.md) (**open**)
+- [Can i denies what is allowed](can_i_denies_what_is_allowed.md) (**open**)
+- [Can i ignores anonymous writes](can_i_ignores_anonymous_writes.md) (**open**)
+- [Cache leaves own paths unaudited](cache_leaves_own_paths_unaudited.md) (**open**)
+- [Certs replaces foreign kubeconfig](certs_replaces_foreign_kubeconfig.md) (**open**)
+- [Status fails for healthy etcd](status_fails_for_healthy_etcd.md) (**open**)
+- [Store refuses event of kube apiserver](store_refuses_event_of_kube_apiserver.md) (**open**)
+- [Deleted pod answer breaks python](deleted_pod_answer_breaks_python.md) (**open**)
+- [Commented block breaks crd](commented_block_breaks_crd.md) (**open**)
+- [Describe service panics](describe_service_panics.md) (**open**)
+- [Crd singular is ignored](crd_singular_is_ignored.md) (**open**)
+- [Patch refuses negative index](patch_refuses_negative_index.md) (**open**)
+- [Embedded metadata is not checked](embedded_metadata_is_not_checked.md) (**open**)
+- [Marking for deletion drops lease](marking_for_deletion_drops_lease.md) (**open**)
+- [Unicode class in pattern](unicode_class_in_pattern.md) (**open**)
+- [Too large for etcd is unknown](too_large_for_etcd_is_unknown.md) (**open**)
+- [Observe misses short leadership](observe_misses_short_leadership.md) (**open**)
+- [Watch at lagging member starts early](watch_at_lagging_member_starts_early.md) (**open**)
+- [Late shard probe forwards for good](late_shard_probe_forwards_for_good.md) (**open**)
+- [Healed cache reports staleness](healed_cache_reports_staleness.md) (**open**)
+- [Commands fail at a resting member](commands_fail_at_a_resting_member.md) (**open**)
+- [Sick member never grants lock without lease](sick_member_never_grants_lock_without_lease.md) (**open**)
+- [Tenants use up owner indexes](tenants_use_up_owner_indexes.md) (**open**)
+- [Mistyped prefix raises no alert](mistyped_prefix_raises_no_alert.md) (**open**)
+- [Cache reads skipped etcd revision](cache_reads_skipped_etcd_revision.md) (**open**)
+- [Label overrides server from config map](label_overrides_server_from_config_map.md) (**open**)
+- [Stop loses audit events](stop_loses_audit_events.md) (**open**)
+- [Colon in name breaks kubeconfig](colon_in_name_breaks_kubeconfig.md) (**open**)
+- [Export disowns lock holder](export_disowns_lock_holder.md) (**open**)
+- [Caches lease fails import](caches_lease_fails_import.md) (**open**)
+- [Put revives unread object](put_revives_unread_object.md) (**open**)
+- [New schema holds finalizer](new_schema_holds_finalizer.md) (**open**)
+- [Put says written but deletes](put_says_written_but_deletes.md) (**open**)
+- [Limited reader reads by scan](limited_reader_reads_by_scan.md) (**open**)
+- [Record text forges log and status](record_text_forges_log_and_status.md) (**open**)
+- [Odd boolean makes an authority](odd_boolean_makes_an_authority.md) (**open**)
+- [Full status blocks deletion](full_status_blocks_deletion.md) (**open**)
+- [Node freezes its object](node_freezes_its_object.md) (**open**)
 
 ## Tests
 

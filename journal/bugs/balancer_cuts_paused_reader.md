@@ -1,0 +1,15 @@
+# Balancer cuts paused reader
+
+Status: open.
+
+**Found by** a model tester of the files in `deploy/`.
+
+**How it showed.** A client that reads nothing for 50 s loses its session, although its kernel acknowledges every probe. The cache itself allows that pause. It takes plain use (the output of exec or port-forward, piped into a pager or a slow program, through the shipped HAProxy).
+
+**Cause,** with the lines of e512f444. deploy/haproxy.cfg:28, `bind ... tcp-ut 50s`: the same reading of TCP_USER_TIMEOUT, on the clients' side.
+
+**The same mistake elsewhere.** Haproxy-control-plane.cfg:8. By reading, it also cuts `--watch-stall-timeout` (10 min) to 50 s for an HTTP/1.1 watcher behind the balancer, undoing `allow_pause` (crates/net/src/socket.rs:263).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/balancer_cuts_paused_reader.py`, which is expected to fail.

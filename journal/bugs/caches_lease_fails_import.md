@@ -1,0 +1,13 @@
+# Caches lease fails import
+
+Status: open.
+
+**Found by** a model tester of the manual's procedures.
+
+**How it showed.** With no writer, the import fails after its whole copy: "the lease ... was granted during the copy: stop every writer". The lease is the cache's own, for its `tidemark_load_` key. It takes operator's step (a cache in front of etcd gets its tenth client during the copy).
+
+**Cause,** with the lines of e512f444. crates/tidemark/src/migrate/verify.rs:101 excuses the caches' own keys, but not their leases (crates/mirror/src/peers/keys.rs:77). By reading, a cache that starts in front of kube-apiserver does the same to an import or an export (crates/cache/src/gateway/defaults/holder.rs:83).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/caches_lease_fails_import.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Catching up holds two histories
+
+Status: open.
+
+**Found by** a model tester of the store.
+
+**How it showed.** A running follower that installs a snapshot holds its old history and the new one together: 4.5 GB with the default 2 GiB of history and 5 MB of live data. A member that is sized by the manual would be killed for memory just as it catches up. It takes an ordinary fault (a follower is paused or cut off until it needs a snapshot).
+
+**Cause,** with the lines of e512f444. crates/mvcc/src/machine.rs:251 (`restore`) builds the whole new history, and :329 (`switch_to`) keeps the old one until `publish`. Nothing drops the old events first, although the snapshot is already on the disk.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/catching_up_holds_two_histories.py`, which is expected to fail.

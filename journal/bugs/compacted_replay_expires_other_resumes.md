@@ -1,0 +1,15 @@
+# Compacted replay expires other resumes
+
+Status: open.
+
+**Found by** a model tester of caches in front of kube-apiserver.
+
+**How it showed.** One resume from a revision that etcd has compacted makes the cache stop using kube-apiserver's replay for that kind for good. Other clients, whose changes kube-apiserver and etcd both still have, then get 410. It takes plain use after an ordinary fault (a restart after an outage of 66,000 revisions, and one client with an old revision, such as a watcher without bookmarks).
+
+**Cause,** with the lines of e512f444. crates/cache/src/gateway/shown/past.rs:169 and 288. A quiet kind's watch cache reaches back beyond etcd's compaction, so `link` fails to read the replaced versions at the replay's floor. The whole replay is thrown away and reported as `exhausted` at `through`. follower.rs:423 then sets `replays_from`, and line 520 never asks kube-apiserver again. Only etcd is left, which needs enough waiting readers, and gives none over 130,000 revisions. `wanted_past` takes the lowest wish, so by reading the old client also wins if both wait together.
+
+**The same mistake elsewhere.** Any other failure of `link` (an etcd member that fails four reads), and `Past::Forgotten(through)` after one broken watch in `at_apiserver`; `interrupted_replay_expires_resumes` is of this kind.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/compacted_replay_expires_other_resumes.py`, which is expected to fail.

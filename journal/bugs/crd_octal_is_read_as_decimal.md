@@ -1,0 +1,15 @@
+# Crd octal is read as decimal
+
+Status: open.
+
+**Found by** a model tester of real clients.
+
+**How it showed.** `default: 0644` in a CRD is silently read as 644, so every new object stores the mode 01204, and `maximum: 0777` lets 600 in. It takes plain use.
+
+**Cause,** with the lines of e512f444. crates/kube/src/crd.rs:14 uses serde_saphyr with its defaults, which make a float of a number with a leading zero. kubectl's YAML is 1.1.
+
+**The same mistake elsewhere.** `tRUE` and `oN` become booleans, where kubectl keeps strings.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/crd_octal_is_read_as_decimal.py`, which is expected to fail.

@@ -1,0 +1,15 @@
+# Describe service panics
+
+Status: open.
+
+**Found by** a model tester of real clients.
+
+**How it showed.** `kubectl describe service` and `describe endpointslice` panic once a slice has a port with no name or protocol. It takes plain use.
+
+**Cause,** with the lines of e512f444. crates/kube/src/write/rules.rs:79 (`normalize`) adds none of the pointer defaults that kube-apiserver always fills in.
+
+**The same mistake elsewhere.** A new pod has no `status.phase`, so kubectl shows "Unknown". A pod with no `containers`, as in the tutorial, fails every list of pods in Python's and Java's official clients.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/describe_service_panics.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Distant member is sick after suspension
+
+Status: open.
+
+**Found by** a model tester of other testers' leads.
+
+**How it showed.** With its link as before, the member calls it sick and refuses every new write once, still 45 s later (by reading, for one to two hours). It takes an ordinary fault (a distant member's virtual machine is suspended for a second, with its monotonic clock).
+
+**Cause,** with the lines of e512f444. crates/consensus/src/engine/health/symptoms.rs:80: an echo from ahead of the clock saturates to a round trip of zero, which becomes the member's distance.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/distant_member_is_sick_after_suspension.py`, which is expected to fail.

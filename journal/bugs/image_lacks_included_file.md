@@ -1,0 +1,13 @@
+# Image lacks included file
+
+Status: open.
+
+**Found by** a model tester of the files in `deploy/`.
+
+**How it showed.** The image cannot be built: rustc stops with "couldn't read deploy/limits.toml". It is the first step of the managed install and of the static pod. New since 0.5.0. It takes an operator's documented step (`podman build -f deploy/Containerfile .`).
+
+**Cause,** with the lines of e512f444. crates/tidemark/src/up/mod.rs:83 has `include_str!("../../../../deploy/limits.toml")` (47fc8db4), and .dockerignore lets in only .cargo, Cargo.* and crates.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/image_lacks_included_file.py`, which is expected to fail.

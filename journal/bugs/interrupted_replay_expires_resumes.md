@@ -1,0 +1,15 @@
+# Interrupted replay expires resumes
+
+Status: open.
+
+**Found by** a model tester of the faults that the journal had recorded.
+
+**How it showed.** The informer gets 410, and so does the same resume 8 s later, though kube-apiserver still serves it. With 24,000 missed changes etcd made up for it; with 50,000 it does not. It takes an ordinary fault: kube-apiserver is out of reach for 3 s just after a cache's restart.
+
+**Cause,** with the lines of e512f444. crates/gateway/src/past/segment.rs:59 and 94: four failed dials (0.8 s) return `Replay::empty`, which crates/cache/src/gateway/shown/past.rs:183 calls exhausted, and follower.rs:423 never asks again.
+
+**The same mistake elsewhere.** Past.rs:169 (a failed read of etcd in `link` counts as exhausted too; by reading), and past.rs:333 (next find).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/interrupted_replay_expires_resumes.py`, which is expected to fail.

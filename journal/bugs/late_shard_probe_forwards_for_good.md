@@ -1,0 +1,15 @@
+# Late shard probe forwards for good
+
+Status: open.
+
+**Found by** a model tester of caches in front of kube-apiserver.
+
+**How it showed.** The sharded watch is forwarded as if the gate were off, and stays at kube-apiserver for its whole timeout. It takes an ordinary fault (kube-apiserver takes over 1 s for a cache's first shardSelector probe), with the alpha gate ShardedListAndWatch on.
+
+**Cause,** with the lines of e512f444. crates/gateway/src/kinds/sharding.rs:43 lets a failed probe keep the initial verdict `false`, and gateway/dispatch.rs:358-361 passes the read on with neither `until` nor `turn`, so `pass_on` waits on `pending()`.
+
+**The same mistake elsewhere.** Watches that are passed on as `NotSupported` after a 503 (`Standing::Refused`), or as `NotAllowed`, never return either (by reading).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/late_shard_probe_forwards_for_good.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Many watched kinds starve probes
+
+Status: open.
+
+**Found by** a model tester of caches with only the Kubernetes API.
+
+**How it showed.** Consistent lists of any other resource take 3 to 5 s, and some get no proof and are forwarded, with no fault and five writes a second. It takes plain use (one client watches 300 quiet custom kinds; lists were slower already at 120).
+
+**Cause,** with the lines of e512f444. Each watched quiet kind opens short watches of 3 s on the same three connections every few seconds (gateway/src/kinds/reflector/prover.rs:200-224; cache/src/gateway/reflected/follower.rs:27). `Link::open` counts no streams (apiservers/spread.rs:48), so they fill kube-apiserver's limit for a connection, and all kinds' probes queue behind them.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/many_watched_kinds_starve_probes.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# New apiservice leaves old objects
+
+Status: open.
+
+**Found by** a model tester of caches with only the Kubernetes API.
+
+**How it showed.** For 30 s, consistent lists from memory give the old source's objects, and lack those that kube-apiserver lists. It takes an operator's step (an APIService moves a group from its CRD to an aggregated server). The script's server has the same etcd under another prefix.
+
+**Cause,** with the lines of e512f444. Only a change of CRDs starts a survey (gateway/src/kinds/reflector/survey.rs:47-57), so an APIService waits for the 30 s timer. `stored_revision` is always `None` in this mode, so the check at kinds/routes.rs:263-266 does nothing. Meanwhile probes and short watches are answered by the new server, whose bookmarks "prove" the old objects fresh.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/new_apiservice_leaves_old_objects.py`, which is expected to fail.

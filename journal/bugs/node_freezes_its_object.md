@@ -1,0 +1,15 @@
+# Node freezes its object
+
+Status: open.
+
+**Found by** a model tester of writes over HTTP.
+
+**How it showed.** A node reports a capacity of `1e200`, and the administrator's cordon, like every patch that leaves the status alone, then gets 422. It takes one node with `owner-writes = "status"`, sending odd input.
+
+**Cause,** with the lines of e512f444. crates/kube/src/protobuf/conform.rs:37 checks a quantity only if it is a string, and crates/kube/src/protobuf/from_json.rs:158 turns a number into one.
+
+**The same mistake elsewhere.** A stored pod with `"priority":"3"` in its spec refuses every patch of its status (seen).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/node_freezes_its_object.py`, which is expected to fail.

@@ -1,0 +1,15 @@
+# Observe misses short leadership
+
+Status: open.
+
+**Found by** a model tester of the etcd API.
+
+**How it showed.** On an election without a leader, Observe at a member silently skips a whole leadership with its proclamations, where etcd sends each: it got `b1`, and etcd `a1, a2, a3, b1`. It takes an ordinary fault (a member lags for a few milliseconds, here by a pause).
+
+**Cause,** with the lines of e512f444. crates/etcd/src/election.rs, `announce_leaders`: it throws away the put that `candidates.next()` returns, passes a barrier, and looks at the newest state.
+
+**The same mistake elsewhere.** None. After a leader's key is deleted, etcd too looks at the newest state.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/observe_misses_short_leadership.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Older apiserver leaves cache idle
+
+Status: open.
+
+**Found by** a model tester of the connectors to Kubernetes.
+
+**How it showed.** On 1.29 custom kinds are always forwarded, with etcd too. With only the API, on 1.29 and 1.30, consistent lists of a quiet kind wait 5 s and are forwarded. It takes plain use (kube-apiserver 1.29 or 1.30).
+
+**Cause,** with the lines of e512f444. crates/gateway/src/kinds/discovery.rs:17 accepts only v2 of discovery, and its 406 fails the whole survey. The barrier needs a probe to make kube-apiserver ask etcd for progress, which by default starts with 1.31.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/older_apiserver_leaves_cache_idle.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# Range stream read is rolled back
+
+Status: open.
+
+**Found by** a model tester of the faults that the journal had recorded.
+
+**How it showed.** A cache serves a key by a forwarded RangeStream, and after a rollback answers a consistent read at a lower revision without it. With Range it refuses. It takes a rare coincidence: the store goes back to an older disk within a probe's period of the read.
+
+**Cause,** with the lines of e512f444. crates/etcd/src/pass_on.rs:162 `pipe_into`: the header comes in the last message, and only the first is given to the guard (delivery.rs:167).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/range_stream_read_is_rolled_back.py`, which is expected to fail.

@@ -1,0 +1,15 @@
+# Read ignores impersonation
+
+Status: open.
+
+**Found by** a model tester of real clients.
+
+**How it showed.** A standalone cache ignores `Impersonate-User` on gets, lists and watches, so `kubectl --as dashboard get secret db` with the administrator's certificate shows a secret that `dashboard` gets 403 for. A dashboard or login proxy that impersonates gives every user its own right to read. It takes plain use.
+
+**Cause,** with the lines of e512f444. crates/cache/src/http/stages.rs:104 authorizes the certificate alone. The header is looked at only in http/write/mod.rs:231 ("To ignore it would be to write with more rights than the client meant to") and write/reviews.rs:50.
+
+**The same mistake elsewhere.** An edge does the same (seen by hand). In front of kube-apiserver it is right (403).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/read_ignores_impersonation.py`, which is expected to fail.

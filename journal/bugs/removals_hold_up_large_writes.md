@@ -1,0 +1,13 @@
+# Removals hold up large writes
+
+Status: open.
+
+**Found by** a model tester of other testers' leads.
+
+**How it showed.** Four JSON patches of 400 KB hold both cores of a cache, and another client's create of 200 KB gets 429 after 34 s. Each such patch takes about 16 s. It takes one writer, sending odd input.
+
+**Cause,** with the lines of e512f444. crates/kube/src/write/patch.rs:50: each of 10,000 removals moves a list of a million values, in one job that neither yields nor is charged.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/removals_hold_up_large_writes.py`, which is expected to fail.

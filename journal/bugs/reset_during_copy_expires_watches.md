@@ -1,0 +1,15 @@
+# Reset during copy expires watches
+
+Status: open.
+
+**Found by** a model tester of caches in front of kube-apiserver.
+
+**How it showed.** Every watcher of every kind at that cache gets 410, just after a fleet has resumed there. The same revision then resumes at the same cache and at kube-apiserver. It takes an ordinary fault (one reset of a starting cache's connections to etcd, before its copy is done: 16 s at full size).
+
+**Cause,** with the lines of e512f444. crates/mirror/src/excerpt.rs:103-108 gives no excerpt once `doubts` has risen, and never reads another. crates/cache/src/gateway/shown/follower.rs:313 turns that into `Ending::Broken`, and line 255 `abandon`s the history, which is a 410 for each watcher.
+
+**The same mistake elsewhere.** After that, resumes wait for the whole second copy, since the excerpt gets only one attempt (by reading).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/reset_during_copy_expires_watches.py`, which is expected to fail.

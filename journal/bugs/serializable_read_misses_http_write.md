@@ -1,0 +1,13 @@
+# Serializable read misses http write
+
+Status: open.
+
+**Found by** a model tester of a record of clients under faults.
+
+**How it showed.** After a cache has acknowledged a write over HTTP, a serializable Range at its own etcd port returns the old value, in 1 to 5% of tries. It takes plain use.
+
+**Cause,** with the lines of e512f444. Only crates/etcd/src/pass_on.rs:186 calls `Acknowledged::note`. Writes over HTTP go to the store by `Mirror::txn_for` (crates/cache/src/http/write/swap.rs:213), and the etcd front end (crates/etcd/src/kv/read.rs:274) never hears of them.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/serializable_read_misses_http_write.py`, which is expected to fail.

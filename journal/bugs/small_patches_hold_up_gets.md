@@ -1,0 +1,15 @@
+# Small patches hold up gets
+
+Status: open.
+
+**Found by** a model tester of writes over HTTP.
+
+**How it showed.** A JSON patch of 850 bytes, on 32 connections, raises other clients' median get from 2 ms to 1.3 to 2.1 s, and the cache from 75 to 800 MiB on three cores. Padded to 40 KB it delays nobody. It takes one node with `owner-writes`, sending odd input.
+
+**Cause,** with the lines of e512f444. crates/cache/src/http/write/swap.rs:93 and :333 choose the thread and the memory by the size of the body, but `copy` may add 3 MiB (crates/kube/src/write/patch.rs:99). That work runs on the threads that serve requests, outside every queue.
+
+**The same mistake elsewhere.** A list of `{}` takes 300 times its length, where `COPIES` counts 8 (seen: 1 MB took 320 MiB).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/small_patches_hold_up_gets.py`, which is expected to fail.

@@ -1,0 +1,15 @@
+# Status default is dropped
+
+Status: open.
+
+**Found by** a model tester of writes over HTTP.
+
+**How it showed.** A new object never gets the default of its `status`, not even at later updates, so `status.phase=Pending` selects nothing. It takes plain use (`+kubebuilder:default` on a status).
+
+**Cause,** with the lines of e512f444. crates/kube/src/write/rules.rs:159 removes the status after the defaults were added, and :202 puts the old one back after them. kube-apiserver makes up for that by defaulting on reads; Tidemark does not.
+
+**The same mistake elsewhere.** Rules.rs:198: a write at `/status` gives the spec none of a new schema's defaults, although "they get its defaults at their next write" (seen).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/status_default_is_dropped.py`, which is expected to fail.

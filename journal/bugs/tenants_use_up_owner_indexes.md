@@ -1,0 +1,13 @@
+# Tenants use up owner indexes
+
+Status: open.
+
+**Found by** a model tester of caches, chains and edges.
+
+**How it showed.** Two tenants with nine owned kinds each are both accepted, and then a node's list of its one object gets 421 at an edge for the last two kinds. It takes an operator's documented step (two tenants, with edges).
+
+**Cause,** with the lines of e512f444. crates/kube/src/catalog.rs:92 counts one prefix's kinds, and crates/slices/src/source/mod.rs:145 all of a member's indexes. This is the remainder of journal/bugs/seventeenth_owned_kind_is_too_wide.md, which says that the manual now mentions it. No page in docs/ does.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/tenants_use_up_owner_indexes.py`, which is expected to fail.

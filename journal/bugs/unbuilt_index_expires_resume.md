@@ -1,0 +1,15 @@
+# Unbuilt index expires resume
+
+Status: open.
+
+**Found by** a model tester of caches, chains and edges.
+
+**How it showed.** A node's watch of a declared kind gets 410 at a restarted cache, and the same request is served 3 s later. It takes an ordinary fault (a cache restarts), with default flags.
+
+**Cause,** with the lines of e512f444. crates/mirror/src/source/full_copy.rs:35. A resume whose slice is `NotYet` gives up and falls back to the past of all keys. If that is too long to fetch (over 100,000 events and more than there are keys), the passing refusal becomes "too old". Members build that index only when asked, and forget it when they restart.
+
+**The same mistake elsewhere.** `FullCopy::slice` treats `Full`, a member that is still indexing pods, and an upstream cache that is filling in the same way (by reading).
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/unbuilt_index_expires_resume.py`, which is expected to fail.

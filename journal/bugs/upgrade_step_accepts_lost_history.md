@@ -1,0 +1,13 @@
+# Upgrade step accepts lost history
+
+Status: open.
+
+**Found by** a model tester of defaults and documented caveats.
+
+**How it showed.** 0.5.0 refuses a client's lost revision with 410. After the changelog's `accept-restore` and the upgrade, the same resume is served: the client keeps `lost` and never gets `new`. It takes an operator's documented step.
+
+**Cause,** with the lines of e512f444. crates/mirror/src/restores/judge.rs:119. An acceptance trusts all revisions, also those below it.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/upgrade_step_accepts_lost_history.py`, which is expected to fail.

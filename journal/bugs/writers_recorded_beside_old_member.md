@@ -1,0 +1,13 @@
+# Writers recorded beside old member
+
+Status: open.
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** `collections apply` with `writers` succeeds if it reaches the member that still runs 0.5.0, and a writer that is not named then writes the kind through that member. It takes an operator's step during the upgrade, which the changelog says is refused.
+
+**Cause,** with the lines of e512f444. The only check is in the upgraded member that takes the write (crates/store/src/values/mod.rs:79-82). crates/tidemark/src/collections.rs:130 sends it to whichever endpoint answers first.
+
+**Fix.** None has been tried.
+
+**Test.** `bugs/scripts/writers_recorded_beside_old_member.py`, which is expected to fail.
