@@ -25,6 +25,7 @@ mod pass_on;
 pub mod peers;
 mod records;
 mod refill;
+mod renewals;
 mod revocable;
 mod route;
 mod routes;

@@ -17,7 +17,9 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Head, Reply, shortened};
 use crate::metrics::Kind::{self, Health, Other, Write};
-use crate::{admin, election, health, kv, lease, lock, peers, refill, slices, waiting_line, watch};
+use crate::{
+    admin, election, health, kv, lease, lock, peers, refill, renewals, slices, waiting_line, watch,
+};
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
 /// `shutdown`, with an error that makes clients resume elsewhere.
@@ -44,7 +46,7 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone(), old_starts.clone())),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
         front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
-        front.method(Other, "/etcdserverpb.Lease/LeaseKeepAlive", lease::keep_alive),
+        front.method(Other, "/etcdserverpb.Lease/LeaseKeepAlive", renewals::keep_alive),
         front.method(Other, lease::TIME_TO_LIVE, lease::time_to_live),
         front.method(Other, "/etcdserverpb.Lease/LeaseLeases", lease::list),
         front.method(Other, "/etcdserverpb.Cluster/MemberList", admin::member_list),
