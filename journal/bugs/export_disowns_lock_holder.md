@@ -1,6 +1,6 @@
-# Export disowns lock holder
+# After an export, a leader no longer owned its key
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the manual's procedures.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/migrate/export.rs:175. Every key gets a new creation revision, and a holder knows its key by the old one.
 
-**Fix.** None has been tried.
+**Fix.** etcd cannot be given the old revision, so [the export refuses](export_gives_lock_two_holders.md) while a lock or an election has a key.
 
-**Test.** `bugs/scripts/export_disowns_lock_holder.py`, which is expected to fail.
+**Test.** `an_export_refuses_a_held_lock_before_it_copies`.
+
+**Cost.** As there.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Export gives lock two holders
+# After an export, a lock had two holders
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/migrate/export.rs:133 writes keys in key order, many to a revision, so both keys have one creation revision.
 
-**Fix.** None has been tried.
+**Fix.** The export refuses, before it writes anything, while a lease holds a key of the form `NAME/LEASE`.
 
-**Test.** `bugs/scripts/export_gives_lock_two_holders.py`, which is expected to fail.
+**Test.** `an_export_refuses_a_held_lock_before_it_copies`.
+
+**Cost.** The operator must stop such programs, as the manual already asked, and wait for their keys to go.
+
+**What failed.** Keeping the order of creation was rejected unbuilt. It would still [disown the holder](export_disowns_lock_holder.md).

@@ -1,6 +1,6 @@
-# Full etcd lifts imports fence
+# A nearly full etcd 3.5 confirmed deletions after its import
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the manual's procedures.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/migrate/fence.rs:139 raises only CORRUPT. In 3.5, the alarm that was raised last decides which writes are refused, and the quota is checked before that.
 
-**Fix.** None has been tried.
+**Fix.** The fence raises `NOSPACE` and then `CORRUPT`, on every etcd, so that no later alarm can take the place of the second. It asks for no version, since members can differ.
 
-**Test.** `bugs/scripts/full_etcd_lifts_imports_fence.py`, which is expected to fail.
+**Test.** `TestAFullEtcdStaysReadOnlyAfterItsImport`, on etcd 3.4, 3.5 and 3.7.
+
+**Cost.** `etcdctl alarm list` shows two alarms. `alarm disarm` lowers both.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Import accepts lone stores alias
+# An import took another spelling of the lone store's address for a new member's
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/migrate/lone_store.rs:36 compares the URLs as text.
 
-**Fix.** None has been tried.
+**Fix.** While the lone store still runs, the import asks each new member's address which cluster answers there, and refuses if it is the source. That covers other names and proxies alike.
 
-**Test.** `bugs/scripts/import_accepts_lone_stores_alias.py`, which is expected to fail.
+**Test.** `an_import_refuses_another_name_for_the_lone_stores_address`.
+
+**Cost.** Up to 5 s more, if a new member's address drops packets.
+
+**What failed.** Nothing else was built. Founding by an order closes the case of the empty disk too, but not that of a copy of the lone store's disk, so the check stays.

@@ -1,6 +1,6 @@
-# Import makes good object unreadable
+# The import of a lone store made a good object unreadable
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/migrate/import.rs:159-169 (`to_record`) copies by Range, which lacks the store's empty note beside a vouched value (crates/mvcc/src/txn.rs:179), but keeps `version` above 1 and no past.
 
-**Fix.** None has been tried.
+**Fix.** A lone store is copied by its backup, which holds its verdicts. The copy is still compared key by key.
 
-**Test.** `bugs/scripts/import_makes_good_object_unreadable.py`, which is expected to fail.
+**Test.** `an_object_without_a_spec_is_still_served_after_the_import_of_its_lone_store`.
+
+**Cost.** The compressed backup is in memory for a moment. A rehearsal still copies by reading keys.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Move misses applied collections
+# A move missed a change of the collections
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** `export` uses the same verifier; `collections move` writes the same keys.
 
-**Fix.** None has been tried.
+**Fix.** A record of collections counts as data, in the comparison and in the events after it. Only the keys that caches write again by themselves are excused. Import and export share that rule.
 
-**Test.** `bugs/scripts/move_misses_applied_collections.py`, which is expected to fail.
+**Test.** `a_change_of_the_collections_fails_a_move`.
+
+**Cost.** A cache that records a new prefix during the copy fails the move too.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Way back freezes kube apiserver
+# The way back from a move lowered the revision
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the manual's procedures.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** The way back from `import --from` (docs/migration.md:54) lowers the revision too. Not run.
 
-**Fix.** None has been tried.
+**Fix.** The fault was in the procedure. Once a client has reached the copy, the way back is a restore of the source from its own backup, which counts from the clock. For that to be above the copy, `export` now suggests a bump that stays behind the clock. It used to add a billion, which put a young store's copy up to 17 minutes ahead.
 
-**Test.** `bugs/scripts/way_back_freezes_kube_apiserver.py`, which is expected to fail.
+**Test.** `an_export_keeps_its_etcd_behind_the_clock`, and the script, which `.ci/run` runs. Its steps follow the manual, and its verdicts are as they were.
+
+**Cost.** The way back takes a backup and a restore, and clients relist.
+
+**What failed.** Nothing.

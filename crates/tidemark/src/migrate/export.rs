@@ -6,13 +6,14 @@
 use std::collections::HashSet;
 use std::io::{Write, stdout};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     CompactionRequest, LeaseGrantRequest, LeaseRevokeRequest, PutRequest, RequestOp, TxnRequest,
 };
 use tidemark_proto::mvccpb::KeyValue;
+use tidemark_store::revision_from_clock;
 use tonic::Code;
 
 use super::fence::FenceArgs;
@@ -24,7 +25,7 @@ use crate::endpoints::{Endpoints, explain};
 const TXN_KEYS: usize = 128;
 /// Well below etcd's default `--max-request-bytes`. A larger value goes alone.
 const TXN_BYTES: usize = 1 << 20;
-/// The suggested jump leaves room for what the store issues while the operator prepares the etcd.
+/// Room for what the store issues while the operator prepares the etcd.
 const REVISION_MARGIN: i64 = 1_000_000_000;
 
 #[derive(clap::Args)]
@@ -51,6 +52,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
 
     let has_frozen_leases = store.has_frozen_leases().await?;
     let leases = store.live_leases(store.lease_ids().await?).await?;
+    ensure_no_locks(&leases)?;
     grant(&etcd, &leases).await?;
     copy(&store, source, &etcd).await?;
 
@@ -82,6 +84,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     let last_steps = async {
         ensure_above(target, verifier.check_since(compared).await?)?;
         verifier.check_leases().await?;
+        verifier.renew_in(&etcd).await?;
         for id in Vec::from_iter(verifier.expired()) {
             match etcd.lease().lease_revoke(LeaseRevokeRequest { id }).await {
                 Err(refusal) if refusal.code() != Code::NotFound => return Err(explain(refusal)),
@@ -108,8 +111,35 @@ fn ensure_above(etcd: Extent, store_revision: i64) -> anyhow::Result<()> {
          Save a snapshot of the empty etcd, and start each member from \
          `etcdutl snapshot restore FILE --mark-compacted --bump-revision {}`",
         etcd.revision,
-        store_revision + REVISION_MARGIN
+        bump_above(store_revision)?
     );
+    Ok(())
+}
+
+/// A restore counts from the clock. So an etcd that stays behind the clock can be left again
+/// without a revision going back.
+fn bump_above(store_revision: i64) -> anyhow::Result<i64> {
+    let now = revision_from_clock()?.0;
+    Ok(match store_revision < now {
+        true => now.min(store_revision + REVISION_MARGIN),
+        false => store_revision + REVISION_MARGIN,
+    })
+}
+
+/// A lock or an election is a line of keys `NAME/LEASE`, ordered by the revisions that created them.
+/// Its holder also knows its key by that revision. With new ones, a waiter could become a second holder.
+fn ensure_no_locks(leases: &Leases) -> anyhow::Result<()> {
+    for (id, lease) in leases {
+        let sign = if *id < 0 { "-" } else { "" };
+        let ending = format!("/{sign}{:x}", id.unsigned_abs());
+        if let Some(key) = lease.keys.iter().find(|it| it.ends_with(ending.as_bytes())) {
+            bail!(
+                "{} belongs to a lock or an election, which would not survive new revisions: stop \
+                 its program, and export again once the key has gone",
+                key.escape_ascii()
+            );
+        }
+    }
     Ok(())
 }
 

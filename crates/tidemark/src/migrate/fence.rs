@@ -2,6 +2,9 @@
 //!
 //! It uses etcd's `CORRUPT` alarm, which our store has too. That alarm is replicated, outlives a
 //! restart and leaves reads alone. Unlike `NOSPACE`, it also stops deletes and the ends of leases.
+//!
+//! Before 3.6, etcd obeys only the alarm that came last, and a refused put can raise `NOSPACE`. So
+//! that one is raised first, and then cannot come later.
 
 use std::time::{Duration, Instant};
 
@@ -63,10 +66,13 @@ impl FenceArgs {
         if !before.is_raised {
             tracing::warn!("the source takes no more writes; {UNDO} undoes that");
         }
-        let raising = alarm(source, AlarmAction::Activate).await;
+        let raising = match before.is_raised {
+            true => Ok(()),
+            false => set(source, AlarmAction::Activate).await,
+        };
         let is_confirmed = raising.is_ok();
         let error = match raising {
-            Ok(_) => match run_fenced(source, last_steps).await {
+            Ok(()) => match run_fenced(source, last_steps).await {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => error,
             },
@@ -113,8 +119,7 @@ async fn lower(source: &Remote, cluster_id: u64) -> anyhow::Result<()> {
         let source = source.reconnect().await?;
         let is_same = read(&source).await?.cluster_id == cluster_id;
         ensure!(is_same, "another cluster answers at its addresses");
-        let lowering = alarm(&source, AlarmAction::Deactivate).await;
-        lowering.map(drop).map_err(explain)
+        set(&source, AlarmAction::Deactivate).await.map_err(explain)
     };
     loop {
         match attempt().await {
@@ -130,13 +135,23 @@ struct Alarm {
 }
 
 async fn read(source: &Remote) -> anyhow::Result<Alarm> {
-    let listed = alarm(source, AlarmAction::Get).await.map_err(explain);
-    listed.context("cannot read the source's alarms")
+    let listed = alarm(source, AlarmAction::Get, AlarmType::Corrupt).await;
+    listed
+        .map_err(explain)
+        .context("cannot read the source's alarms")
 }
 
-async fn alarm(source: &Remote, action: AlarmAction) -> Result<Alarm, Status> {
+async fn set(source: &Remote, action: AlarmAction) -> Result<(), Status> {
+    match alarm(source, action, AlarmType::Nospace).await {
+        // Our store has no such alarm.
+        Err(status) if status.code() != Code::Unimplemented => Err(status),
+        _ => alarm(source, action, AlarmType::Corrupt).await.map(drop),
+    }
+}
+
+async fn alarm(source: &Remote, action: AlarmAction, alarm: AlarmType) -> Result<Alarm, Status> {
     // No member is at fault, so it names none.
-    let (member_id, alarm) = (0, AlarmType::Corrupt.into());
+    let (member_id, alarm) = (0, alarm.into());
     let request = AlarmRequest {
         action: action.into(),
         member_id,

@@ -43,15 +43,17 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
     if let Some(lone_store) = &lone_store
         && founding.urls().len() > 1
     {
-        lone_store.ensure_outside(&founding.urls())?;
+        lone_store.ensure_outside(&founding.urls()).await?;
     }
     let report = match lone_store.filter(|_| !fence.keep_source_writable) {
-        None => found(founding, &source, &fence).await?,
+        None => found(founding, &source, &fence, None).await?,
         Some(lone_store) => {
             // It refuses writes from the start, so nobody has to stop its writers.
-            let copying = found(founding, &source, &fence);
-            let report = fence.finish(&source, copying).await?;
-            lone_store.retire().await?;
+            let copying = found(founding, &source, &fence, Some(&lone_store));
+            let report = fence.finish(&source, copying).await.context(
+                "nothing was imported. If the lone store has stopped, delete the file `moved` in \
+                 its data directory and start it. Then import again",
+            )?;
             report
                 + "\nThe lone store has stopped for good. Point its caches and clients at the new members."
         }
@@ -60,8 +62,20 @@ pub async fn import(options: Import) -> anyhow::Result<()> {
 }
 
 /// Returns what to tell the operator.
-async fn found(founding: Founding, etcd: &Remote, fence: &FenceArgs) -> anyhow::Result<String> {
-    let (copied, leases) = copy(etcd).await.context("cannot read the source")?;
+async fn found(
+    founding: Founding,
+    etcd: &Remote,
+    fence: &FenceArgs,
+    lone_store: Option<&LoneStore<'_>>,
+) -> anyhow::Result<String> {
+    let copying = async {
+        let Some(lone_store) = lone_store else {
+            return copy(etcd).await;
+        };
+        let leases = etcd.live_leases(etcd.lease_ids().await?).await?;
+        Ok((lone_store.state().await?, leases))
+    };
+    let (copied, leases) = copying.await.context("cannot read the source")?;
     ensure_writable(&copied)?;
     // What is verified has been through the format in which it will be stored.
     let mut machine = Machine::default();
@@ -91,6 +105,10 @@ async fn found(founding: Founding, etcd: &Remote, fence: &FenceArgs) -> anyhow::
                 reached < start.0,
                 "the etcd has reached revision {reached} meanwhile: give a higher --revision"
             );
+            // No member can start from the copy while its source could still take a write.
+            if let Some(lone_store) = lone_store {
+                lone_store.retire().await?;
+            }
             Ok(())
         };
         let restored = founding.finish(machine, reached, last_check).await?;

@@ -1,7 +1,13 @@
 //! The source of an import, if it is a lone store of ours.
 
-use anyhow::{Context, bail};
+use std::io::Cursor;
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use tidemark_mvcc::State;
+use tidemark_proto::etcdserverpb::SnapshotRequest;
 use tidemark_proto::tidemark::v1::{IdentifyRequest, RetireRequest};
+use tidemark_store::backup;
 use tonic::Code::{FailedPrecondition, PermissionDenied, Unimplemented};
 
 use super::remote::Remote;
@@ -30,24 +36,35 @@ impl<'a> LoneStore<'a> {
         }
     }
 
-    /// With its old flags and an old or empty disk, its machine would serve alone at that address.
-    pub fn ensure_outside(&self, members: &[&str]) -> anyhow::Result<()> {
-        let mut addresses = self.source.endpoints().iter().chain([&self.url]);
-        match addresses.find(|url| members.contains(&url.as_str())) {
-            Some(url) => bail!(
+    /// With its old flags and a copy of its disk, its machine would serve alone at that address.
+    pub async fn ensure_outside(&self, members: &[&str]) -> anyhow::Result<()> {
+        let check = async |url: &&str| {
+            let mut known = self.source.endpoints().iter().chain([&self.url]);
+            ensure!(
+                !known.any(|it| it == url) && !self.source.answers_at(url).await?,
                 "--members has the lone store's address, {url}, where it could start alone again: \
                  give that member another port"
-            ),
-            None => Ok(()),
-        }
+            );
+            Ok(())
+        };
+        try_join_all(members.iter().map(check)).await.map(drop)
     }
 
-    /// Stops it for good.
-    pub async fn retire(self) -> anyhow::Result<()> {
+    /// Its backup. Unlike a read of the keys, that says which values the store has judged to be good.
+    pub async fn state(&self) -> anyhow::Result<State> {
+        let mut client = (self.source.maintenance()).max_decoding_message_size(usize::MAX);
+        let pieces = client.snapshot(SnapshotRequest {}).await;
+        let (mut pieces, mut file) = (pieces.map_err(explain)?.into_inner(), Vec::new());
+        while let Some(piece) = pieces.message().await.map_err(explain)? {
+            file.extend_from_slice(&piece.blob);
+        }
+        Ok(backup::read(Cursor::new(file))?.state())
+    }
+
+    /// Stops it for good. It refuses if somebody has let it take writes again.
+    pub async fn retire(&self) -> anyhow::Result<()> {
         let retired = self.source.lone_store().retire(RetireRequest {}).await;
-        retired.map(drop).map_err(explain).context(
-            "the copy is complete, but the lone store may still answer reads: stop it and move \
-             its data directory away, and then start the new members",
-        )
+        let retired = retired.map(drop).map_err(explain);
+        retired.context("cannot stop the lone store")
     }
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_kv::Error;
@@ -17,8 +18,8 @@ use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseLeasesRequest, LeaseTimeToLiveRequest, MemberListRequest, RangeRequest, RangeResponse,
-    ResponseHeader, StatusRequest, WatchCreateRequest, WatchRequest,
+    LeaseKeepAliveRequest, LeaseLeasesRequest, LeaseTimeToLiveRequest, MemberListRequest,
+    RangeRequest, RangeResponse, ResponseHeader, StatusRequest, WatchCreateRequest, WatchRequest,
 };
 use tidemark_proto::mvccpb::{Event, KeyValue};
 use tidemark_proto::tidemark::v1::lone_store_client::LoneStoreClient;
@@ -26,7 +27,7 @@ use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use crate::client::EVERYTHING;
-use crate::endpoints::{Cluster, explain};
+use crate::endpoints::{ANSWER_TIMEOUT, Cluster, explain};
 
 /// Even if every key and value has the largest size, a page stays under gRPC's 2 GiB.
 const PAGE_KEYS: i64 = (2_000_000_000 / (MAX_KEY_BYTES + MAX_VALUE_BYTES)) as i64;
@@ -97,6 +98,7 @@ pub struct Lease {
     pub granted_ttl: i64,
     /// It cannot expire before this. If it ends sooner, a client has revoked it.
     pub lasts_until: Instant,
+    pub keys: Vec<Bytes>,
 }
 
 pub struct Remote {
@@ -139,6 +141,13 @@ impl Remote {
 
     pub fn endpoints(&self) -> &[String] {
         &self.cluster.endpoints
+    }
+
+    /// Whether this same cluster answers at `url`, under whatever name or through whatever proxy.
+    pub async fn answers_at(&self, url: &str) -> anyhow::Result<bool> {
+        let other = async { cluster_id(self.cluster.security.dialer().channel(url)?).await };
+        let (own, other) = tokio::join!(cluster_id(self.channel.clone()), other);
+        Ok(other.ok() == Some(own?))
     }
 
     async fn range(&self, request: RangeRequest) -> anyhow::Result<RangeResponse> {
@@ -278,14 +287,30 @@ impl Remote {
 
     /// `None` once the lease has ended.
     pub async fn live_lease(&self, id: i64) -> anyhow::Result<Option<Lease>> {
-        let (request, asked) = (LeaseTimeToLiveRequest { id, keys: false }, Instant::now());
+        let (request, asked) = (LeaseTimeToLiveRequest { id, keys: true }, Instant::now());
         let answer = self.lease().lease_time_to_live(request).await;
         let answer = answer.map_err(explain)?.into_inner();
         Ok((answer.granted_ttl > 0).then(|| Lease {
             granted_ttl: answer.granted_ttl,
             lasts_until: asked + Duration::from_secs(answer.ttl.clamp(0, u32::MAX.into()) as u64),
+            keys: answer.keys,
         }))
     }
+
+    /// Gives a lease its whole time again. Returns false if it has ended.
+    pub async fn renew(&self, id: i64) -> anyhow::Result<bool> {
+        let (requests, _open) = held_open([LeaseKeepAliveRequest { id }]);
+        let answers = self.lease().lease_keep_alive(requests).await;
+        let answer = answers.map_err(explain)?.into_inner().message().await;
+        Ok(answer.map_err(explain)?.context("no answer")?.ttl > 0)
+    }
+}
+
+async fn cluster_id(channel: Channel) -> anyhow::Result<u64> {
+    let mut client = MaintenanceClient::new(channel);
+    let status = timeout(ANSWER_TIMEOUT, client.status(StatusRequest {})).await;
+    let header = status?.map_err(explain)?.into_inner().header;
+    Ok(header.context("the answer has no header")?.cluster_id)
 }
 
 #[cfg(test)]

@@ -6,13 +6,14 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_cache::HttpApi;
+use tidemark_kube::own_keys;
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::mvccpb::event::EventType;
 use tokio::time::sleep;
 
-use super::remote::{Leases, Pairs, Remote};
+use super::remote::{CALLS_AT_ONCE, Lease, Leases, Pairs, Remote};
 
 /// A lease that nobody renews can end in the copy this much sooner than at the source.
 const EXPIRY_SLACK: Duration = Duration::from_secs(3);
@@ -98,11 +99,32 @@ impl<'a> Verifier<'a> {
         let (listed, copied) = (self.source.lease_ids().await?, self.leases.keys().copied());
         let in_doubt = &listed ^ &BTreeSet::from_iter(copied);
         let live = self.source.live_leases(in_doubt.clone()).await?;
-        if let Some(id) = live.keys().find(|id| !self.leases.contains_key(id)) {
+        let mut granted = live.iter().filter(|(id, _)| !self.leases.contains_key(id));
+        if let Some((id, _)) = granted.find(|(_, lease)| !is_of_cache(lease)) {
             bail!("the lease {id:x} was granted during the copy: {ADVICE}");
         }
         let ended = in_doubt.iter().filter(|id| !live.contains_key(id));
         self.expired.extend(ended);
+        Ok(())
+    }
+
+    /// Gives each lease of a running copy its whole time again, since a renewal at the source leaves
+    /// no trace. Call it once the source takes no more of them.
+    pub async fn renew_in(&mut self, copy: &Remote) -> anyhow::Result<()> {
+        let leases = self.leases.iter().filter(|(_, it)| !is_of_cache(it));
+        let ended: Vec<i64> = stream::iter(leases)
+            .map(async |(&id, _)| anyhow::Ok((!copy.renew(id).await?).then_some(id)))
+            .buffer_unordered(CALLS_AT_ONCE)
+            .try_filter_map(async |ended| Ok(ended))
+            .try_collect()
+            .await
+            .context("cannot renew the copy's leases")?;
+        for id in ended {
+            ensure!(
+                self.has_expired(id).await?,
+                "the lease {id:x} was renewed during the copy: {ADVICE}"
+            );
+        }
         Ok(())
     }
 
@@ -146,9 +168,18 @@ impl<'a> Verifier<'a> {
     }
 }
 
-/// Caches may keep running, and the end of a lease can make one write its own key.
 fn is_data(pair: &KeyValue) -> bool {
-    !HttpApi::is_own_key(&pair.key)
+    !is_kept_by_caches(&pair.key)
+}
+
+/// Caches may keep running, and write such a key again at the copy. None could make up an
+/// administrator's record of collections.
+fn is_kept_by_caches(key: &[u8]) -> bool {
+    HttpApi::is_own_key(key) && own_keys::prefix_of_record(key).is_none()
+}
+
+fn is_of_cache(lease: &Lease) -> bool {
+    !lease.keys.is_empty() && lease.keys.iter().all(|key| is_kept_by_caches(key))
 }
 
 fn changed(pair: &KeyValue) -> String {

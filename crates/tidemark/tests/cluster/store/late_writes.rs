@@ -298,7 +298,7 @@ async fn export_read_only(ttl: i64, write: Write, is_disarmed: bool) -> Output {
     tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await
 }
 
-async fn alarm(etcd: &Etcd, action: AlarmAction) {
+pub async fn alarm(etcd: &Etcd, action: AlarmAction) {
     let request = pb::AlarmRequest {
         action: action.into(),
         member_id: 0,
@@ -320,7 +320,7 @@ async fn a_lease_that_nobody_could_renew_may_run_out_in_the_copy_of_a_read_only_
 }
 
 /// Imports through a go-between that loses the answers to the Alarm calls with these numbers, and the
-/// requests with those. The calls check the right, read the alarm, raise it, and read it again.
+/// requests with those. The calls check the right, read the alarm, raise both, and read it again.
 async fn import_losing(
     source: &Cluster,
     answers: &'static [usize],
@@ -354,14 +354,14 @@ async fn import_losing(
 #[tokio::test]
 async fn a_failed_move_keeps_trying_to_lower_the_alarm() {
     let source = stores(1, &[]).await;
-    import_losing(&source, &[], &[3, 4, 5]).await.failure();
+    import_losing(&source, &[], &[4, 5, 6]).await.failure();
     source.stores[0].etcd().put("/after", "").await;
 }
 
 #[tokio::test]
 async fn a_failed_move_says_that_an_alarm_which_was_not_confirmed_may_come_late() {
     let source = stores(1, &[]).await;
-    let output = import_losing(&source, &[2], &[]).await;
+    let output = import_losing(&source, &[3], &[]).await;
     assert!(output.failure().contains("may yet"));
     source.stores[0].etcd().put("/after", "").await;
 }

@@ -13,6 +13,7 @@ mod limits;
 mod lone_stores;
 mod membership;
 mod moved_directory;
+mod moves;
 pub mod new_history;
 mod overrules;
 mod random_operator;
