@@ -156,6 +156,8 @@ func (n *node) start() {
 	must(err)
 	defer log.Close()
 	command := exec.Command(n.argv[0], n.argv[1:]...)
+	// Not as a flag, which an earlier release may not know.
+	command.Env = append(command.Environ(), "TIDEMARK_ANONYMOUS_WRITES=local")
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(command.Start())

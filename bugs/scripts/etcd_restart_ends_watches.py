@@ -47,7 +47,7 @@ def check(rig):
 
     members = {port: member(port) for port in ETCDS}
     ask("put", "/registry/a", "1")
-    tls = "--upstream-ca", "ca.crt", "--upstream-cert", "all.crt", "--upstream-key", "all.key"
+    tls = "--insecure", "--upstream-ca", "ca.crt", "--upstream-cert", "all.crt", "--upstream-key", "all.key"
     rig.spawn(FULL, "cache", "--upstream", SECURE, "--etcd-listen", f"127.0.0.1:{SIDE}", *tls)
     rig.ready(FULL)
     ask("put", "/app/lock/holder", "")

@@ -17,7 +17,7 @@ def critical_policy(rig: Rig) -> list[str]:
     store = rig.spawn("store", TIDEMARK, "store", "--data-dir", "store", "--listen", f"127.0.0.1:{STORE}", *tls)
     rig.wait_ready("store", store, lambda: plain(STORE, "/readyz"))
     rig.run(TOOLS / "bin/etcdctl", "--endpoints", URL, "--cacert", "ca.crt", "--cert", "admin.crt", "--key", "admin.key", "get", "a")
-    upstream = ["--upstream", URL, "--upstream-ca", "ca.crt", "--upstream-cert", "admin.crt", "--upstream-key", "admin.key"]
+    upstream = ["--upstream", URL, "--insecure", "--upstream-ca", "ca.crt", "--upstream-cert", "admin.crt", "--upstream-key", "admin.key"]
     rig.spawn("cache", TIDEMARK, "cache", "--listen", f"127.0.0.1:{CACHE}", *upstream)
     if until(lambda: plain(CACHE, "/readyz").status == 200, 8):
         return []

@@ -22,7 +22,7 @@ def resume(rig: Rig) -> list[str]:
         return rig.attempt(TOOLS / "bin/etcdctl", "--endpoints", URL, *keys, "put", f"/registry/pods/default/{name}", pod).returncode == 0
 
     def start_cache():
-        keys = only("--upstream-ca", "ca.crt", "--upstream-cert", "admin.crt", "--upstream-key", "admin.key")
+        keys = only("--insecure", "--upstream-ca", "ca.crt", "--upstream-cert", "admin.crt", "--upstream-key", "admin.key")
         cache = rig.spawn("cache", TIDEMARK, "cache", "--upstream", URL, "--listen", f"127.0.0.1:{CACHE}", *keys)
         rig.wait_ready("cache", cache, lambda: plain(CACHE, "/readyz"))
         return cache

@@ -51,7 +51,14 @@ def on_etcd_with_rights(rig, case):
         return done.returncode == 0
 
     def as_user(user):
-        return "--upstream", SECURE, "--upstream-ca=pki/ca.crt", f"--upstream-cert=pki/{user}.crt", f"--upstream-key=pki/{user}.key"
+        return (
+            "--upstream",
+            SECURE,
+            "--insecure",
+            "--upstream-ca=pki/ca.crt",
+            f"--upstream-cert=pki/{user}.crt",
+            f"--upstream-key=pki/{user}.key",
+        )
 
     if not (rig.dir / "pki").exists():
         rig.run("certs", "--store", "etcd=127.0.0.1", "--admin", "root", "--reader", "reader")

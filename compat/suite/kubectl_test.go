@@ -90,7 +90,7 @@ func TestKubectlReadsCustomResourcesThatKubeAPIServerWroteToEtcd(t *testing.T) {
 	t.Parallel()
 	etcd := endpointsOf(harness.StartEtcd(t, 1))
 	server, cache := harness.StartAPIServer(t, etcd), harness.NewCache(t, etcd...)
-	cache.Argv = append(cache.Argv, "--collections", harness.WriteFile(t, widgetCollection))
+	cache.Argv = append(cache.Argv, "--anonymous-writes=local", "--collections", harness.WriteFile(t, widgetCollection))
 	cache.Launch().Await()
 
 	harness.MustRun(t, widgetDefinition, harness.Kubectl(t, server.Kubeconfig, "create", "-f", "-")...)

@@ -248,7 +248,7 @@ func TestCacheResumesAndKeepsItsWatchesInFrontOfAnEtcdWithTLS(t *testing.T) {
 	t.Parallel()
 	members, trust := harness.StartEtcdWithTLS(t, 3)
 	store, cache := podWriter{t, harness.EtcdClient(t, trust, trust.Endpoints()...)}, harness.NewCache(t, trust.Endpoints()...)
-	cache.Argv = append(cache.Argv, "--upstream-ca", trust.CA, "--upstream-cert", trust.Cert, "--upstream-key", trust.Key)
+	cache.Argv = append(cache.Argv, "--insecure", "--upstream-ca", trust.CA, "--upstream-cert", trust.Cert, "--upstream-key", trust.Key)
 	held := store.put("default/held", "node-1", "one")
 	store.put("default/missed", "node-1", "one")
 	cache.Launch().Await()

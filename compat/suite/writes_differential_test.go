@@ -102,7 +102,7 @@ func TestRandomWritesAreAnsweredAsForACustomResource(t *testing.T) {
 	t.Parallel()
 	etcd, collections := endpointsOf(harness.StartEtcd(t, 1)), harness.WriteFile(t, widgetCollection+"schema = '"+widgetSchema+"'")
 	onEtcd := harness.NewCache(t, endpointsOf(harness.StartEtcd(t, 1))...)
-	onEtcd.Argv = append(onEtcd.Argv, "--collections", collections)
+	onEtcd.Argv = append(onEtcd.Argv, "--anonymous-writes=local", "--collections", collections)
 	onEtcd.Launch()
 	ours := harness.Up(t, "--stores", "1", "--edges", "1")
 	harness.MustRun(t, "", harness.TidemarkProgram(), "collections", "apply", collections, "--endpoints", ours.Endpoints()[0])

@@ -85,18 +85,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New collections end go clients leases](new_collections_end_go_clients_leases.md) (**open**)
 - [Refused renewal ends unrelated leases](refused_renewal_ends_unrelated_leases.md) (**open**)
 - [Overrule drops write that member served](overrule_drops_write_that_member_served.md) (**open**)
-- [Import accepts lone stores alias](import_accepts_lone_stores_alias.md) (**open**)
+- [An import took another spelling of the lone store's address for a new member's](import_accepts_lone_stores_alias.md)
 - [Overrule beside restored majority](overrule_beside_restored_majority.md) (**open**)
 - [Copy of history lacks last write](copy_of_history_lacks_last_write.md) (**open**)
 - [Overrule drops stalled members writes](overrule_drops_stalled_members_writes.md) (**open**)
-- [Export loses renewal](export_loses_renewal.md) (**open**)
+- [An exported lease ended before its last confirmed renewal allowed](export_loses_renewal.md)
 - [Delete skips unread finalizers](delete_skips_unread_finalizers.md) (**open**)
 - [Burst of renewals ends others lease](burst_of_renewals_ends_others_lease.md) (**open**)
 - [Renewals wait behind comparison](renewals_wait_behind_comparison.md) (**open**)
 - [Restored disk forks with retired members](restored_disk_forks_with_retired_members.md) (**open**)
-- [Import calls overtaken copy complete](import_calls_overtaken_copy_complete.md) (**open**)
-- [Move misses applied collections](move_misses_applied_collections.md) (**open**)
-- [Full etcd lifts imports fence](full_etcd_lifts_imports_fence.md) (**open**)
+- [An import called its copy complete although the lone store had taken another write](import_calls_overtaken_copy_complete.md)
+- [A move missed a change of the collections](move_misses_applied_collections.md)
+- [A nearly full etcd 3.5 confirmed deletions after its import](full_etcd_lifts_imports_fence.md)
 
 ## Wrong answer
 
@@ -267,8 +267,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Managed cache keeps old defaults](managed_cache_keeps_old_defaults.md) (**open**)
 - [Managed cache misses etcd restore](managed_cache_misses_etcd_restore.md) (**open**)
 - [New apiservice leaves old objects](new_apiservice_leaves_old_objects.md) (**open**)
-- [Export gives lock two holders](export_gives_lock_two_holders.md) (**open**)
-- [Way back freezes kube apiserver](way_back_freezes_kube_apiserver.md) (**open**)
+- [After an export, a lock had two holders](export_gives_lock_two_holders.md)
+- [The way back from a move lowered the revision](way_back_freezes_kube_apiserver.md)
 - [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md) (**open**)
 - [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md) (**open**)
 - [Early move spares old caches clients](early_move_spares_old_caches_clients.md) (**open**)
@@ -316,11 +316,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A front proxy that kube-apiserver no longer believed still read from memory](withdrawn_front_proxy_is_believed.md)
 - [A slow check of the cache's proxy certificate locked out a front proxy](slow_check_locks_out_front_proxy.md)
 - [Callers without a certificate could make a cache give its clients away](strangers_make_cache_shed.md)
-- [Websocket pings fill memory](websocket_pings_fill_memory.md) (**open**)
-- [Read ignores impersonation](read_ignores_impersonation.md) (**open**)
-- [Web page reads loopback cache](web_page_reads_loopback_cache.md) (**open**)
+- [Pings on a WebSocket that was not read filled a cache's memory](websocket_pings_fill_memory.md)
+- [A standalone cache ignored impersonation on reads](read_ignores_impersonation.md)
+- [A foreign web page could read a cache on loopback](web_page_reads_loopback_cache.md)
 - [Mutex txn passes writers](mutex_txn_passes_writers.md) (**open**)
-- [Top names secrets to monitor](top_names_secrets_to_monitor.md) (**open**)
+- [`tidemark top` told a monitor a secret's name and contents](top_names_secrets_to_monitor.md)
 - [Slash opens own keys to writers](slash_opens_own_keys_to_writers.md) (**open**)
 - [Revocation deletes caches own key](revocation_deletes_caches_own_key.md) (**open**)
 - [Writer deletes other tenants record](writer_deletes_other_tenants_record.md) (**open**)
@@ -343,25 +343,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Unpublished namesake keeps replaced authority](unpublished_namesake_keeps_replaced_authority.md) (**open**)
 - [Comparison note names secrets](comparison_note_names_secrets.md) (**open**)
 - [Unready apiserver keeps dropped proxy](unready_apiserver_keeps_dropped_proxy.md) (**open**)
-- [Latin comment voids revocation](latin_comment_voids_revocation.md) (**open**)
+- [One accent in a comment voided the file of denied names](latin_comment_voids_revocation.md)
 - [Moved secrets are unguarded](moved_secrets_are_unguarded.md) (**open**)
-- [Tunnel writes after upgrade](tunnel_writes_after_upgrade.md) (**open**)
-- [Removed authority keeps watching](removed_authority_keeps_watching.md) (**open**)
+- [After the upgrade, a tunnel to a loopback port could write](tunnel_writes_after_upgrade.md)
+- [A watch outlived the authority of its certificate](removed_authority_keeps_watching.md)
 - [Client certificate of cache skips writers](client_certificate_of_cache_skips_writers.md) (**open**)
-- [Edge trusts denied full cache](edge_trusts_denied_full_cache.md) (**open**)
+- [An edge took answers from a full cache whose name it denied](edge_trusts_denied_full_cache.md)
 - [Writers recorded beside old member](writers_recorded_beside_old_member.md) (**open**)
 - [etcd port ignores files writers](etcd_port_ignores_files_writers.md) (**open**)
 - [Node reads others object by metrics](node_reads_others_object_by_metrics.md) (**open**)
 - [Deleted value is recovered](deleted_value_is_recovered.md) (**open**)
 - [Node reads others object by other metrics](node_reads_others_object_by_other_metrics.md) (**open**)
-- [Settings frames stop the store](settings_frames_stop_the_store.md) (**open**)
-- [Settings frames stop a cache](settings_frames_stop_a_cache.md) (**open**)
-- [etcd port lends caches certificate](etcd_port_lends_caches_certificate.md) (**open**)
+- [SETTINGS frames stopped a member](settings_frames_stop_the_store.md)
+- [SETTINGS frames stopped a cache](settings_frames_stop_a_cache.md)
+- [A port without TLS lent the cache's certificate to local programs](etcd_port_lends_caches_certificate.md)
 - [Client with host name skips writers](client_with_host_name_skips_writers.md) (**open**)
 - [Node takes controllers lease](node_takes_controllers_lease.md) (**open**)
 - [Refused thread aborts server](refused_thread_aborts_server.md) (**open**)
-- [Endless period aborts cache](endless_period_aborts_cache.md) (**open**)
-- [Visible proxy may write](visible_proxy_may_write.md) (**open**)
+- [An enormous duration aborted a server](endless_period_aborts_cache.md)
+- [A proxy that named no client could write](visible_proxy_may_write.md)
 
 ## Outage or memory
 
@@ -547,7 +547,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Many watched kinds starve probes](many_watched_kinds_starve_probes.md) (**open**)
 - [Withdrawn right delays every list](withdrawn_right_delays_every_list.md) (**open**)
 - [Waiting lists fill priority level](waiting_lists_fill_priority_level.md) (**open**)
-- [Balancer ignores partial weights](balancer_ignores_partial_weights.md) (**open**)
+- [HAProxy ignored every weight between 0 and 100%](balancer_ignores_partial_weights.md)
 - [Balancer cuts paused upload](balancer_cuts_paused_upload.md) (**open**)
 - [Balancer cuts paused reader](balancer_cuts_paused_reader.md) (**open**)
 - [Unread gets take gigabytes](unread_gets_take_gigabytes.md) (**open**)
@@ -576,13 +576,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New owner fails running caches](new_owner_fails_running_caches.md) (**open**)
 - [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
 - [Label redirects without authority](label_redirects_without_authority.md) (**open**)
-- [Image lacks included file](image_lacks_included_file.md) (**open**)
+- [The container image could not be built](image_lacks_included_file.md)
 - [Limit slows other caches feed](limit_slows_other_caches_feed.md) (**open**)
 - [Limit on bytes burns cores](limit_on_bytes_burns_cores.md) (**open**)
 - [Limited lists hold all seats](limited_lists_hold_all_seats.md) (**open**)
 - [Vouched object is damaged after upgrade](vouched_object_is_damaged_after_upgrade.md) (**open**)
 - [Old member gets vote and aborts](old_member_gets_vote_and_aborts.md) (**open**)
-- [Import makes good object unreadable](import_makes_good_object_unreadable.md) (**open**)
+- [The import of a lone store made a good object unreadable](import_makes_good_object_unreadable.md)
 - [Burst of renewals fills member](burst_of_renewals_fills_member.md) (**open**)
 - [Slow first list never ends](slow_first_list_never_ends.md) (**open**)
 - [Unfinished messages fill member](unfinished_messages_fill_member.md) (**open**)
@@ -788,8 +788,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Label overrides server from config map](label_overrides_server_from_config_map.md) (**open**)
 - [Stop loses audit events](stop_loses_audit_events.md) (**open**)
 - [Colon in name breaks kubeconfig](colon_in_name_breaks_kubeconfig.md) (**open**)
-- [Export disowns lock holder](export_disowns_lock_holder.md) (**open**)
-- [Caches lease fails import](caches_lease_fails_import.md) (**open**)
+- [After an export, a leader no longer owned its key](export_disowns_lock_holder.md)
+- [A cache's own lease failed an import](caches_lease_fails_import.md)
 - [Put revives unread object](put_revives_unread_object.md) (**open**)
 - [New schema holds finalizer](new_schema_holds_finalizer.md) (**open**)
 - [Put says written but deletes](put_says_written_but_deletes.md) (**open**)

@@ -1,6 +1,6 @@
-# Balancer ignores partial weights
+# HAProxy ignored every weight between 0 and 100%
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** The backup servers are in the same backend. By reading, it also disables the slow start, GIVING_WAY and PASSING_ON of crates/load/src/shed/mod.rs.
 
-**Fix.** None has been tried.
+**Fix.** `deploy/haproxy.cfg` has `hash-type consistent`.
 
-**Test.** `bugs/scripts/balancer_ignores_partial_weights.py`, which is expected to fail.
+**Test.** `the_balancer_takes_a_weight_between_none_and_all`.
+
+**Cost.** Not measured. The figures for shedding behind HAProxy were taken with weights that did not count.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Edge trusts denied full cache
+# An edge took answers from a full cache whose name it denied
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, a cache's `--upstream`, and the members to which a starting member passes writes. A denied member got no further entries into its log (run).
 
-**Fix.** None has been tried.
+**Fix.** Every connection that a process dials breaks at its next read or write once the server's name is denied. That holds for the credentials in `--upstream-*` too.
 
-**Test.** `bugs/scripts/edge_trusts_denied_full_cache.py`, which is expected to fail.
+**Test.** `an_edge_takes_no_answer_from_a_denied_cache`.
+
+**Cost.** One look into a set for each read and write of such a connection.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Endless period aborts cache
+# An enormous duration aborted a server
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the tests and the design.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** With 18446744073709551615s, a member aborts for `--commit-delay` (`Engine::flush`) and for `--election-timeout` (`assemble`). Both seen.
 
-**Fix.** None has been tried.
+**Fix.** All durations in the servers' flags have one parser, which refuses more than 1,000 years.
 
-**Test.** `bugs/scripts/endless_period_aborts_cache.py`, which is expected to fail.
+**Test.** `a_duration_that_no_clock_can_hold_is_refused_by_name` tries every such flag that `--help` lists.
+
+**Cost.** None.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# etcd port lends caches certificate
+# A port without TLS lent the cache's certificate to local programs
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/server.rs:94 guards only HTTP writes.
 
-**Fix.** None has been tried.
+**Fix.** A cache with `--upstream-cert` and no TLS of its own does not start, unless `--insecure` says that all who can connect are administrators. That covers reads over HTTP too.
 
-**Test.** `bugs/scripts/etcd_port_lends_caches_certificate.py`, which is expected to fail.
+**Test.** `it_does_not_lend_the_caches_certificate`.
+
+**Cost.** That set-up needs certificates or the flag.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Image lacks included file
+# The container image could not be built
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/up/mod.rs:83 has `include_str!("../../../../deploy/limits.toml")` (47fc8db4), and .dockerignore lets in only .cargo, Cargo.* and crates.
 
-**Fix.** None has been tried.
+**Fix.** `.dockerignore` lets `deploy/limits.toml` in.
 
-**Test.** `bugs/scripts/image_lacks_included_file.py`, which is expected to fail.
+**Test.** The script, which `.ci/run` runs. It has rustc read every crate in the context. No image was built, for lack of a container engine.
+
+**Cost.** None.
+
+**What failed.** Nothing.

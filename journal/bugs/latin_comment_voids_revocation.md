@@ -1,6 +1,6 @@
-# Latin comment voids revocation
+# One accent in a comment voided the file of denied names
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, no server starts again with that file, and a file in UTF-16 fares the same.
 
-**Fix.** None has been tried.
+**Fix.** No contents can fail the file. Each line is read as UTF-8, or else as Windows-1252, and a file with a byte order mark as UTF-16.
 
-**Test.** `bugs/scripts/latin_comment_voids_revocation.py`, which is expected to fail.
+**Test.** `a_name_is_denied_in_whatever_encoding_its_file_was_saved`.
+
+**Cost.** None.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
-# Read ignores impersonation
+# A standalone cache ignored impersonation on reads
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** An edge does the same (seen by hand). In front of kube-apiserver it is right (403).
 
-**Fix.** None has been tried.
+**Fix.** One check before routing refuses every request with an `Impersonate-*` header, with 403. The checks of writes and of reviews are gone.
 
-**Test.** `bugs/scripts/read_ignores_impersonation.py`, which is expected to fail.
+**Test.** `no_request_is_served_that_asks_to_act_as_another`.
+
+**Cost.** A look at each request's header names. `kubectl --as` fails on reads too.
+
+**What failed.** Nothing.

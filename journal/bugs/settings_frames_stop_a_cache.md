@@ -1,6 +1,6 @@
-# Settings frames stop a cache
+# SETTINGS frames stopped a cache
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. That of `settings_frames_stop_the_store` (crates/net/src/http2/session.rs:279).
 
-**Fix.** None has been tried.
+**Fix.** [As for members](settings_frames_stop_the_store.md), which run the same code.
 
-**Test.** `bugs/scripts/settings_frames_stop_a_cache.py`, which is expected to fail.
+**Test.** `a_client_that_changes_the_windows_of_many_streams_over_and_over_is_sent_away`.
+
+**Cost.** None.
+
+**What failed.** As there.

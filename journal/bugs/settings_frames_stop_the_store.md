@@ -1,6 +1,6 @@
-# Settings frames stop the store
+# SETTINGS frames stopped a member
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** Every port has this code, so a few connections can hold all of a cache's threads, outside the fair queue (by reading).
 
-**Fix.** None has been tried.
+**Fix.** One read of a socket may change 40,000 streams' windows, which is four changes with every stream open. A client that asks for more gets ENHANCE_YOUR_CALM. A connection makes at most eight reads before it yields.
 
-**Test.** `bugs/scripts/settings_frames_stop_the_store.py`, which is expected to fail.
+**Test.** `a_client_that_changes_the_windows_of_many_streams_over_and_over_is_sent_away`.
+
+**Cost.** None. gRPC's clients change that setting at most once in a round trip.
+
+**What failed.** Summing the changes, and telling the streams once for each read. It reported a window's overflow only after it had answered later frames, which the test of damaged frames caught.

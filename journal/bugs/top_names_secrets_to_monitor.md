@@ -1,6 +1,6 @@
-# Top names secrets to monitor
+# `tidemark top` told a monitor a secret's name and contents
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/clients/src/meter.rs:210-217 keeps the message of every gRPC refusal, although its comment drops HTTP's because they name objects. The text is from crates/store/src/values/decision.rs:31.
 
-**Fix.** None has been tried.
+**Fix.** Of a gRPC refusal only the code is kept, except for a limit's, as was already so over HTTP.
 
-**Test.** `bugs/scripts/top_names_secrets_to_monitor.py`, which is expected to fail.
+**Test.** `a_monitor_is_not_told_what_a_refusal_quotes`.
+
+**Cost.** `top` says less about why a call of the etcd API failed.
+
+**What failed.** Nothing.

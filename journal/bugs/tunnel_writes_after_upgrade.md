@@ -1,6 +1,6 @@
-# Tunnel writes after upgrade
+# After the upgrade, a tunnel to a loopback port could write
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** `visible_proxy_may_write`.
 
-**Fix.** None has been tried.
+**Fix.** `--anonymous-writes` is `never` by default. `tidemark up` passes `local`.
 
-**Test.** `bugs/scripts/tunnel_writes_after_upgrade.py`, which is expected to fail.
+**Test.** `by_default_it_takes_no_writes`.
+
+**Cost.** Who writes over HTTP without TLS must add the flag.
+
+**What failed.** Nothing.

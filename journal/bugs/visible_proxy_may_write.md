@@ -1,6 +1,6 @@
-# Visible proxy may write
+# A proxy that named no client could write
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** Version 2 with LOCAL, UNSPEC or UNIX addresses, and a request with only `X-Forwarded-Proto` or `X-Forwarded-Host` (crates/cache/src/http/write/anonymous.rs:9) all write (seen).
 
-**Fix.** None has been tried.
+**Fix.** Any PROXY header shows a proxy, and so does any `X-Forwarded-*` header. Such writes are also [off by default](tunnel_writes_after_upgrade.md).
 
-**Test.** `bugs/scripts/visible_proxy_may_write.py`, which is expected to fail.
+**Test.** `any_sign_of_a_proxy_makes_a_writer_a_stranger`.
+
+**Cost.** None.
+
+**What failed.** Nothing.

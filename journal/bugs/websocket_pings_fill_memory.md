@@ -1,6 +1,6 @@
-# Websocket pings fill memory
+# Pings on a WebSocket that was not read filled a cache's memory
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** None seen.
 
-**Fix.** None has been tried.
+**Fix.** A WebSocket holds at most 128 KiB that it has not sent. Beyond that only the latest ping is answered, as the protocol allows, and an event ends the watch.
 
-**Test.** `bugs/scripts/websocket_pings_fill_memory.py`, which is expected to fail.
+**Test.** `pings_on_a_websocket_that_is_not_read_take_no_memory`.
+
+**Cost.** None.
+
+**What failed.** Nothing.

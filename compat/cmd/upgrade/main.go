@@ -68,7 +68,7 @@ func inFrontOfEtcd(t harness.T) {
 	var caches []*harness.Server
 	for range fullCaches {
 		cache := harness.NewCache(t, etcd.Endpoints()...)
-		cache.Argv = append(cache.Argv, "--upstream-ca", etcd.CA, "--upstream-cert", etcd.Cert, "--upstream-key", etcd.Key)
+		cache.Argv = append(cache.Argv, "--insecure", "--upstream-ca", etcd.CA, "--upstream-cert", etcd.Cert, "--upstream-key", etcd.Key)
 		caches = append(caches, cache)
 	}
 	startEarlier(caches)

@@ -37,7 +37,7 @@ pub struct Options {
     // It spreads the handshakes that the other caches must make. It is off because it would only delay a
     // lone cache's restart. Turn it on for caches that cannot hear of each other, or that cannot each take
     // 4,000 watchers a second. See journal/pacing-moves.md.
-    #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
     pub shutdown_watch_termination_grace_period: Duration,
     /// A TOML file that declares further collections and indexes, if the store has no record of them yet
     #[arg(long, value_name = "FILE", conflicts_with = "kubeconfig")]
@@ -152,7 +152,7 @@ pub struct Settings {
     #[arg(long, default_value = "remote")]
     pub gzip: Gzip,
     /// Who may write over HTTP if --listen has no TLS
-    #[arg(long, default_value = "local")]
+    #[arg(long, default_value = "never")]
     pub anonymous_writes: AnonymousWrites,
     /// How long an Event is kept after it was last written over HTTP
     #[arg(long, default_value = "1h", value_name = "DURATION", value_parser = positive_duration)]
@@ -161,7 +161,7 @@ pub struct Settings {
 
 /// To kube-apiserver a zero means "never". Taken at its word here, it would mean "at once".
 fn positive_duration(text: &str) -> anyhow::Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = tidemark_net::parse_duration(text)?;
     anyhow::ensure!(
         !duration.is_zero(),
         "0 does not turn this off: give a long time instead"

@@ -58,6 +58,12 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     );
     let security = options.security.load()?;
     security.deny(&options.denied)?;
+    anyhow::ensure!(
+        options.upstream_cert.is_none()
+            || options.security.cert.is_some()
+            || options.security.insecure,
+        "without TLS, any local program could use the rights of --upstream-cert: give the cache --ca, --cert and --key, or allow that with --insecure"
+    );
     let catalog = read_catalog(&options)?;
     anyhow::ensure!(
         options.limits.is_none() || !options.gateway.is_on(),
@@ -78,7 +84,11 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         .map(|address| security.bind(address))
         .transpose()?;
     let dialer = match options.upstream_security() {
-        Some(own) => own.load_for_dialing()?.dialer(),
+        Some(own) => {
+            let own = own.load_for_dialing()?;
+            own.deny(&options.denied)?;
+            own.dialer()
+        }
         None => security.dialer(),
     };
     let dialers = Dialers {
@@ -90,9 +100,8 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     settings.mirror.allow_empty_prefix |= options.gateway.is_on();
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
     settings.mirror.is_copy_awaited = options.gateway.is_on();
-    // Strangers may reach the port, or the store would not take a local program's own writes.
-    let is_guarded = options.security.insecure || options.upstream_cert.is_some();
-    if is_guarded && settings.anonymous_writes == AnonymousWrites::Local {
+    // Strangers may reach the port.
+    if options.security.insecure && settings.anonymous_writes == AnonymousWrites::Local {
         settings.anonymous_writes = AnonymousWrites::Never;
     }
     settings.is_gateway = options.gateway.is_on();
@@ -234,6 +243,13 @@ impl Service for HttpRoutes {
         let path = request.uri().path();
         if path == WEIGHT_PATH {
             return Box::pin(std::future::ready(Ok(weight(&self.cache))));
+        }
+        if let Some(api) = &self.reads
+            && HttpApi::impersonates(request.headers())
+            && !monitoring::HEALTH_PATHS.contains(&path)
+        {
+            let refusal = api.refuse_impersonation(&request.into_parts().0);
+            return Box::pin(std::future::ready(Ok(refusal)));
         }
         let is_client = !OWN_PATHS.contains(&path);
         // A gateway counts a client once it knows who that is.

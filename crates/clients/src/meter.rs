@@ -205,13 +205,14 @@ impl Drop for Meter {
     }
 }
 
-/// Why a request with this HTTP status or gRPC code was refused, if it was. Most HTTP messages name an
-/// object or a revision, and would make each refusal an activity of its own.
+/// Why a request with this HTTP status or gRPC code was refused, if it was. Only a limit's message is
+/// kept. Others name keys and quote values, which a monitor may not read.
 fn reason(code: u16, message: Option<&str>) -> Option<&str> {
     match (code, message) {
         // Success, a client that has left, and answers about the objects: "not found" and "conflict".
         (0 | 1 | 5 | 100..400 | 404 | 409, _) => None,
-        (..100 | 429, Some(message)) => Some(cut(message)),
+        (8 | 429, Some(message)) => Some(cut(message)),
+        (..100, _) => Some(tonic::Code::from_i32(code.into()).description()),
         _ => StatusCode::from_u16(code).ok()?.canonical_reason(),
     }
 }

@@ -76,7 +76,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", help_heading = None::<&str>)]
     pub audit_log_path: Option<PathBuf>,
     /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice
-    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration, requires = "kubeconfig")]
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = tidemark_net::parse_duration, requires = "kubeconfig")]
     pub shutdown_delay_duration: Duration,
 }
 

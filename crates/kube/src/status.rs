@@ -87,6 +87,12 @@ impl Status {
         Self::new(403, "Forbidden", message).about(collection, "")
     }
 
+    /// 403: the request asks to act as another user.
+    pub fn no_impersonation() -> Self {
+        let message = "impersonation is not supported: ask with that user's certificate";
+        Self::new(403, "Forbidden", message)
+    }
+
     /// 404: the snapshot has no object at `key`.
     pub fn not_found(collection: &Collection, key: &[u8]) -> Self {
         let name = String::from_utf8_lossy(collection.name_of(key).name);

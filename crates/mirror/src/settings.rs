@@ -35,7 +35,7 @@ pub struct Settings {
     #[arg(skip)]
     pub is_copy_awaited: bool,
     /// How long changes are kept for watchers that resume or fall behind
-    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
     pub window_age: Duration,
     /// The most memory that those changes may take [default: half the live data, at least 1GiB]
     #[arg(long, value_name = "SIZE")]

@@ -29,6 +29,8 @@ pub struct Listener {
     pub(crate) queues: Vec<Queue>,
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) is_open: bool,
+    /// See [`SecurityArgs::insecure`](crate::SecurityArgs::insecure).
+    pub(crate) is_insecure: bool,
     /// What this port takes from its clients.
     pub limits: &'static Limits,
     /// Who may begin a connection with a header of the proxy protocol.
@@ -88,7 +90,11 @@ pub(crate) struct Accepted {
 
 impl Listener {
     /// The first of `queues` is a TCP socket.
-    pub(crate) fn new(queues: Vec<Queue>, tls: Option<Arc<Tls>>) -> io::Result<Self> {
+    pub(crate) fn new(
+        queues: Vec<Queue>,
+        tls: Option<Arc<Tls>>,
+        is_insecure: bool,
+    ) -> io::Result<Self> {
         let address = queues[0].socket().local_addr()?.as_socket();
         let address = address.expect("it is a TCP socket");
         Ok(Self {
@@ -96,6 +102,7 @@ impl Listener {
             queues,
             tls,
             is_open: false,
+            is_insecure,
             limits: &Limits::OWN,
             balancers: Vec::new(),
             steering: Steering::default(),

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use crate::recheck::Credentials;
 use crate::task::Mailbox;
-use crate::tls::Tls;
 use crate::wire::{self, Sent, Wire};
 use crate::{Caller, Chain};
 
@@ -85,8 +85,8 @@ pub(crate) struct Shared {
     pub drops_backlog: AtomicBool,
     /// The threads that are to serve it, once that has been decided.
     pub destination: OnceLock<Handle>,
-    /// The client, and whose rules its certificate must go on satisfying, if the port demands one.
-    pub client: OnceLock<(Caller, Arc<Tls>)>,
+    /// What the client has shown, if the port demands a certificate.
+    pub client: OnceLock<Credentials>,
 }
 
 /// How far a connection has got on its way to closing.

@@ -1,16 +1,21 @@
 //! The file of names whose certificates are revoked, which is followed as the certificates are.
 
 use std::collections::HashSet;
+use std::io::{self, IoSlice};
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
 
-use anyhow::Context;
+use anyhow::Context as _;
 use arc_swap::ArcSwap;
+use encoding_rs::{UTF_8, WINDOWS_1252};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 
-use crate::Steering;
 use crate::monitoring::COUNTERS;
 use crate::tls::RELOAD_INTERVAL;
+use crate::{Io, Steering};
 
 type Names = HashSet<String>;
 
@@ -42,13 +47,20 @@ impl DeniedNames {
         loop {
             let changed = self.changed.notified();
             for connection in port.all() {
-                if (connection.shared.client.get()).is_some_and(|(it, _)| self.contains(it.name()))
+                if (connection.shared.client.get())
+                    .is_some_and(|it| self.contains(it.caller.name()))
                 {
                     connection.abort();
                 }
             }
             changed.await;
         }
+    }
+
+    /// Wraps a connection to the server called `name`, so that it breaks if that is or becomes denied.
+    pub fn guard(self: &Arc<Self>, name: &str, io: impl Io) -> Box<dyn Io> {
+        let (denied, name) = (self.clone(), name.to_owned());
+        Box::new(Guarded { io, denied, name })
     }
 
     fn publish(&self, names: Names) {
@@ -58,6 +70,64 @@ impl DeniedNames {
             self.names.store(names.into());
             self.changed.notify_waiters();
         }
+    }
+}
+
+struct Guarded<T> {
+    io: T,
+    denied: Arc<DeniedNames>,
+    name: String,
+}
+
+impl<T: Io> Guarded<T> {
+    fn unless_denied(&mut self) -> io::Result<Pin<&mut T>> {
+        match self.denied.contains(&self.name) {
+            true => Err(io::Error::other(format!(
+                "the server's name, {}, is in --denied",
+                self.name
+            ))),
+            false => Ok(Pin::new(&mut self.io)),
+        }
+    }
+}
+
+impl<T: Io> AsyncRead for Guarded<T> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.unless_denied()?.poll_read(cx, buffer)
+    }
+}
+
+impl<T: Io> AsyncWrite for Guarded<T> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.unless_denied()?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.unless_denied()?.poll_write_vectored(cx, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.io.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.unless_denied()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.unless_denied()?.poll_shutdown(cx)
     }
 }
 
@@ -86,9 +156,22 @@ fn reload(denied: &Weak<DeniedNames>, path: &Path, mut previous: Names) {
 }
 
 fn read(path: &Path) -> anyhow::Result<Names> {
-    let text = std::fs::read_to_string(path);
-    let text = text.with_context(|| format!("cannot read --denied {}", path.display()))?;
-    Ok(parse(&text))
+    let bytes = std::fs::read(path);
+    let bytes = bytes.with_context(|| format!("cannot read --denied {}", path.display()))?;
+    Ok(parse(&decode(&bytes)))
+}
+
+/// Each line may come from another terminal, and no line's encoding may cost another its effect.
+fn decode(bytes: &[u8]) -> String {
+    if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = bytes {
+        return UTF_8.decode(bytes).0.into_owned();
+    }
+    let decode_line =
+        |line| str::from_utf8(line).map_or_else(|_| WINDOWS_1252.decode(line).0, Into::into);
+    bytes
+        .split_inclusive(|&it| it == b'\n')
+        .map(decode_line)
+        .collect()
 }
 
 /// One name to a line. A `#` at its start, or after a space, begins a comment.

@@ -19,7 +19,7 @@ use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::HTTP2;
-use crate::{Arrivals, BoxError, Security};
+use crate::{Arrivals, BoxError, Caller, Chain, Security};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd hangs up on a client that pings more often than every five seconds.
@@ -268,12 +268,14 @@ impl Security {
                 return anyhow::Ok(Box::new(socket) as Box<dyn Io>);
             };
             let name = ServerName::try_from(target.bare_host().to_owned())?;
-            Ok(Box::new(
-                tls.connector()
-                    .with_alpn(protocols.iter().map(|name| name.to_vec()).collect())
-                    .connect(name, ReadAhead::new(socket))
-                    .await?,
-            ))
+            let stream = tls
+                .connector()
+                .with_alpn(protocols.iter().map(|name| name.to_vec()).collect())
+                .connect(name, ReadAhead::new(socket))
+                .await?;
+            let chain = stream.get_ref().1.peer_certificates().and_then(Chain::new);
+            let server = Caller::from_certificate(&*chain.context("it shows no certificate")?)?;
+            Ok(tls.denied.guard(server.name(), stream))
         };
         let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
         connected

@@ -56,13 +56,13 @@ impl Greeter {
     ) -> anyhow::Result<Option<(Speaking, Client)>> {
         let opening = Opening::read(&mut socket, address, &self.balancers);
         if self.tls.is_none() {
-            if opening.await?.origin.client.is_some() {
+            if opening.await?.is_proxied {
                 socket.note_proxy();
             }
             let speaking = Speaking::wait(Box::new(socket)).await?;
             return Ok(Some((speaking, Client::on_plain_port())));
         }
-        let Opening { origin, dial } = self.unless_in_the_way(is_over_limit, opening).await??;
+        let Opening { origin, dial, .. } = self.unless_in_the_way(is_over_limit, opening).await??;
         // A health check in plain text waits for no turn.
         let Some(dial) = dial else {
             let speaking = Speaking::wait(Box::new(socket));

@@ -16,6 +16,7 @@ mod connection;
 mod denied;
 mod dialer;
 mod dials;
+mod duration;
 mod fair;
 mod greeting;
 mod handshake;
@@ -49,6 +50,7 @@ mod tls;
 mod upgrade;
 mod verifier;
 mod waiting_pool;
+mod web_pages;
 mod wire;
 
 pub use accept::Listener;
@@ -59,6 +61,7 @@ pub use capacity::{Descriptor, raise_open_file_limit};
 pub use coarse::CoarseClock;
 pub use connection::{Connection, Peer, State};
 pub use dialer::{ConnectRule, Dialer, endpoint};
+pub use duration::parse_duration;
 pub use fair::{
     Account, Identity, Meter, Permit, Policy, Queue, RequestInfo, Usage, Verdict, write_flow,
 };

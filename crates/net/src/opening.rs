@@ -16,6 +16,8 @@ const TLS_HANDSHAKE_RECORD: u8 = 22;
 
 pub(crate) struct Opening {
     pub origin: Origin,
+    /// Whether a balancer has sent a header, which need not name a client.
+    pub is_proxied: bool,
     /// `None` if the client speaks plain text.
     pub dial: Option<Dial>,
 }
@@ -51,6 +53,7 @@ impl Opening {
                 peer,
                 client: client.map(|it| it.ip().to_canonical()),
             },
+            is_proxied: header.length > 0,
             dial: hello.map(|hello_bytes| Dial {
                 hello_bytes,
                 port: client.unwrap_or(address).port(),
@@ -93,7 +96,7 @@ mod tests {
         let (mut socket, mut rest) = (Socket::new(stream, 0, &Limits::OWN).unwrap(), Vec::new());
         let balancers = [balancer.parse().unwrap()];
         let opening = Opening::read(&mut socket, peer, &balancers).await;
-        let Opening { origin, dial } = opening.unwrap();
+        let Opening { origin, dial, .. } = opening.unwrap();
         socket.read_to_end(&mut rest).await.unwrap();
         assert_eq!(origin.peer, peer.ip());
         (origin.client, dial.map(|it| it.hello_bytes), rest)

@@ -1,4 +1,7 @@
-//! Judges a client's certificate again at each request, since a connection can outlast it.
+//! Judges a client's certificate again and again, since a connection can outlast it.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use futures::future::ready;
@@ -6,16 +9,50 @@ use http::Request;
 use rustls::pki_types::UnixTime;
 
 use crate::server::FromFn;
-use crate::{HOPS, Peer, Responding, Service, not_serving};
+use crate::tls::Tls;
+use crate::{Caller, Chain, Connection, HOPS, Peer, Responding, Service, Steering, not_serving};
+
+/// Requests that began while a certificate was trusted get at least this long to finish.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(8);
+
+/// A client's certificate, and whose rules it must go on satisfying.
+pub(crate) struct Credentials {
+    pub caller: Caller,
+    pub chain: Arc<Chain>,
+    pub tls: Arc<Tls>,
+}
+
+fn is_trusted(connection: &Connection) -> bool {
+    (connection.shared.client.get()).is_none_or(|Credentials { caller, chain, tls }| {
+        tls.vouches_for(chain, UnixTime::now()) && !tls.denied.contains(caller.name())
+    })
+}
+
+/// Resets each connection that two sweeps in a row find untrusted. A watch makes no further request,
+/// and would otherwise outlive its certificate or its authority.
+pub(crate) async fn reset_untrusted(port: Steering) {
+    loop {
+        let mut untrusted = Vec::new();
+        for connection in port.all() {
+            untrusted.extend((!is_trusted(&connection)).then_some(connection));
+            // After a change of authorities, each of these verifies a signature.
+            tokio::task::consume_budget().await;
+        }
+        tokio::time::sleep(SWEEP_INTERVAL).await;
+        for connection in untrusted {
+            if !is_trusted(&connection) {
+                connection.abort();
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+}
 
 impl Peer {
     /// Whether a new handshake would succeed. If not, the connection begins to close. A stream that
     /// carries many requests must ask this for each.
     pub fn confirm_trust(&self) -> bool {
-        let shown = (self.connection.shared.client.get()).zip(self.certificate.as_ref());
-        let is_trusted = shown.is_none_or(|((caller, tls), chain)| {
-            tls.vouches_for(chain, UnixTime::now()) && !tls.denied.contains(caller.name())
-        });
+        let is_trusted = is_trusted(&self.connection);
         if !is_trusted {
             self.connection.close_gracefully();
         }
@@ -25,7 +62,7 @@ impl Peer {
 
 /// Serves a client for as long as a new handshake would succeed. After that its requests are
 /// refused unread and its connection closes, so that it comes back with a renewed certificate, or is
-/// told why not. Streams that are open go on, as they do at kube-apiserver.
+/// told why not. [`reset_untrusted`] ends the streams that are open.
 pub(crate) fn while_trusted(service: impl Service) -> impl Service {
     FromFn(move |request: Request<Body>| -> Responding {
         let peer: &Peer = (request.extensions().get()).expect("every request has a peer");

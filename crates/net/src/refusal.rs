@@ -43,6 +43,11 @@ pub(crate) fn unauthenticated<B>(request: &Request<B>, lack: Lack) -> Response<F
     )
 }
 
+/// For a request that may come from a foreign web page.
+pub(crate) fn forbidden(message: &str) -> Response<Full<Bytes>> {
+    status(StatusCode::FORBIDDEN, message, r#""reason":"Forbidden""#)
+}
+
 pub(crate) fn is_grpc(headers: &HeaderMap) -> bool {
     let content_type = headers.get(header::CONTENT_TYPE);
     content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))

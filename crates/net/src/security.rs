@@ -96,7 +96,7 @@ pub struct Security {
 }
 
 impl Security {
-    /// Shuts the names in that file out of every port, and keeps following the file.
+    /// Shuts the names in that file out of every port, dials none of them, and keeps following the file.
     pub fn deny(&self, args: &DeniedArgs) -> anyhow::Result<()> {
         match (&args.denied, &self.tls) {
             (None, _) => Ok(()),
@@ -132,7 +132,7 @@ impl Security {
             queues.extend(opened.into_iter().map(accept::Queue::Tcp));
         }
         queues.extend(inherited::claim_paths());
-        Ok(Listener::new(queues, self.tls.clone())?)
+        Ok(Listener::new(queues, self.tls.clone(), self.insecure)?)
     }
 
     fn check_exposure(&self, address: SocketAddr) -> anyhow::Result<()> {

@@ -11,7 +11,7 @@ use anyhow::Context;
 use axum::body::Body;
 use bytes::Bytes;
 use futures::TryFutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join};
 use http::{Method, Request, Response, Version};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -30,9 +30,10 @@ use crate::http2::{self, Respond};
 use crate::monitoring::HEALTH_PATHS;
 use crate::over_limit::{self, OverLimit};
 use crate::preface::Sniffed;
-use crate::recheck::while_trusted;
+use crate::recheck::{Credentials, reset_untrusted, while_trusted};
 use crate::socket::{Io, Socket};
 use crate::upgrade::{Lent, Takeover};
+use crate::web_pages::{Names, refuse_foreign_pages};
 use crate::{
     BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, State, Steering, inherited,
     refusal,
@@ -98,10 +99,24 @@ pub async fn serve(
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let dials = Dials::new(2 * threads);
     let _clock = AbortOnDropHandle::new(tokio::spawn(dials.clone().keep_time()));
-    let denying = (listener.tls.as_ref()).map(|tls| tls.denied.clone().enforce(steering.clone()));
-    let _denying = denying.map(|it| AbortOnDropHandle::new(tokio::spawn(it)));
+    let revoking = listener
+        .tls
+        .as_ref()
+        .filter(|_| !listener.is_open)
+        .map(|tls| {
+            let denying = tls.denied.clone().enforce(steering.clone());
+            join(denying, reset_untrusted(steering.clone()))
+        });
+    let _revoking = revoking.map(|it| AbortOnDropHandle::new(tokio::spawn(it)));
+    let names = listener
+        .tls
+        .is_none()
+        .then_some(match listener.is_insecure {
+            true => Names::Any,
+            false => Names::Local,
+        });
     let port = Arc::new(Port {
-        service,
+        service: refuse_foreign_pages(service, names),
         greeter: Arc::new(Greeter {
             tls: listener.tls.clone(),
             is_open: listener.is_open,
@@ -219,11 +234,14 @@ impl<S: Service> Port<S> {
         };
         let service = self.service.clone();
         // The service of an open port judges certificates itself.
-        if let Some(tls) = (self.greeter.tls.as_ref()).filter(|_| !self.greeter.is_open) {
-            peer.connection
-                .shared
-                .client
-                .get_or_init(|| (peer.caller.clone(), tls.clone()));
+        if let Some(tls) = (self.greeter.tls.as_ref()).filter(|_| !self.greeter.is_open)
+            && let Some(chain) = &peer.certificate
+        {
+            peer.connection.shared.client.get_or_init(|| Credentials {
+                caller: peer.caller.clone(),
+                chain: chain.clone(),
+                tls: tls.clone(),
+            });
         }
         if slot.is_over_limit {
             let place = OverLimit::new(slot);

@@ -515,3 +515,19 @@ async fn what_has_been_framed_does_not_wait_for_a_whole_batch_of_slow_requests()
     }));
     assert!(begun_at_first_answer.await.unwrap() < 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_changes_the_windows_of_many_streams_over_and_over_is_sent_away() {
+    let mut client = Client::connect().await;
+    for stream in (1..20_000).step_by(2) {
+        client.request(stream, "/ignore", END_STREAM, &[]).await;
+    }
+    client.frames().await;
+    for (changes, last) in [(3, SETTINGS), (3, SETTINGS), (200, GOAWAY)] {
+        for bytes in 0..changes {
+            client.send(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, bytes]).await;
+        }
+        let frames = client.frames().await;
+        assert!(frames.len() < 10 && frames.last().unwrap().0 == last);
+    }
+}

@@ -28,7 +28,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
     listen: String,
     /// Compact history that is older than this
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "10m")]
+    #[arg(long, value_name = "DURATION", value_parser = tidemark_net::parse_duration, default_value = "10m")]
     history_age: Duration,
     /// Compact the oldest history once it takes more memory than this [default: half the live data, and at least 2GiB]
     #[arg(long, value_name = "SIZE")]
@@ -40,10 +40,10 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     snapshot_log_bytes: ByteSize,
     /// The least silence from a leader before an election [default: 840ms]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
     election_timeout: Option<Duration>,
     /// While a commit is under way, hold later writes, and followers that a majority does not need, for up to this long. This saves processor time and syncs [default: 2ms]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
     commit_delay: Option<Duration>,
     /// Threads for connections and small requests, used while one, which they share with Raft, is not enough
     #[arg(long, value_name = "COUNT", default_value = "3")]

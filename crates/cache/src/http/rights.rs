@@ -1,11 +1,32 @@
 //! What a client certificate allows its holder to read.
 
+use axum::body::Body;
+use http::request::Parts;
+use http::{HeaderMap, Response};
 use tidemark_kube::{Collection, Denied, Read, Status, Verb};
 use tidemark_mirror::selection::sole_owner;
 use tidemark_net::Caller;
 
+use super::HttpApi;
+
 pub const DENIED_BY_FILE: &str =
     "is given no such right by this cache's --collections, which differ from the store's";
+
+impl HttpApi {
+    /// To ignore such a header would be to act with more rights than the client meant to.
+    pub(crate) fn impersonates(headers: &HeaderMap) -> bool {
+        headers
+            .keys()
+            .any(|it| it.as_str().starts_with("impersonate-"))
+    }
+
+    pub(crate) fn refuse_impersonation(&self, head: &Parts) -> Response<Body> {
+        let peer = head.extensions.get().expect("the server adds it");
+        let refusal = Err(Status::no_impersonation());
+        self.count_unserved(peer, head, &refusal);
+        self.deliver(peer, head, refusal)
+    }
+}
 
 /// What is left to check, or to hide, while an authorized read is answered.
 pub enum Rights {

@@ -24,6 +24,9 @@ const MAX_STREAMS: usize = 10_000;
 const STREAMS_PER_BATCH: usize = 128;
 /// How much is read beyond a full batch, so that a ping is found behind all the requests that may be open.
 const MAX_UNHANDLED_BYTES: usize = MAX_STREAMS * 100;
+/// Each change of the first window takes a walk through all streams. A client whose one read asks for
+/// more steps than this is sent away, since it could hold the thread for seconds.
+const MAX_WINDOW_CHANGES: usize = 4 * MAX_STREAMS;
 /// How far a client may send ahead of the connection. Each stream has a smaller window of its own.
 const WINDOW_BYTES: usize = 8 << 20;
 /// The payload of the ping whose answer shows that a GOAWAY has arrived.
@@ -66,6 +69,8 @@ pub struct Session {
     pub sender: Sender,
     /// The window that the client gives each new stream.
     first_send_window: i64,
+    /// How many streams' windows its settings have changed in this read.
+    window_changes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,6 +124,7 @@ impl Session {
             woken: VecDeque::new(),
             sender,
             first_send_window: frame::DEFAULT_WINDOW,
+            window_changes: 0,
         }
     }
 
@@ -138,6 +144,7 @@ impl Session {
             }
         };
         let all = rest.len();
+        self.window_changes = 0;
         while self.opened < STREAMS_PER_BATCH
             && let Some(frame) = Frame::take(&mut rest)?
         {
@@ -277,6 +284,10 @@ impl Session {
         }
         let growth = first_window - std::mem::replace(&mut self.first_send_window, first_window);
         if growth != 0 {
+            self.window_changes += self.streams.len();
+            if self.window_changes > MAX_WINDOW_CHANGES {
+                return Err(Reason::ENHANCE_YOUR_CALM);
+            }
             for (&id, stream) in &mut self.streams {
                 stream.widen_window(id, growth, &mut self.woken)?;
             }

@@ -106,6 +106,8 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
     let limits = format!("--limits={}", limits.display());
     let has_own_limits = (options.cache_arg.iter())
         .any(|flag| flag.starts_with("--limits") || flag.starts_with("--kubeconfig"));
+    let allows_writes = !options.tls
+        && !(options.cache_arg.iter()).any(|flag| flag.starts_with("--anonymous-writes"));
     let mut full_caches = Vec::new();
     for nth in 0..options.caches + options.edges {
         let address = |offset, index| free_address(options.base_port + offset + index);
@@ -128,6 +130,7 @@ pub fn plan(options: &Options, logging: &Logging) -> anyhow::Result<Manifest> {
         let (upstream, to_ask) = (upstream.join(","), full_caches.join(","));
         let mut arguments = vec!["cache", "--upstream", &upstream, "--listen", &http];
         arguments.extend((!has_own_limits).then_some(&*limits));
+        arguments.extend(allows_writes.then_some("--anonymous-writes=local"));
         match &etcd {
             Some(etcd) => {
                 arguments.extend(["--etcd-listen", etcd]);

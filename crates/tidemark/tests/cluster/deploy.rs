@@ -1,5 +1,7 @@
 //! The files under `deploy/` fit the binary.
 
+use std::io::Write;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::time::Duration;
 
@@ -96,7 +98,13 @@ async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
         .args([&cache.url.replace("http://", ""); 3])
         .output();
     let file = cluster.path().join("haproxy.cfg");
-    std::fs::write(&file, config.unwrap().stdout).unwrap();
+    let socket = cluster.path().join("haproxy.sock");
+    let global = format!("global\n  stats socket {} level admin\n", socket.display());
+    std::fs::write(
+        &file,
+        [global.into_bytes(), config.unwrap().stdout].concat(),
+    )
+    .unwrap();
     let mut haproxy = Command::new("setpriv");
     // Debian installs it there, and only root has that on its PATH.
     haproxy.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
@@ -169,4 +177,16 @@ async fn the_balancer_probes_both_sides_of_a_quiet_connection_within_seconds() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn the_balancer_takes_a_weight_between_none_and_all() {
+    let cluster = Cluster::start(1, 1).await;
+    let _balancer = start_balancer(&cluster).await;
+    let mut socket = UnixStream::connect(cluster.path().join("haproxy.sock")).unwrap();
+    // It judges this as it does a cache's own report, but says so when it refuses.
+    socket
+        .write_all(b"set weight caches/cache-1 50%\n")
+        .unwrap();
+    assert_eq!(std::io::read_to_string(socket).unwrap().trim(), "");
 }

@@ -87,7 +87,7 @@ async fn every_port_refuses_plain_text_and_certificates_of_another_authority() {
 }
 
 #[tokio::test]
-async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
+async fn the_authority_is_replaced_with_no_restart() {
     let cluster = Cluster::builder().stores(3).tls().start().await;
     let cache = &cluster.caches[0];
     let (old_directory, new_directory) = (cluster.path().join("pki"), cluster.path().join("new"));
@@ -96,7 +96,7 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
         .issue(&Subject::client("old", &[Role::Admin]))
         .unwrap();
     let mut watch = cache.http().stream("/api/v1/pods").await;
-    watch.initial_state().await;
+    let (_, listed) = watch.initial_state().await;
     // A follower asks the leader about a lease, on a connection that it keeps.
     let id = cluster.stores[0].etcd().grant(3600).await;
     let ask_about_lease = async || {
@@ -178,6 +178,10 @@ async fn the_authority_is_replaced_with_no_restart_and_no_broken_watch() {
         .etcd()
         .put_eventually(&pod_key("web"), pod("web", "n1").to_string())
         .await;
+    // The watch ends with the old authority, and loses nothing.
+    while let Ok(Some(_)) = watch.try_next().await {}
+    let resume = format!("/api/v1/pods?watch=1&resourceVersion={listed}");
+    let mut watch = Http::new(&new_client, &cache.url).watch(&resume).await;
     assert_eq!(name_of(&watch.next_change().await["object"]), "web");
 }
 

@@ -23,6 +23,9 @@ use crate::timing::WEBSOCKET_CLOSE_TIMEOUT;
 
 /// A watcher has nothing to say but pings and its goodbye, and those are at most 125 bytes long.
 const MAX_INCOMING_BYTES: usize = 1 << 10;
+/// Events wait for the socket, and never fill this. Only the answers to a client that pings without
+/// reading can, and further ones are then dropped.
+const MAX_UNSENT_BYTES: usize = 4 * FRAGMENT_BYTES;
 /// A subprotocol that starts like this carries a credential, and must not be sent back.
 const TOKEN_PROTOCOL: &str = "base64url.bearer.authorization.k8s.io.";
 
@@ -92,6 +95,7 @@ fn tokens(request: &Parts, header: HeaderName) -> impl Iterator<Item = &str> {
 async fn converse(io: Box<dyn Io>, events: Body, is_json: bool) {
     let settings = WebSocketConfig::default()
         .write_buffer_size(FRAGMENT_BYTES)
+        .max_write_buffer_size(MAX_UNSENT_BYTES)
         .read_buffer_size(MAX_INCOMING_BYTES)
         .max_message_size(Some(MAX_INCOMING_BYTES))
         .max_frame_size(Some(MAX_INCOMING_BYTES));

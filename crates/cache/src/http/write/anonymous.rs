@@ -1,13 +1,12 @@
 //! Whether a port without TLS takes writes.
 //!
-//! Before 0.6.0 such a port only read, and an operator may have shown it to a network for that reason.
+//! A tunnel makes a stranger look like a local program, so by default it takes none.
 
 use http::request::Parts;
 use tidemark_net::Peer;
 
-/// A browser sends the first with every write, whatever site's page makes it. Proxies add the others.
-const SIGNS_OF_STRANGERS: [&str; 5] =
-    ["origin", "forwarded", "via", "x-forwarded-for", "x-real-ip"];
+/// What such headers start with. A browser sends the first with every write, and proxies add the others.
+const SIGNS_OF_STRANGERS: [&str; 5] = ["origin", "forwarded", "via", "x-forwarded-", "x-real-ip"];
 
 /// Who may write on a port without TLS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -17,7 +16,9 @@ pub enum AnonymousWrites {
     // Turn it on only if all who can reach the port may be administrators. See journal/writes-over-http.md.
     Always,
     /// Programs on this machine, but no browser and no client of a proxy that names itself. With
-    /// --insecure or --upstream-cert, nobody
+    /// --insecure, nobody
+    // It lets a trial do without certificates. It is off because a tunnel's clients look local too. Turn
+    // it on only if nothing shows the port to others. See journal/bugs/tunnel_writes_after_upgrade.md.
     Local,
     /// Nobody
     Never,
@@ -30,14 +31,16 @@ impl AnonymousWrites {
             Self::Local => {
                 peer.address.ip().to_canonical().is_loopback()
                     && !peer.connection.is_proxied()
-                    && !SIGNS_OF_STRANGERS
-                        .iter()
-                        .any(|it| head.headers.contains_key(*it))
+                    && !SIGNS_OF_STRANGERS.iter().any(|it| {
+                        head.headers
+                            .keys()
+                            .any(|name| name.as_str().starts_with(it))
+                    })
             }
             Self::Never => false,
         };
         (!is_allowed).then_some(
-            "this port has no TLS, and takes no writes from you: give the cache --ca, --cert and --key, or --anonymous-writes always",
+            "this port has no TLS, and takes no writes from you: give the cache --ca, --cert and --key, or --anonymous-writes always (or local, for this machine's programs)",
         )
     }
 }

@@ -35,6 +35,8 @@ impl Process {
             .args(arguments)
             .env("TOKIO_WORKER_THREADS", "4")
             .env("RAYON_NUM_THREADS", "4");
+        // Most tests have no certificates.
+        command.env("TIDEMARK_ANONYMOUS_WRITES", "local");
         command.stdin(Stdio::null());
         command
     }

@@ -292,7 +292,7 @@ async fn a_port_without_tls_that_strangers_may_reach_takes_no_writes_unless_it_i
         .start();
     cluster.ready().await;
     let [local, insecure, open] = [0, 1, 2].map(|nth| cluster.caches[nth].http());
-    let in_browser = local.clone().header("origin", "https://example.com");
+    let in_browser = local.clone().header("origin", "http://localhost:3000");
     for http in [
         insecure,
         in_browser,
