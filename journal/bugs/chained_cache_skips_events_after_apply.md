@@ -1,6 +1,6 @@
 # Chained cache skips events after apply
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `Contents::Records` frames outlive the apply too: the chained cache refilled with the old note (seen in its byte count; no wrong answer seen).
 
-**Fix.** None has been tried.
+**Fix.** A shared frame is named by the positions of its first and last event, and no longer by its number. So it holds the same events however the others are cut. A reader also refuses a block that holds another number of records than it announces.
 
-**Test.** `bugs/scripts/chained_cache_skips_events_after_apply.py`, which is expected to fail.
+**Test.** `blocks_of_one_name_hold_the_same_events_with_a_note_and_without` in `crates/etcd/src/refill/changes.rs`, and `bugs/scripts/chained_cache_skips_events_after_apply.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Late page aborts cache
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/upstream/old_states.rs:62 serves a state that was indexed under the old collection id, so `Unreadable::find` (crates/mirror/src/selection.rs:279) misses the value. Custom kinds in JSON are not prepared, and crates/cache/src/http/objects.rs:293 panics.
 
-**Fix.** None has been tried.
+**Fix.** An old state answers only under the very catalog that it was decoded by, and none is fetched while the mirror still publishes a state of an earlier catalog.
 
-**Test.** `bugs/scripts/late_page_aborts_cache.py`, which is expected to fail.
+**Test.** `a_late_page_is_right_after_its_collection_has_got_another_field` in `crates/tidemark/tests/cluster/http_api/kept_across_apply.rs`, and `bugs/scripts/late_page_aborts_cache.py`.
+
+**Cost.** One more fetch for a slow list that spans a change of the collections.
+
+**Not chosen.** Deleting old states would end the promise that the pages of a list go on for as long as the store keeps their revision.

@@ -1,6 +1,6 @@
 # Late page under old definition
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** crates/mirror/src/upstream/replaced.rs:166 (see new_owner_fails_running_caches).
 
-**Fix.** None has been tried.
+**Fix.** An old state answers only under the very catalog that it was decoded by, and none is fetched while the mirror still publishes a state of an earlier catalog.
 
-**Test.** `bugs/scripts/late_page_under_old_definition.py`, which is expected to fail.
+**Test.** `a_late_page_is_right_after_its_collection_has_got_another_field` in `crates/tidemark/tests/cluster/http_api/kept_across_apply.rs`, and `bugs/scripts/late_page_under_old_definition.py`.
+
+**Cost.** One more fetch for a slow list that spans a change of the collections.
+
+**Not chosen.** Deleting old states would end the promise that the pages of a list go on for as long as the store keeps their revision.

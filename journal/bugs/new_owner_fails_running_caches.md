@@ -1,6 +1,6 @@
 # New owner fails running caches
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Late_page_under_old_definition.
 
-**Fix.** None has been tried.
+**Fix.** The published state spares a search only if it was decoded under the present catalog.
 
-**Test.** `bugs/scripts/new_owner_fails_running_caches.py`, which is expected to fail.
+**Test.** `a_running_cache_judges_an_object_without_a_spec_by_the_owner_that_is_declared_now` in `crates/tidemark/tests/cluster/http_api/kept_across_apply.rs`, and `bugs/scripts/new_owner_fails_running_caches.py`.
+
+**Cost.** After a change of the collections, a running cache searches for earlier versions as a new one does.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_history::{Event, KeyRange, Revision};
+use tidemark_history::{Event, Revision};
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_net::threads;
 use tidemark_proto::tidemark::v1::ChangesRequest;
@@ -53,16 +53,18 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         let events = Vec::from_iter(view.events(after, through).filter(in_range).cloned());
         drop(view);
         let sending = async {
-            let mut events = events.iter();
-            for nth in 0.. {
-                let entries = next_block(&mut events);
-                let contents = contents(&keys, after, through, nth);
+            for (positions, entries) in blocks(&events) {
+                let contents = Contents::Events {
+                    keys: keys.to_etcd(),
+                    after,
+                    through,
+                    positions,
+                };
                 let frame = frames.compress(history_key, contents, &entries).await;
                 send_block(&mut writer, header, after, entries.len(), frame).await?;
-                if events.len() == 0 {
-                    break;
+                if positions[1] < events.len() {
+                    tokio::task::yield_now().await;
                 }
-                tokio::task::yield_now().await;
             }
             Ok(())
         };
@@ -110,11 +112,40 @@ fn next_block<'a, N>(events: &mut std::slice::Iter<'a, Event<N>>) -> Vec<Entry<'
     entries
 }
 
-fn contents(keys: &KeyRange, after: Revision, through: Revision, nth: usize) -> Contents {
-    Contents::Events {
-        keys: keys.to_etcd(),
-        after,
-        through,
-        nth,
+/// Cuts `events` into at least one block. Each comes with the positions at which it begins and ends.
+fn blocks<N>(events: &[Event<N>]) -> impl Iterator<Item = ([usize; 2], Vec<Entry<'_>>)> {
+    let mut next_start = Some(0);
+    std::iter::from_fn(move || {
+        let start = next_start?;
+        let mut rest = events[start..].iter();
+        let entries = next_block(&mut rest);
+        let end = events.len() - rest.len();
+        next_start = (end < events.len()).then_some(end);
+        Some(([start, end], entries))
+    })
+}
+
+#[test]
+fn blocks_of_one_name_hold_the_same_events_with_a_note_and_without() {
+    use std::collections::BTreeMap;
+    use tidemark_history::{Record, Value};
+
+    let event = |number: i64, note_bytes: usize| {
+        let note = (number == 1).then(|| vec![0; note_bytes].into());
+        let record: Record = Record {
+            value: Value::from(&vec![0; TARGET_BYTES / 4][..]).replacing(note),
+            version: 1,
+            ..Record::tombstone(number.to_string().as_bytes().into(), Revision(number))
+        };
+        Event::new(&(), Arc::new(record), None)
+    };
+    let mut shared = BTreeMap::new();
+    for note_bytes in [TARGET_BYTES / 2, 0] {
+        let events = Vec::from_iter((1..=8).map(|number| event(number, note_bytes)));
+        let sent = blocks(&events).flat_map(|(name, entries)| {
+            let revisions = Vec::from_iter(entries.iter().map(|it| it.mod_revision));
+            shared.entry(name).or_insert(revisions).clone()
+        });
+        assert_eq!(Vec::from_iter(sent), Vec::from_iter(1..=8));
     }
 }

@@ -48,7 +48,9 @@ pub enum Contents {
         keys: (Bytes, Bytes),
         after: Revision,
         through: Revision,
-        nth: usize,
+        /// Which of those events it holds, from the first up to but without the second. Where blocks
+        /// are cut depends on the values' notes, which a change of the collections can alter.
+        positions: [usize; 2],
     },
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::FutureExt;
 use tidemark_history::{History, KeyRange, Revision};
+use tidemark_kube::Catalog;
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -59,10 +60,22 @@ enum Missing {
 }
 
 impl Kept {
-    fn answers(&self, era: Era, keys: &KeyRange, revision: Revision) -> bool {
+    /// A change of the collections keeps the era, and a state is of use only under the catalog that it
+    /// was decoded and indexed by.
+    fn answers(
+        &self,
+        era: Era,
+        catalog: &Arc<Catalog>,
+        keys: &KeyRange,
+        revision: Revision,
+    ) -> bool {
         era == self.era
-            && match self.view {
-                Ok(_) => revision == self.revision && self.keys.covers(keys),
+            && match &self.view {
+                Ok(view) => {
+                    Arc::ptr_eq(&view.indexes.catalog, catalog)
+                        && revision == self.revision
+                        && self.keys.covers(keys)
+                }
                 Err(Missing::Compacted) => revision <= self.revision,
                 Err(Missing::TooLarge) => revision == self.revision && keys.covers(&self.keys),
             }
@@ -91,7 +104,8 @@ impl OldStates {
             if start.era != era {
                 return None;
             }
-            let is_wanted = |kept: &&Kept| kept.answers(start.era, keys, revision);
+            let catalog = self.upstream.catalog();
+            let is_wanted = |kept: &&Kept| kept.answers(start.era, &catalog, keys, revision);
             if let Some(found) = kept.borrow_and_update().iter().find(is_wanted) {
                 return found.view.clone().ok();
             }
@@ -155,7 +169,7 @@ impl OldStates {
     }
 }
 
-/// Every member has been tried, and none has answered.
+/// No member has answered, or the mirror is starting over.
 struct Unanswered;
 
 /// Gives the view and the memory that it adds, unless that is above `room` or the store lacks it.
@@ -169,7 +183,9 @@ async fn fetch(
 ) -> Result<Result<(Arc<View>, usize), Missing>, Unanswered> {
     let latest = source.upstream.history.view();
     let (present, catalog) = (latest.head.clone(), latest.indexes.catalog.clone());
-    if latest.identity != source.start.identity {
+    if latest.identity != source.start.identity
+        || !Arc::ptr_eq(&catalog, &source.upstream.catalog())
+    {
         return Err(Unanswered);
     }
     drop(latest);

@@ -162,8 +162,11 @@ impl ReplacedVersions {
     /// A completed copy of the version that is `steps` before `version`.
     fn held(&self, version: &Record, steps: i64) -> Option<Arc<Record>> {
         let view = self.source.upstream.history.view();
-        let own =
-            (view.head.get(&version.key)).filter(|_| view.indexes.era == self.source.start.era);
+        // While the mirror starts over, its old state stays published. Under another catalog, the
+        // versions in that may have needed no note.
+        let is_current = view.indexes.era == self.source.start.era
+            && Arc::ptr_eq(&view.indexes.catalog, &self.source.upstream.catalog());
+        let own = view.head.get(&version.key).filter(|_| is_current);
         let is_wanted = |held: &&Arc<Record>| {
             (held.create_revision, held.version + steps)
                 == (version.create_revision, version.version)

@@ -85,6 +85,10 @@ impl Source {
         let catalog = &self.upstream.catalog();
         let admit = |entry: block::Entry<'_>, value| admit_as(catalog, entry, value);
         let records = packed::read_compressed(&block.payload, block.raw_length as usize, admit)?;
+        anyhow::ensure!(
+            records.len() == block.count as usize,
+            block::Malformed::Miscounted
+        );
         self.failures.reset();
         Ok(records)
     }

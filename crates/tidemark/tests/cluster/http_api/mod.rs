@@ -6,6 +6,7 @@ mod collections;
 mod definitions;
 mod encodings;
 mod fleets;
+mod kept_across_apply;
 mod lists;
 mod old_revisions;
 mod overwritten;
