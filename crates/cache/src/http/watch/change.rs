@@ -22,6 +22,11 @@ impl<'a> Change<'a> {
         let (kind, record) = match (held, event.current()) {
             (None, Some(current)) if selects(read, current) => (EventType::Added, current),
             (None, _) => return None,
+            // A foreign version fails every watch of its collection. One that began without a state, as
+            // at an edge, finds out only now.
+            (Some(previous), _) if matches!(previous.note, Some(Decoded::Foreign(_))) => {
+                (EventType::Modified, previous)
+            }
             // An unreadable version fails whoever held the object, so this watcher did not. That version
             // may select it all the same, if the last good one has been compacted since it listed.
             (Some(previous), Some(current))

@@ -5,6 +5,7 @@ mod busy_streams;
 mod collections;
 mod definitions;
 mod encodings;
+mod encrypted_at_edge;
 mod fleets;
 mod kept_across_apply;
 mod lists;
