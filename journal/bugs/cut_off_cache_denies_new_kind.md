@@ -1,6 +1,6 @@
 # Cut off cache denies new kind
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Writes over HTTP may end in the same function (not tried). A 400 for a field that has just been made selectable does not wait for the barrier at all (by reading).
 
-**Fix.** None has been tried.
+**Fix.** Every answer that comes from the definitions alone, whether discovery or a refusal, first passes the barrier in `HttpApi::prove_definitions`. If that fails, the answer is 429. If it brings newer definitions, the request is parsed again. Only `/` and `/version` are exempt.
 
-**Test.** `bugs/scripts/cut_off_cache_denies_new_kind.py`, which is expected to fail.
+**Test.** `a_cache_that_is_cut_off_neither_denies_nor_omits_what_has_been_declared` in `crates/tidemark/tests/cluster/http_api/proven_definitions.rs`, and `bugs/scripts/cut_off_cache_denies_new_kind.py`.
+
+**Cost.** Discovery and refusals wait for a probe, and get 429 at a cache that is cut off.

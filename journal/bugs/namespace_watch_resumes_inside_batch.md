@@ -1,6 +1,6 @@
 # Namespace watch resumes inside batch
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The ADDED events of its initial state all have that revision too, so a plain `watch=true` that breaks inside the state resumes past the rest (by reading).
 
-**Fix.** None has been tried.
+**Fix.** Namespaces have no list and watch of their own any more. They are a source like any other, in `crates/mirror/src/source/namespaces/`, so they get the same resume points, least revisions, pages, chunks and bookmarks. An event has the revision of the write that gave the namespace its first object, or took its last.
 
-**Test.** `bugs/scripts/namespace_watch_resumes_inside_batch.py`, which is expected to fail.
+**Test.** `each_event_has_the_revision_of_its_cause_also_at_a_restarted_cache` in `crates/tidemark/tests/cluster/http_api/namespaces.rs`, and `bugs/scripts/namespace_watch_resumes_inside_batch.py`.
+
+**Cost.** Each watch of namespaces looks through the events of all objects, ten times a second. A list with a `limit` now comes in pages, whose tokens expire with the window.

@@ -1,6 +1,6 @@
 # Namespaces ignore least revision
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Its responses have no `Tidemark-Revision`, its idle watch gets no bookmark until it ends (line 139), and a resume from the future gets 504 where 410 is documented (all by reading).
 
-**Fix.** None has been tried.
+**Fix.** Namespaces have no list and watch of their own any more. They are a source like any other, in `crates/mirror/src/source/namespaces/`, so they get the same resume points, least revisions, pages, chunks and bookmarks. An event has the revision of the write that gave the namespace its first object, or took its last.
 
-**Test.** `bugs/scripts/namespaces_ignore_least_revision.py`, which is expected to fail.
+**Test.** `no_read_is_answered_from_before_the_revision_that_it_names` in `crates/tidemark/tests/cluster/http_api/namespaces.rs`, and `bugs/scripts/namespaces_ignore_least_revision.py`.
+
+**Cost.** Each watch of namespaces looks through the events of all objects, ten times a second. A list with a `limit` now comes in pages, whose tokens expire with the window.

@@ -1,6 +1,6 @@
 # Second event kind aborts cache
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the tests and the design.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, writes reach the same line; and with a plural that ends in `events` the check for a kube-apiserver looks under a wrong root.
 
-**Fix.** None has been tried.
+**Fix.** The catalog says which collection is the default Events, by group and plural, and gives its root. The `expect` is gone.
 
-**Test.** `bugs/scripts/second_event_kind_aborts_cache.py`, which is expected to fail.
+**Test.** `a_second_collection_of_the_kind_event_is_served` in `crates/tidemark/tests/cluster/http_api/proven_definitions.rs`, and `bugs/scripts/second_event_kind_aborts_cache.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Starting cache hides declared kinds
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Starting_cache_forbids_heartbeat. `/openapi/v3/apis/GROUP/VERSION` gets 404, since its path does not start with `/api`.
 
-**Fix.** None has been tried.
+**Fix.** Every answer that comes from the definitions alone, whether discovery or a refusal, first passes the barrier in `HttpApi::prove_definitions`. If that fails, the answer is 429. If it brings newer definitions, the request is parsed again. Only `/` and `/version` are exempt.
 
-**Test.** `bugs/scripts/starting_cache_hides_declared_kinds.py`, which is expected to fail.
+**Test.** `a_cache_that_starts_without_the_store_does_not_answer_from_the_default_collections` in `crates/tidemark/tests/cluster/http_api/proven_definitions.rs`, and `bugs/scripts/starting_cache_hides_declared_kinds.py`.
+
+**Cost.** Discovery and refusals wait for a probe, and get 429 at a cache that is cut off.

@@ -66,9 +66,6 @@ pub const ADVANCE_GRACE: Duration = Duration::from_millis(20);
 /// After this long a list is answered, or a watch ended, at the revision that it has.
 pub const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The longest that an answer which needs no view waits to hear of the store's collections.
-pub const DEFINITIONS_PATIENCE: Duration = Duration::from_secs(1);
-
 // Sending watchers to other caches.
 
 /// How long a cache that has lost its window sends resuming clients on. If there is no other cache,

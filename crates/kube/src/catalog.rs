@@ -1,5 +1,6 @@
 //! The set of served collections, read from TOML.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::collection::{Collection, CollectionId, Denied};
@@ -151,6 +152,16 @@ impl Catalog {
         })
     }
 
+    /// That of a history which holds nothing but `collection`.
+    pub fn only(collection: Arc<Collection>) -> Self {
+        Self {
+            collections: vec![collection],
+            declaration: None,
+            has_default_events: false,
+            implied_namespaces: None,
+        }
+    }
+
     /// Takes away every right that `file` does not give too, for the same keys. Those are the rights
     /// of nodes and writers, and the serving of secrets. Call it before any collection is shared.
     pub fn restrict_to(&mut self, file: &Self) {
@@ -182,9 +193,31 @@ impl Catalog {
         self.declaration.as_ref()
     }
 
-    /// Whether it has Events although nobody has declared them.
-    pub fn has_default_events(&self) -> bool {
-        self.has_default_events
+    /// The resources that it has by declaration, as in `tasks.example.com`.
+    pub fn declared_resources(&self) -> BTreeSet<String> {
+        let is_declared = |it: &&Arc<Collection>| {
+            (self.declaration.as_ref()).is_some_and(|all| all.has(&it.group, &it.plural))
+        };
+        let declared = self.collections.iter().filter(is_declared);
+        declared.map(|it| it.resource()).collect()
+    }
+
+    /// The root of all keys, if `collection` is the Events that it has although nobody declared them.
+    pub fn root_if_default_events<'a>(&self, collection: &'a Collection) -> Option<&'a str> {
+        let is_default =
+            self.has_default_events && collection.group.is_empty() && collection.plural == "events";
+        (collection.prefix.strip_suffix("events/")).filter(|_| is_default)
+    }
+
+    /// The collections whose objects put their namespaces into the list of the implied ones.
+    pub fn sources_of_namespaces(&self) -> impl Iterator<Item = &Arc<Collection>> {
+        self.collections.iter().filter(|it| it.implies_namespaces())
+    }
+
+    /// Equal for two catalogs that make up the same namespaces from any keys, or that both make up none.
+    pub(crate) fn meaning_of_namespaces(&self) -> Option<Vec<String>> {
+        let prefixes = self.sources_of_namespaces().map(|it| it.prefix.clone());
+        (self.implied_namespaces.is_some()).then(|| prefixes.collect())
     }
 
     /// The collection with this id. Another catalog has it too if it decodes values the same way.
@@ -227,5 +260,13 @@ impl Catalog {
                 && collection.group == group
                 && collection.version == version
         })
+    }
+}
+
+impl Collection {
+    /// Whether its objects show that their namespaces are in use. Secrets do not, since not every
+    /// reader may know of them.
+    pub fn implies_namespaces(&self) -> bool {
+        self.namespaced && !self.secret
     }
 }

@@ -13,6 +13,7 @@ use crate::catalog::{Catalog, CatalogError};
 use crate::declaration::Declaration;
 use crate::meaning::Meaning;
 use crate::own_keys::{THIS_WRITE, normal_prefix};
+use crate::record_of_0_5::{Entry, RecordOf05};
 
 /// Raise it for a change that a reader of this format may not ignore. Further keys at the top are
 /// ignored, and a further key in a collection makes [that collection](crate::Collection::unknown_key)
@@ -35,8 +36,16 @@ pub struct CollectionsRecord {
     /// but a cache in front of kube-apiserver has none.
     #[serde(default)]
     claimed_at: i64,
+    /// An earlier revision may have had its namespaces made up from other collections. 0.6.0 leaves
+    /// this out, so any record that it writes may have changed them.
+    #[serde(default = "this_write")]
+    namespaces_since: i64,
     /// The latest meaning of each name that has ever had another than the built-in one.
     meanings: BTreeMap<String, Dated>,
+}
+
+fn this_write() -> i64 {
+    THIS_WRITE
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +75,7 @@ impl Default for CollectionsRecord {
             collections: Declaration::default(),
             since: 0,
             claimed_at: 0,
+            namespaces_since: 0,
             meanings: BTreeMap::new(),
         }
     }
@@ -85,7 +95,11 @@ impl CollectionsRecord {
         let mut record: Self = serde_json::from_slice(value)?;
         // This also mends a record that was copied from a store at a later revision.
         let dates = record.meanings.values_mut().map(|it| &mut it.since);
-        for since in dates.chain([&mut record.since, &mut record.claimed_at]) {
+        for since in dates.chain([
+            &mut record.since,
+            &mut record.claimed_at,
+            &mut record.namespaces_since,
+        ]) {
             *since = revision.0.min(*since);
         }
         Ok(record)
@@ -114,6 +128,11 @@ impl CollectionsRecord {
         Revision(self.meanings.get(&meaning.name).map_or(0, |it| it.since))
     }
 
+    /// No read of namespaces goes on from before this revision.
+    pub fn namespaces_since(&self) -> Revision {
+        Revision(self.namespaces_since.max(self.claimed_at))
+    }
+
     /// The record to write in place of this one, for the collections of `catalog`. Only the names
     /// that now stand for something else get a new date. `prefix` is the catalog's.
     pub fn changed_to(mut self, catalog: &Catalog, prefix: &str) -> Self {
@@ -128,7 +147,12 @@ impl CollectionsRecord {
             let text = meaning.text;
             self.meanings.insert(meaning.name, Dated { text, since });
         }
+        let namespaces = |it: &Self| Some(it.catalog(prefix).ok()?.meaning_of_namespaces());
+        let before = namespaces(&self);
         self.collections = catalog.declaration().cloned().unwrap_or_default();
+        if before.is_none() || before != namespaces(&self) {
+            self.namespaces_since = THIS_WRITE;
+        }
         self
     }
 
@@ -173,12 +197,7 @@ impl CollectionsRecord {
     /// They kept several meanings of a name while they disagreed. Of those, this keeps the one among
     /// `own`, if there is one.
     pub fn of_0_5(value: &[u8], revision: Revision, own: &[Meaning]) -> Result<Self, RecordError> {
-        #[derive(Deserialize)]
-        struct Entry {
-            meanings: BTreeMap<String, u64>,
-            since: i64,
-        }
-        let entries: BTreeMap<String, Entry> = serde_json::from_slice(value)?;
+        let RecordOf05(entries) = serde_json::from_slice(value)?;
         let dated = |(name, entry): (String, Entry)| {
             let own = own.iter().find(|it| it.name == name).map(|it| &it.text);
             let own = own.filter(|text| entry.meanings.contains_key(*text));

@@ -40,7 +40,9 @@ mod watch;
 mod window_clock;
 
 pub use barrier::Unproven;
-pub use definitions::{Admission, Definitions, Keeper, NotRecorded, ReadKeys, Stored};
+pub use definitions::{
+    Admission, Definitions, Keeper, NotRecorded, ReadKeys, Stored, get_if_allowed, put_if_unchanged,
+};
 pub use era::Era;
 pub use excerpt::{Excerpt, Excerpted};
 pub use grace::floor_by_size;

@@ -21,6 +21,7 @@ use crate::past_sharing::PastSharing;
 use crate::proof::Prefix;
 use crate::reach::Reach;
 use crate::slices::Slices;
+use crate::source::ListedNamespaces;
 use crate::timing::{HEARTBEAT, duration_of};
 use crate::trimmed::Trimmed;
 use crate::upstream::{OldStates, Upstream, versions_at};
@@ -39,6 +40,7 @@ pub struct Mirror {
     /// How this cache and its peers learn each other's load.
     pub exchange: Exchange,
     old_states: Arc<OldStates>,
+    pub(crate) listed_namespaces: ListedNamespaces,
     first_run_id: u64,
 }
 
@@ -65,6 +67,7 @@ impl Mirror {
             slices,
             first_run_id: SmallRng::seed_from_u64(!seed).random(),
             old_states: Arc::new(OldStates::new(upstream.clone())),
+            listed_namespaces: ListedNamespaces::default(),
             upstream,
             exchange: Exchange::default(),
             reach: Reach::default(),

@@ -52,9 +52,7 @@ impl KubeApiserverCheck {
 
 impl Call {
     /// Call for a read or a write of Events that nobody has declared.
-    pub(super) async fn require_events_in_store(&self) -> Result<(), Status> {
-        let prefix = &self.read.collection().prefix;
-        let root = prefix.strip_suffix("events/").expect("it is the default");
+    pub(super) async fn require_events_in_store(&self, root: &str) -> Result<(), Status> {
         match self
             .api
             .kube_apiserver_check
@@ -62,9 +60,12 @@ impl Call {
             .await
         {
             Some(false) => Ok(()),
-            Some(true) => Err(Status::not_served(
-                "a kube-apiserver uses this store, and may keep its Events in another. If it keeps them here, declare events with `tidemark collections apply`",
-            )),
+            Some(true) => {
+                self.api.prove_definitions(&self.definitions).await?;
+                Err(Status::not_served(
+                    "a kube-apiserver uses this store, and may keep its Events in another. If it keeps them here, declare events with `tidemark collections apply`",
+                ))
+            }
             None => Err(self.retry_later("the cache cannot reach the store")),
         }
     }

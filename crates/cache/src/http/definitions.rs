@@ -8,12 +8,15 @@ use std::sync::Arc;
 use http::request::Parts;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
-use tidemark_mirror::source::Age;
+use tidemark_mirror::source::{Age, Refusal};
 use tidemark_mirror::{Admission, BACKFILL_TIMEOUT, Definitions};
 use tokio::time::timeout;
 
 use super::{Call, HttpApi};
-use crate::timing::{DEFINITIONS_PATIENCE, RETRY_AFTER};
+use crate::timing::RETRY_AFTER;
+
+/// No declaration changes what these answer, and clients use them to see whether a server is there.
+const FIXED_PATHS: [&str; 3] = ["/", "/version", "/version/"];
 
 /// One try at answering a request.
 pub struct Attempt {
@@ -38,33 +41,34 @@ impl Attempt {
 }
 
 impl HttpApi {
-    /// Call with an `answer` that comes from the definitions alone, with no view. If later ones could
-    /// answer otherwise, this waits a little for them: the cache may be starting, or a collection may
-    /// have been declared a moment ago.
+    /// Call with an `answer` that comes from the definitions alone, with no view: a document of
+    /// discovery, or a refusal. Clients keep the one and do not retry the other, so it stands only
+    /// if the definitions are proven.
     pub(super) async fn catch_up_for<T>(
         &self,
         request: &Parts,
         Attempt { definitions, .. }: &Attempt,
         answer: Result<T, Status>,
     ) -> Result<T, Status> {
-        let is_missing = answer.as_ref().is_err_and(|it| it.code == 404)
-            && request.uri.path().starts_with("/api");
-        if definitions.are_known() && !is_missing {
-            return answer;
+        let asks_for_retry = answer.as_ref().is_err_and(|it| it.code == 429);
+        if !asks_for_retry && !FIXED_PATHS.contains(&request.uri.path()) {
+            self.prove_definitions(definitions).await?;
         }
-        let keeper = self.store.definitions();
-        tokio::select! {
-            biased;
-            () = keeper.replaced(definitions) => {}
-            _ = timeout(DEFINITIONS_PATIENCE, self.source.position(Age::Fresh)) => {}
-        }
-        // A client would take a 404 to mean that there is no such object.
-        let why = match definitions.refusal() {
-            Some(why) if is_missing => why,
-            None if is_missing && !definitions.are_known() => {
-                "the cache has yet to read its collections from the store"
-            }
-            _ => return answer,
+        answer
+    }
+
+    /// Succeeds only if `definitions` have every change that the store had confirmed before this call.
+    /// It fails with a 429, after which an [`Attempt`] repeats if there are newer ones.
+    pub(super) async fn prove_definitions(
+        &self,
+        definitions: &Arc<Definitions>,
+    ) -> Result<(), Status> {
+        let proof = self.source.position(Age::Fresh).await;
+        let why = match (proof, definitions.refusal()) {
+            (_, Some(why)) => why.into(),
+            (Err(Refusal::Unproven(why)), _) => why.to_string(),
+            (Ok(_), _) if self.store.definitions().is_current(definitions) => return Ok(()),
+            _ => "the cache has yet to read its collections from the store".into(),
         };
         let wait = self.jitter(RETRY_AFTER).as_secs() as u32;
         Err(Status::too_many_requests(why, wait))
@@ -86,10 +90,9 @@ impl Call {
             // Boxed, because few reads get here and all would pay for its size.
             admission => Box::pin(self.wait_for_admission(admission)).await?,
         }
-        match self.read.collection().holds_events() && self.definitions.catalog.has_default_events()
-        {
-            true => Box::pin(self.require_events_in_store()).await,
-            false => Ok(()),
+        match (self.definitions.catalog).root_if_default_events(self.read.collection()) {
+            Some(root) => Box::pin(self.require_events_in_store(root)).await,
+            None => Ok(()),
         }
     }
 

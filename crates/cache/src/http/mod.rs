@@ -10,7 +10,6 @@ pub(crate) mod error_event;
 mod flow;
 mod full_caches;
 mod list;
-mod namespaces;
 mod objects;
 mod pages;
 mod prepare;

@@ -19,7 +19,7 @@ use super::full_caches::{PassedOn, WideRead};
 use super::rights::{Rights, authorize};
 use super::transfers::Transfer;
 use super::websocket::Handshake;
-use super::{Call, HttpApi, encoding, error_event, list, namespaces, response, watch};
+use super::{Call, HttpApi, encoding, error_event, list, response, watch};
 use crate::Gzip;
 
 /// What any request costs besides its objects, counted as bytes to send.
@@ -112,7 +112,11 @@ impl HttpApi {
         {
             read.selector = read.selector.of_owner(node);
         }
-        let source = self.source.clone();
+        let source = match attempt.definitions.catalog.implies(read.collection()) {
+            true => (self.store.clone().implied_namespaces(read.collection()))
+                .ok_or_else(Status::unknown_path)?,
+            false => self.source.clone(),
+        };
         let call = self.call(peer, (client, rights), read, source, request, attempt)?;
         Ok(Authorized::Call(call))
     }
@@ -326,9 +330,7 @@ async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, S
     let is_urgent = call.read.selector.is_narrow() && !matches!(call.read.verb, Verb::Get(_));
     let _urgent = is_urgent.then(|| call.api.scheduler.urgent());
     call.wait_for_definitions().await?;
-    let is_implied = call.definitions.catalog.implies(call.read.collection());
     match call.read.verb {
-        Verb::Get(_) | Verb::List { .. } if is_implied => Box::pin(namespaces::answer(call)).await,
         Verb::Get(freshness) => list::get(call, freshness).await,
         // Boxed, so that a resume does not carry the size of a list.
         Verb::List {
@@ -338,10 +340,7 @@ async fn dispatch(call: &Arc<Call>, request: &Parts) -> Result<Response<Body>, S
         } => Box::pin(list::list(call, freshness, limit, identity)).await,
         Verb::Watch { start, bookmarks } => {
             let websocket = Handshake::of(request)?;
-            let mut response = match is_implied {
-                true => Box::pin(namespaces::answer(call)).await?,
-                false => watch::watch(call, start, bookmarks).await?,
-            };
+            let mut response = watch::watch(call, start, bookmarks).await?;
             response.extensions_mut().insert(Watching { websocket });
             Ok(response)
         }

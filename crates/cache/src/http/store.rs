@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tidemark_kube::Collection;
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::source::Source;
 use tidemark_mirror::{Keeper, Metrics, Mirror, Report};
@@ -10,6 +11,14 @@ use tidemark_mirror::{Keeper, Metrics, Mirror, Report};
 pub trait Store: Send + Sync {
     /// That of every call, except in front of kube-apiserver, where each kind has its own.
     fn source(self: Arc<Self>) -> Arc<dyn Source>;
+
+    /// That of one read of `namespaces`, which the catalog implies.
+    fn implied_namespaces(
+        self: Arc<Self>,
+        _namespaces: &Arc<Collection>,
+    ) -> Option<Arc<dyn Source>> {
+        None
+    }
 
     /// The memory of the current objects that the cache holds.
     fn live_bytes(&self) -> usize;
@@ -50,6 +59,13 @@ pub trait Store: Send + Sync {
 impl Store for Mirror {
     fn source(self: Arc<Self>) -> Arc<dyn Source> {
         Mirror::source(&self)
+    }
+
+    fn implied_namespaces(
+        self: Arc<Self>,
+        namespaces: &Arc<Collection>,
+    ) -> Option<Arc<dyn Source>> {
+        Some(Mirror::implied_namespaces(&self, namespaces))
     }
 
     fn live_bytes(&self) -> usize {

@@ -17,7 +17,7 @@ use tidemark_kube::own_keys::record_key;
 use tidemark_kube::{Catalog, CollectionsRecord, Meaning, Read, RecordError};
 
 pub use self::keeper::{Keeper, keep_recorded};
-pub use self::stored::{NotRecorded, ReadKeys, Stored};
+pub use self::stored::{NotRecorded, ReadKeys, Stored, get_if_allowed, put_if_unchanged};
 
 /// What a mirror knows of its collections. It holds from [`Definitions::revision`] on, for as long as
 /// the mirror has no other.
@@ -34,6 +34,8 @@ pub struct Definitions {
     /// What holds for every read, and for the reads that each meaning concerns.
     of_all: Admission,
     limits: Vec<(Meaning, Admission)>,
+    /// What holds for namespaces, which depend on all other collections unless they are declared.
+    of_namespaces: Admission,
 }
 
 #[derive(Clone, PartialEq)]
@@ -81,6 +83,7 @@ impl Definitions {
             standing: Standing::Unread,
             of_all: Admission::Never,
             limits: Vec::new(),
+            of_namespaces: Admission::Since(Revision(0)),
         }
     }
 
@@ -113,7 +116,12 @@ impl Definitions {
     /// Whether `read`, which was parsed by their catalog, is served under them.
     pub fn admit(&self, read: &Read) -> Admission {
         let concerned = (self.limits.iter()).filter(|(it, _)| it.concerns(&read.selector));
-        concerned.fold(self.of_all, |so_far, (_, own)| so_far.max(*own))
+        let admission = concerned.fold(self.of_all, |so_far, (_, own)| so_far.max(*own));
+        let it = read.collection();
+        match it.plural == "namespaces" && it.group.is_empty() && !it.is_behind_gateway {
+            true => admission.max(self.of_namespaces),
+            false => admission,
+        }
     }
 
     /// Whether a mirror that has served under `earlier` can go on under these without starting over.
@@ -142,7 +150,9 @@ impl Definitions {
         });
         // A gateway has no meanings, which would name the prefix.
         let is_tenants = catalog.declaration().is_some() || own.prefix == own.tenant;
+        let has_defaults = own.prefix == own.tenant && own.file().is_none();
         Self {
+            of_namespaces: admission(has_defaults, record.namespaces_since()),
             of_all: admission(is_tenants && !record.is_renewed(), record.since(&catalog)),
             limits: without_needless(limits),
             standing: Standing::Unrecorded,
@@ -195,6 +205,7 @@ impl Definitions {
                 .is_some_and(|it| it.declaration() != catalog.declaration()),
             of_all: Admission::Since(record.since(&catalog)),
             limits: without_needless(limits),
+            of_namespaces: Admission::Since(record.namespaces_since()),
             standing: Standing::Recorded,
             catalog,
             revision,
@@ -208,6 +219,7 @@ impl Definitions {
             standing: Standing::Vacant,
             of_all: Admission::Since(revision),
             limits: Vec::new(),
+            of_namespaces: Admission::Since(revision),
             ..self.clone()
         }
     }

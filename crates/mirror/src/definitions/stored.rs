@@ -31,7 +31,7 @@ pub struct Stored {
     pub tenant: String,
     pub(super) record: Option<KeyValue>,
     /// Whether it has had a record.
-    pub(super) is_listed: bool,
+    pub is_listed: bool,
     pub(super) of_0_5: Option<KeyValue>,
 }
 
@@ -97,30 +97,11 @@ impl Stored {
 
     /// The transaction that writes `record` as this prefix's, unless that has changed since it was read.
     pub fn replace(&self, record: &CollectionsRecord) -> TxnRequest {
-        let key = Bytes::from(record_key(&self.prefix));
         let read_version = self.record.as_ref().map_or(0, |it| it.mod_revision);
-        let unchanged = Compare {
-            key: key.clone(),
-            target: CompareTarget::Mod.into(),
-            result: CompareResult::Equal.into(),
-            target_union: Some(TargetUnion::ModRevision(read_version)),
-            ..Compare::default()
-        };
-        let put = |key, value| RequestOp {
-            request: Some(RequestPut(PutRequest {
-                key,
-                value,
-                ..PutRequest::default()
-            })),
-        };
-        TxnRequest {
-            compare: vec![unchanged],
-            success: vec![
-                put(key, record.encode().into()),
-                put(listing_key(&self.prefix).into(), Bytes::new()),
-            ],
-            failure: Vec::new(),
-        }
+        let key = record_key(&self.prefix);
+        let mut write = put_if_unchanged(key, record.encode().into(), read_version);
+        (write.success).push(put(listing_key(&self.prefix), Bytes::new()));
+        write
     }
 
     /// The same, and in the same revision `from` is retired, whose record is `left`.
@@ -214,6 +195,32 @@ pub(super) fn names_prefix(implied: &CollectionsRecord, catalog: &Catalog, tenan
     own.any(|it| it.is_of_collection() && implied.admits(&it))
 }
 
+/// The transaction that writes `key` if its `mod_revision` is still this one, which is zero if it has none.
+pub fn put_if_unchanged(key: String, value: Bytes, mod_revision: i64) -> TxnRequest {
+    let unchanged = Compare {
+        key: key.clone().into(),
+        target: CompareTarget::Mod.into(),
+        result: CompareResult::Equal.into(),
+        target_union: Some(TargetUnion::ModRevision(mod_revision)),
+        ..Compare::default()
+    };
+    TxnRequest {
+        compare: vec![unchanged],
+        success: vec![put(key, value)],
+        failure: Vec::new(),
+    }
+}
+
+fn put(key: String, value: Bytes) -> RequestOp {
+    RequestOp {
+        request: Some(RequestPut(PutRequest {
+            key: key.into(),
+            value,
+            ..PutRequest::default()
+        })),
+    }
+}
+
 async fn get(store: &impl ReadKeys, key: String) -> Result<Option<KeyValue>, Status> {
     let request = RangeRequest {
         key: key.into(),
@@ -223,7 +230,10 @@ async fn get(store: &impl ReadKeys, key: String) -> Result<Option<KeyValue>, Sta
 }
 
 /// etcd may let a cache touch only the keys under its prefix. It has then written no other either.
-async fn get_if_allowed(store: &impl ReadKeys, key: String) -> Result<Option<KeyValue>, Status> {
+pub async fn get_if_allowed(
+    store: &impl ReadKeys,
+    key: String,
+) -> Result<Option<KeyValue>, Status> {
     match get(store, key).await {
         Err(why) if why.code() == Code::PermissionDenied => Ok(None),
         answer => answer,

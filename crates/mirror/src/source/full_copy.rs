@@ -17,7 +17,7 @@ use crate::{Hold, Index, Mirror, View, Watch};
 pub struct FullCopy(pub Arc<Mirror>);
 
 impl FullCopy {
-    async fn copy(&self, wants: Wants, age: Age) -> Result<Arc<View>, Refusal> {
+    pub async fn copy(&self, wants: Wants, age: Age) -> Result<Arc<View>, Refusal> {
         self.0.checked(self.0.own_view(wants, age).await?)
     }
 
@@ -39,7 +39,12 @@ impl FullCopy {
     }
 
     /// A view with a floor at or below `past`, unless upstream has no events from that far back.
-    async fn back_to(&self, read: &Read, wants: Wants, past: Past) -> Result<Arc<View>, Refusal> {
+    pub async fn back_to(
+        &self,
+        read: &Read,
+        wants: Wants,
+        past: Past,
+    ) -> Result<Arc<View>, Refusal> {
         let (mirror, revision) = (&self.0, past.revision);
         let own = mirror.own_view(Wants::Window, Age::Any).await?;
         let (has_state, is_late) = (own.has_state, own.floor > revision);

@@ -2,6 +2,7 @@
 //! know which: a full copy, slices, or a history that somebody else supplies.
 
 mod full_copy;
+mod namespaces;
 mod only_slices;
 
 use std::sync::Arc;
@@ -10,8 +11,9 @@ use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Expiry, Read};
 
 use self::full_copy::FullCopy;
+pub(crate) use self::namespaces::ListedNamespaces;
 use self::only_slices::OnlySlices;
-use crate::{Hold, Index, Mirror, Need, Snapshot, Unproven, View, Watch};
+use crate::{Hold, Index, Mirror, Snapshot, Unproven, View, Watch};
 
 /// Answers reads with states and with changes. A view that it gives is exact for the read that it was
 /// asked for, and may lack all other objects.
@@ -166,14 +168,6 @@ impl Mirror {
             true => Err(Refusal::TooOld { asked, floor }),
             false => State::at(view, asked),
         }
-    }
-
-    /// Waits for a fresh state of all collections together, which an edge never has.
-    pub async fn all_keys(&self) -> Result<State, Refusal> {
-        if self.is_edge() {
-            return Err(Unproven::TooWide.into());
-        }
-        State::latest(self.checked(self.fresh_view(Need::Everything).await?)?)
     }
 
     /// Every view that is read by collection goes through here.
