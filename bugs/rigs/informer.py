@@ -19,12 +19,12 @@ def change_record(rig: Rig, *words: str) -> bool:
     return done.returncode == 0 or "unrecognized subcommand" in done.stderr
 
 
-def apply(rig: Rig, file: str) -> None:
-    need(change_record(rig, "apply", file), f"{file} was not applied")
+def apply(rig: Rig, file: str, *flags: str) -> None:
+    need(change_record(rig, "apply", file, *flags), f"{file} was not applied")
 
 
 def move(rig: Rig, old: str, new: str) -> None:
-    need(change_record(rig, "move", "--from", old, "--to", new), f"the clients were not moved to {new}")
+    need(change_record(rig, "move", "--from", old, "--to", new, "--allow-differences"), f"the clients were not moved to {new}")
 
 
 def listed(port: int, path: str) -> tuple[set[str], str] | None:

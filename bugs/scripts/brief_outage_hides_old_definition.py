@@ -29,7 +29,7 @@ def check(rig):
     rig.put("/registry/pods/a/any", pod("any"))
     names, revision = listed(FULL)
     (rig.dir / "kinds.toml").write_text("")
-    apply(rig, "kinds.toml")
+    apply(rig, "kinds.toml", "--drop", "configmaps")
     old.terminate()
     old.wait()
     if os.environ.get("CONTROL") != "1":

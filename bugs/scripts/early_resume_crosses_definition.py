@@ -30,7 +30,7 @@ def check(rig):
     cache.terminate()
     cache.wait()
     (rig.dir / "kinds.toml").write_text("")
-    apply(rig, "kinds.toml")
+    apply(rig, "kinds.toml", "--drop", "pods")
     if os.environ.get("CONTROL") != "1":
         store.send_signal(signal.SIGSTOP)
         threading.Timer(2, store.send_signal, [signal.SIGCONT]).start()

@@ -36,7 +36,7 @@ def check(rig):
     def listed(command):
         if command:
             print("running", command[1])
-            subprocess.run([TIDEMARK, *command[1].split(), "--endpoints", STORE_URL], check=True)
+            subprocess.run([TIDEMARK, *command[1].split(), "--allow-differences", "--endpoints", STORE_URL], check=True)
         need(answer := until(from_memory, 40), "config maps do not come from memory")
         return {it["metadata"]["name"] for it in answer.json()["items"]}, answer.json()["metadata"]["resourceVersion"]
 

@@ -44,7 +44,8 @@ def check(rig):
         thread.start()
     for n in range(100):
         (rig.dir / "kinds.toml").write_text([KIND, OTHER][n % 2])
-        rig.run("collections", "apply", "kinds.toml", "--endpoints", url(STORE))
+        dropped = "deployments.apps" if n % 2 and OTHER != KIND else "daemonsets.apps"
+        rig.run("collections", "apply", "kinds.toml", "--drop", dropped, "--endpoints", url(STORE))
         time.sleep(0.2)
         rig.ready(FULL)
         if refusals:

@@ -35,7 +35,7 @@ func TestGatewayRefusesASecondPrefixUntilItsClientsAreMoved(t *testing.T) {
 	// Events are never served from memory.
 	expectRefusal(z, inDefault+"events"+before+"&timeoutSeconds=1", move)
 
-	command := slices.Concat([]string{harness.TidemarkProgram()}, strings.Fields(move), []string{"--endpoints", z.Store.Endpoints()[0]})
+	command := slices.Concat([]string{harness.TidemarkProgram()}, strings.Fields(move), []string{"--allow-differences", "--endpoints", z.Store.Endpoints()[0]})
 	harness.MustRun(t, "", append(command, "--ca", z.Store.CA, "--cert", z.Store.Cert, "--key", z.Store.Key)...)
 	old.write("POST", maps, `{"metadata":{"name":"late"}}`)
 	events, _ := io.ReadAll(watch.Body)

@@ -1,6 +1,6 @@
 # Apply drops omitted kinds
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `bare_apply_drops_declared_kinds`.
 
-**Fix.** None has been tried.
+**Fix.** A file that leaves out a declared collection is refused, unless `--drop` names it. That includes a redeclared default one.
 
-**Test.** `bugs/scripts/apply_drops_omitted_kinds.py`, which is expected to fail.
+**Test.** `a_file_drops_only_what_the_command_names` in `crates/tidemark/tests/cluster/http_api/collections_command.rs`, and `bugs/scripts/apply_drops_omitted_kinds.py`.
+
+**Cost.** A script that drops a kind needs the flag.

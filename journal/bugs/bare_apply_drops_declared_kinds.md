@@ -1,6 +1,6 @@
 # Bare apply drops declared kinds
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** With caches on `--prefix /blue/`, the bare command records /registry/, and the upgraded caches are then not ready as "a second prefix" (seen). `apply` of a changed FILE, and `collections move`, while caches of 0.5.0 run (by reading).
 
-**Fix.** None has been tried.
+**Fix.** While a prefix has no record, the kinds in the key of 0.5.0 count as declared, so [they are not dropped unasked](apply_drops_omitted_kinds.md). With no FILE, the command also refuses to replace a deleted record.
 
-**Test.** `bugs/scripts/bare_apply_drops_declared_kinds.py`, which is expected to fail.
+**Test.** `the_first_record_keeps_the_kinds_of_0_5_and_a_change_reaches_its_key` in `crates/tidemark/tests/cluster/http_api/collections_command.rs`, and `bugs/scripts/bare_apply_drops_declared_kinds.py`.
+
+**Cost.** None.

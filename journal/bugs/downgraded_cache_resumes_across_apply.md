@@ -1,6 +1,6 @@
 # Downgraded cache resumes across apply
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/definitions/stored.rs (`replace`) writes only the record, and leaves `tidemark_definitions1_*` with the old meanings and dates, by which 0.5.0 judges a resume.
 
-**Fix.** None has been tried.
+**Fix.** The transaction that changes a meaning in the record [changes it in the key of 0.5.0 too](early_apply_spares_old_caches_clients.md). A downgraded cache with the old file then resumes no watch from before its start. It still serves that file, and newer caches would go on from its lists, so the runbook now gives it the output of `collections show`.
 
-**Test.** `bugs/scripts/downgraded_cache_resumes_across_apply.py`, which is expected to fail.
+**Test.** `the_first_record_keeps_the_kinds_of_0_5_and_a_change_reaches_its_key` in `crates/tidemark/tests/cluster/http_api/collections_command.rs`, and `bugs/scripts/downgraded_cache_resumes_across_apply.py`.
+
+**Cost.** Such a change takes 5 s more.

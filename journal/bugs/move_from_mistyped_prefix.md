@@ -1,6 +1,6 @@
 # Move from mistyped prefix
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/collections.rs:190 (`live_record`) takes a missing record for the default one, under any prefix. Only /registry/ is served without a record.
 
-**Fix.** None has been tried.
+**Fix.** Only `/registry/` stands for the default collections without a record, and only if it has never had one. `move` and `show` refuse any other prefix that has none.
 
-**Test.** `bugs/scripts/move_from_mistyped_prefix.py`, which is expected to fail.
+**Test.** `a_prefix_without_a_record_is_not_taken_for_the_default_collections` in `crates/tidemark/tests/cluster/http_api/collections_command.rs`, and `bugs/scripts/move_from_mistyped_prefix.py`.
+
+**Cost.** None.

@@ -3,6 +3,7 @@
 mod bad_values;
 mod busy_streams;
 mod collections;
+mod collections_command;
 mod definitions;
 mod encodings;
 mod encrypted_at_edge;

@@ -60,7 +60,7 @@ async fn a_second_prefix_is_refused_until_the_clients_are_moved_and_no_watch_cro
     let resume = watch_path(before, "allowWatchBookmarks=true");
     let mut watch = old.http().watch(&resume).await;
 
-    let moved = run(&cluster, MOVE).await;
+    let moved = run(&cluster, &format!("{MOVE} --allow-differences")).await;
     cluster.stores[0].etcd().put_pod("late", "n1").await;
     while let Some(event) = watch.try_next().await.unwrap() {
         assert!(revision_of(&event["object"]) < moved, "{event}");
@@ -79,7 +79,7 @@ async fn a_second_prefix_is_refused_until_the_clients_are_moved_and_no_watch_cro
             .is_some()
     );
 
-    run(&cluster, back).await;
+    run(&cluster, &format!("{back} --allow-differences")).await;
     assert_eq!(old.http().names(PODS).await, ["a", "c", "late"]);
     assert!(pods_expire(&cluster, old, listed).await);
     expect_refusals(new, listed, "have moved to /registry/").await;

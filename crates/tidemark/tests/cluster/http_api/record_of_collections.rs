@@ -92,7 +92,10 @@ async fn a_cache_with_another_file_serves_the_record_with_the_stricter_rights_an
     let following = Http::new(&node, &cluster.caches[0].url);
     let mut watch = following.stream(TASKS).await;
     watch.initial_state().await;
-    stricter.reached(apply(&cluster, "").await).await;
+    let owned = files[0].strip_prefix("--collections=").unwrap();
+    let command = ["collections", "apply", owned, "--drop=secrets"];
+    cluster.cli(&command).await.success();
+    stricter.reached(store.revision().await).await;
     store.put(key, r#"{"host":"n2"}"#).await;
     while let Some(event) = watch.try_next().await.unwrap() {
         assert_eq!(event["type"], "BOOKMARK");

@@ -1,5 +1,9 @@
 //! `tidemark collections`: shows and changes the store's record of a prefix's collections.
 
+mod caches_of_0_5;
+mod comparison;
+
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
@@ -12,6 +16,8 @@ use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, TxnRequest};
 use tonic::Status;
 use tonic::transport::Channel;
 
+use self::caches_of_0_5::CachesOf05;
+use self::comparison::differences;
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
 
@@ -30,6 +36,9 @@ pub enum Collections {
         /// The collections to serve beside the default ones [default: those that the store declares]
         #[arg(id = "name", value_name = "FILE")]
         file: Option<PathBuf>,
+        /// A declared collection that FILE leaves out on purpose, such as tasks.example.com. Its objects stay stored
+        #[arg(long, value_name = "RESOURCE", value_delimiter = ',', requires = "name", help_heading = REQUEST)]
+        drop: Vec<String>,
         /// The caches' --tenant. It matters for a prefix that has no record, or whose clients have moved
         #[arg(long, value_name = "PREFIX", help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
         tenant: Option<String>,
@@ -45,6 +54,9 @@ pub enum Collections {
         /// The prefix whose caches take over its clients and its collections
         #[arg(long, value_name = "PREFIX", help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
         to: String,
+        /// Move although the keys under --to are no exact copy of those under --from
+        #[arg(long, help_heading = REQUEST)]
+        allow_differences: bool,
         #[command(flatten)]
         cluster: Endpoints,
     },
@@ -72,6 +84,7 @@ pub async fn run(command: Collections) -> anyhow::Result<()> {
         }
         Collections::Apply {
             file,
+            drop,
             tenant,
             prefix: Prefix { prefix, cluster },
         } => {
@@ -85,23 +98,32 @@ pub async fn run(command: Collections) -> anyhow::Result<()> {
             };
             let file = file.map(read).transpose()?;
             let store = Store::connect(cluster).await?;
-            store.apply(&prefix, tenant.as_deref(), file).await?
+            store.apply(&prefix, tenant.as_deref(), file, &drop).await?
         }
-        Collections::Move { from, to, cluster } => {
+        Collections::Move {
+            from,
+            to,
+            allow_differences,
+            cluster,
+        } => {
             Store::connect(cluster)
                 .await?
-                .move_clients(&from, &to)
+                .move_clients(&from, &to, allow_differences)
                 .await?
         }
     };
     Ok(stdout().write_all(report.as_bytes())?)
 }
 
-/// The record of a prefix that is served, or the default one if it has none.
+/// The record of a prefix that is served. Only the default prefix is served without one.
 fn live_record(stored: &Stored) -> anyhow::Result<CollectionsRecord> {
     let prefix = &stored.prefix;
     let record = stored.record().transpose();
     let record = record.with_context(|| format!("cannot use the record of {prefix}"))?;
+    ensure!(
+        record.is_some() || (prefix == DEFAULT_PREFIX && !stored.is_listed),
+        "{prefix} has no record of collections: if it is not mistyped, give it one with `tidemark collections apply --prefix {prefix} FILE`"
+    );
     let record = record.unwrap_or_default();
     match &record.moved_to {
         Some(to) => bail!("the clients of {prefix} have moved to {to}"),
@@ -110,25 +132,34 @@ fn live_record(stored: &Stored) -> anyhow::Result<CollectionsRecord> {
 }
 
 /// A file replaces all collections, which is easily forgotten.
-fn check_omissions(present: &Catalog, file: &Catalog) -> anyhow::Result<()> {
-    let declared = file.declaration().cloned().unwrap_or_default();
+fn check_omissions(mut omitted: BTreeSet<String>, dropped: &[String]) -> anyhow::Result<()> {
+    omitted.retain(|it| !dropped.contains(it));
+    let omitted = Vec::from_iter(omitted);
+    ensure!(
+        omitted.is_empty(),
+        "this leaves out {}, whose objects clients could take for deleted: give a FILE with all that is declared, or add --drop {}",
+        omitted.join(", "),
+        omitted.join(",")
+    );
+    Ok(())
+}
+
+fn check_writers_are_kept(present: &Catalog, file: &Catalog) -> anyhow::Result<()> {
+    let declared = file.declared_resources();
     for collection in present.collections() {
         let name = collection.resource();
         ensure!(
-            collection.write_rights.writers.is_none()
-                || declared.has(&collection.group, &collection.plural),
+            collection.write_rights.writers.is_none() || declared.contains(&name),
             "the file leaves out {name}, whose keys any writer could then change: add it, or first apply it without its writers"
         );
-        if !file.served().any(|it| it.resource() == name) {
-            eprintln!("warning: {name} will not be served any more, but its objects stay stored");
-        }
     }
     Ok(())
 }
 
 impl Store {
     async fn connect(cluster: Endpoints) -> anyhow::Result<Self> {
-        Ok(Self(KvClient::new(cluster.locate()?.connect().await?)))
+        let client = KvClient::new(cluster.locate()?.connect().await?);
+        Ok(Self(client.max_decoding_message_size(usize::MAX)))
     }
 
     async fn read(&self, prefix: &str, tenant: &str) -> anyhow::Result<Stored> {
@@ -140,6 +171,7 @@ impl Store {
         prefix: &str,
         tenant: Option<&str>,
         file: Option<Catalog>,
+        dropped: &[String],
     ) -> anyhow::Result<String> {
         let stored = self.read(prefix, tenant.unwrap_or(DEFAULT_PREFIX)).await?;
         let (prefix, found) = (&stored.prefix, stored.record());
@@ -147,22 +179,34 @@ impl Store {
             (Some(file), _) => file,
             (None, Some(Ok(record))) => record.catalog(prefix)?,
             (None, Some(Err(why))) => bail!("give a FILE, because the record is of no use: {why}"),
+            (None, None) if stored.is_listed => {
+                bail!("give a FILE, because the record was deleted")
+            }
             (None, None) => Catalog::new(prefix, "")?,
         };
-        let write = match found {
-            None => stored
-                .create(self, &catalog)
-                .await
-                .map_err(|why| match why {
+        let declared = catalog.declared_resources();
+        if let Some(kept) = dropped.iter().find(|it| declared.contains(*it)) {
+            bail!("--drop names {kept}, which the file declares");
+        }
+        let older = CachesOf05::read(self, &catalog, prefix, &stored.tenant).await?;
+        let mut write = match found {
+            None => {
+                let write = stored.create(self, &catalog).await;
+                let write = write.map_err(|why| match why {
                     NotRecorded::Store(failure) => explain(failure),
                     refusal => anyhow!(refusal),
-                })?,
+                })?;
+                check_omissions(older.agreed.omitted_by(&catalog, &older.tenant), dropped)
+                    .context("the caches of 0.5.0 had other --collections, or another --prefix")?;
+                write
+            }
             Some(Ok(record)) if record.moved_to.is_none() => {
                 if Some(&record.collections) == catalog.declaration() {
                     return Ok(format!("{prefix} has these collections already\n"));
                 }
                 if let Ok(present) = record.catalog(prefix) {
-                    check_omissions(&present, &catalog)?;
+                    check_writers_are_kept(&present, &catalog)?;
+                    check_omissions(&present.declared_resources() - &declared, dropped)?;
                 }
                 stored.replace(&record.changed_to(&catalog, prefix))
             }
@@ -177,11 +221,17 @@ impl Store {
                 stored.replace(&record.renewed())
             }
         };
+        older.rule_out(self, &catalog, &mut write).await?;
         let revision = self.write(write).await?;
         Ok(format!("applied to {prefix} at revision {revision}\n"))
     }
 
-    async fn move_clients(&self, from: &str, to: &str) -> anyhow::Result<String> {
+    async fn move_clients(
+        &self,
+        from: &str,
+        to: &str,
+        allows_differences: bool,
+    ) -> anyhow::Result<String> {
         let (from, to) = tokio::try_join!(self.read(from, from), self.read(to, to))?;
         ensure!(
             from.prefix != to.prefix,
@@ -193,11 +243,30 @@ impl Store {
         let served = served.filter(|it| it.moved_to.is_none());
         let catalog = served.as_ref().unwrap_or(&left).catalog(&to.prefix)?;
         let record = CollectionsRecord::default().changed_to(&catalog, &to.prefix);
-        let write = to.move_here(&record.renewed(), &from, left);
-        let (revision, from, to) = (self.write(write).await?, from.prefix, to.prefix);
-        Ok(format!(
-            "moved from {from} to {to} at revision {revision}\n"
-        ))
+        let defaults = Catalog::new(&from.prefix, "")?;
+        let older = CachesOf05::read(self, &defaults, &from.prefix, DEFAULT_PREFIX).await?;
+        let mut write = to.move_here(&record.renewed(), &from, left);
+        let (from, to) = (&from.prefix, &to.prefix);
+        let differences_at = async |revision| match allows_differences {
+            true => Ok(None),
+            false => differences(self, from, to, revision).await,
+        };
+        if let Some(differences) = differences_at(0).await? {
+            bail!(
+                "{to} is no exact copy of {from}, so nothing was moved: stop the writers and copy again, or add --allow-differences. {differences}"
+            );
+        }
+        older.rule_out(self, &catalog, &mut write).await?;
+        let revision = self.write(write).await?;
+        let moved = format!("moved from {from} to {to} at revision {revision}");
+        // No transaction can require that nothing was deleted, so this looks again at its revision.
+        let late = differences_at(revision).await;
+        match late.with_context(|| format!("{moved}, but could not check for late writes"))? {
+            Some(differences) => {
+                bail!("{moved}, but a writer was still running: copy what it wrote. {differences}")
+            }
+            None => Ok(moved + "\n"),
+        }
     }
 
     async fn write(&self, request: TxnRequest) -> anyhow::Result<i64> {
