@@ -119,6 +119,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [moving-in-and-out](moving-in-and-out.md) | Founding a store from etcd, and going back |
 | [leases](leases.md) | Why renewals go through the log |
 | [locks-in-front-of-etcd](locks-in-front-of-etcd.md) | Why a cache runs Lock and Campaign itself |
+| [renewals](renewals.md) | Why renewals of leases have a path of their own |
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |
 | [checker](checker.md) | Checking every byte of a fleet's answers with no clock |

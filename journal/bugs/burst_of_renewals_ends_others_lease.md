@@ -1,6 +1,6 @@
 # Burst of renewals ends others lease
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, LeaseGrant, LeaseRevoke, LeaseTimeToLive, MemberList, Unlock and forwarded gets of one key take no seat either (crates/etcd/src/pass_on.rs:41, crates/etcd/src/kv/read.rs:100). A reader may make some of those.
 
-**Fix.** None has been tried.
+**Fix.** Renewals have [a path of their own](../renewals.md), with a fair queue at caches and members. One client has at most 1,024 under way, and its streams are not read beyond that.
 
-**Test.** `bugs/scripts/burst_of_renewals_ends_others_lease.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::one_clients_renewals_on_many_streams_take_only_its_share`. The script is `bugs/scripts/burst_of_renewals_ends_others_lease.py`.
+
+**Cost.** One client renews at most 1,024 leases for each round trip to the store, at each server.

@@ -1,6 +1,6 @@
 # Burst of renewals fills member
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. That of `burst_of_renewals_ends_others_lease`: crates/etcd/src/lease.rs:155, and crates/store/src/service.rs:276, where renewals skip admission. It is not `unfinished_messages_fill_member`: these messages are whole, and every answer is read.
 
-**Fix.** None has been tried.
+**Fix.** Renewals have [a path of their own](../renewals.md), with a fair queue at caches and members. One client has at most 1,024 under way, and its streams are not read beyond that.
 
-**Test.** `bugs/scripts/burst_of_renewals_fills_member.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::one_clients_renewals_on_many_streams_take_only_its_share`. The script is `bugs/scripts/burst_of_renewals_fills_member.py`.
+
+**Cost.** One client renews at most 1,024 leases for each round trip to the store, at each server.

@@ -1,6 +1,6 @@
 # Lost connection ends leases
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** With no fault, renewals queue behind other clients' puts on that connection. On a link of about 50 Mbit/s, 100 writers of 1.5 MB or 500 of 250 KB ended such a lease too, and 64 of 1 MB did not (one run each).
 
-**Fix.** None has been tried.
+**Fix.** Renewals have [a path of their own](../renewals.md). Each resend takes another connection, and another member if there is one. A member whose own link to the leader is lost asks the other members.
 
-**Test.** `bugs/scripts/lost_connection_ends_leases.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::a_renewal_goes_round_a_lost_connection` and `a_follower_that_cannot_reach_the_leader_has_another_member_renew`. The script is `bugs/scripts/lost_connection_ends_leases.py`.
+
+**Cost.** A cache that renews has at least one more connection. While the store takes over 250 ms for a write, each server on the way repeats each renewal.

@@ -1,6 +1,6 @@
 # New collections end go clients leases
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The second copy after a compaction has overtaken the cache, or after `is_too_far_behind` (by reading).
 
-**Fix.** None has been tried.
+**Fix.** Renewals have [a path of their own](../renewals.md), which needs no proof of freshness. A cache without proof says "no leader" only after its attempts at the renewal have failed.
 
-**Test.** `bugs/scripts/new_collections_end_go_clients_leases.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::a_cache_without_proof_renews_for_a_client_that_needs_a_leader`. The script is `bugs/scripts/new_collections_end_go_clients_leases.py`.
+
+**Cost.** An idle KeepAlive stream stays at a cache that is cut off, until its next renewal.

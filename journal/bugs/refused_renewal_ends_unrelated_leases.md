@@ -1,6 +1,6 @@
 # Refused renewal ends unrelated leases
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, the refusal for a secret (crates/store/src/service.rs:287). With `foreign_key_ends_guarded_lease`, one put by another writer then harms all of a program's short leases.
 
-**Fix.** None has been tried.
+**Fix.** A renewal that the caller may not make is answered with a TTL of 0, so the client gives up that lease alone. The stream ends with `PermissionDenied` only after the client has closed its side.
 
-**Test.** `bugs/scripts/refused_renewal_ends_unrelated_leases.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::a_refused_renewal_costs_no_other_lease_of_its_stream`. The script is `bugs/scripts/refused_renewal_ends_unrelated_leases.py`.
+
+**Cost.** A client that keeps its stream open cannot tell the refusal from the end of the lease.

@@ -1,6 +1,6 @@
 # Renewals wait behind comparison
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the manual's procedures.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/upstream/members/trust.rs:266 gives renewals the connection that carries the pages (continuity.rs:133), four of 2 MiB at once.
 
-**Fix.** None has been tried.
+**Fix.** Before a comparison begins, the cache opens a second connection to that server. Renewals try both, since a balancer may lead the second elsewhere.
 
-**Test.** `bugs/scripts/renewals_wait_behind_comparison.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::any_writer_renews_while_the_pages_of_a_comparison_block_their_connection`. The script is `bugs/scripts/renewals_wait_behind_comparison.py`.
+
+**Cost.** One more connection and round trip for each comparison.

@@ -1,6 +1,6 @@
 # Sick member keeps cache at frozen one
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of a record of clients under faults.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Resends of a renewal also share one connection, by reading; a lost connection seems to have ended leases at a chained cache in a record (see Leads).
 
-**Fix.** None has been tried.
+**Fix.** A member becomes the preferred one only by answering a probe. While the preferred one is sick, probes ask the others first. So writes and the feed never go to a member on a guess. Renewals also have [a path of their own](../renewals.md).
 
-**Test.** `bugs/scripts/sick_member_keeps_cache_at_frozen_one.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::a_cache_leaves_a_frozen_member_although_the_next_one_is_sick`. The script is `bugs/scripts/sick_member_keeps_cache_at_frozen_one.py`.
+
+**Cost.** A cache leaves a sick member one probe later.

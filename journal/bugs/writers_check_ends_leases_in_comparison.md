@@ -1,6 +1,6 @@
 # Writers check ends leases in comparison
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** None seen.
 
-**Fix.** None has been tried.
+**Fix.** The look at a lease's keys is part of each attempt, and takes that attempt's connection on [the path of renewals](../renewals.md).
 
-**Test.** `bugs/scripts/writers_check_ends_leases_in_comparison.py`, which is expected to fail.
+**Test.** `etcd_api::renewals::any_writer_renews_while_the_pages_of_a_comparison_block_their_connection`. The script is `bugs/scripts/writers_check_ends_leases_in_comparison.py`.
+
+**Cost.** None.

@@ -226,6 +226,11 @@ pub trait Store: Send + Sync + 'static {
     /// not retry a write, so refusing one would fail it though a majority could have taken it.
     fn substitutes(&self) -> Option<Arc<dyn Upstream>>;
 
+    /// The other members, for a renewal that this one cannot get to the leader.
+    fn other_members(&self) -> Option<Arc<dyn Upstream>> {
+        None
+    }
+
     /// The identity of the history that this member keeps, even while it is loading. Zero until it
     /// is known.
     fn history_id(&self) -> u64;

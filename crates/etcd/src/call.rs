@@ -84,7 +84,7 @@ impl<B: Backend> Call<B> {
             return Err(other_history());
         }
         if route.needs_leader
-            && method.kind != Kind::Health
+            && depends_on_leader(&front, &method)
             && !*front.backend.has_leader().borrow()
             && front.substitutes(method.kind).is_none()
         {
@@ -363,7 +363,8 @@ impl<B: Backend> Call<B> {
 
     /// Completes, with the status to end on, when an endless stream must move to another server.
     pub fn interruption(&self) -> impl Future<Output = Status> + Send + use<B> {
-        let (closing, needs_leader) = (self.closing(), self.route.needs_leader);
+        let closing = self.closing();
+        let needs_leader = self.route.needs_leader && depends_on_leader(&self.front, &self.method);
         let mut has_leader = self.front.backend.has_leader();
         async move {
             let leaderless = async { has_leader.wait_for(|&has_leader| !has_leader).await.is_ok() };
@@ -383,6 +384,12 @@ impl<B: Backend> Call<B> {
             Error::Stopped.into()
         }
     }
+}
+
+/// Whether `hasleader` ends a call of this `method` while [`Backend::has_leader`] is false. At a cache that
+/// only means that it has no proof of freshness, which a renewal does not need.
+fn depends_on_leader<B: Backend>(front: &Front<B>, method: &Method) -> bool {
+    method.kind != Kind::Health && !(front.is_cache() && method.path == crate::renewals::KEEP_ALIVE)
 }
 
 /// Finds a call's flow, and shows the call to the operator's policy, which may refuse it.

@@ -78,7 +78,6 @@ impl<'a> Delivery<'a> {
         deadline: Instant,
         give_up: impl FnOnce(Channel) -> F,
     ) -> Result<(Answer, Target), WriteError> {
-        let no_server = || WriteError::unsent("none has shown that it has this cache's history");
         let target = self.next_target().ok_or_else(no_server)?;
         let body = RevocableBody::new(self.framed.clone());
         let left = deadline.saturating_duration_since(Instant::now());
@@ -176,6 +175,10 @@ impl<'a> Delivery<'a> {
         })?;
         outcome
     }
+}
+
+pub fn no_server() -> WriteError {
+    WriteError::unsent("none has shown that it has this cache's history")
 }
 
 fn is_grpc(answer: &Answer) -> bool {

@@ -41,5 +41,5 @@ pub use backend::{Authority, Backend, Responder, StopDelay, Store};
 pub use front::budget;
 pub use routes::routes;
 pub use tidemark_kv::Error;
-pub use upstream::{Expected, Guard, Lane, Target, Upstream};
+pub use upstream::{Expected, Guard, Lane, RENEWAL_CONNECTIONS, Target, Upstream};
 pub use write_error::{WriteError, never_arrived};

@@ -55,20 +55,6 @@ impl<B: Backend> Call<B> {
         decode(self.exchange(upstream, lane, path, request).await?)
     }
 
-    /// Makes one attempt at a unary call, if [`Lane::Renewals`] leads anywhere.
-    pub async fn ask_for_renewal<A: Message + Default>(
-        &self,
-        upstream: &dyn Upstream,
-        path: &'static str,
-        request: impl Message,
-    ) -> Option<A> {
-        let route = self.onward_route();
-        let mut delivery = Delivery::new(upstream, Lane::Renewals, path, &request).ok()?;
-        let attempt = delivery.attempt(route, Instant::now(), |_| std::future::pending());
-        let (answer, _target) = attempt.await.ok()?;
-        decode(only_message(answer, upstream.store_kind()).await.ok()?).ok()
-    }
-
     /// Like [`Call::ask_upstream`] for this call's own method, with the answer left as upstream framed it.
     pub async fn ask_upstream_framed(
         &self,
@@ -271,7 +257,7 @@ impl<B: Backend> Call<B> {
         }
     }
 
-    fn onward_route(&self) -> Route {
+    pub fn onward_route(&self) -> Route {
         Route {
             hops: self.route.hops + 1,
             client: Some(self.flow.principal),

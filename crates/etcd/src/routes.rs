@@ -34,6 +34,7 @@ pub fn routes<B: Backend>(
     let groups = Arc::new(watch::Groups::default());
     let slices = slices::Slices::start(front.clone(), frames.clone());
     let old_starts = Arc::new(watch::OldStarts::new(front.clone()));
+    let renewals = Arc::new(renewals::Renewals::default());
     let board = front.backend.board();
     #[rustfmt::skip]
     let methods = [
@@ -46,7 +47,7 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone(), old_starts.clone())),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
         front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
-        front.method(Other, "/etcdserverpb.Lease/LeaseKeepAlive", renewals::keep_alive),
+        front.method(Other, renewals::KEEP_ALIVE, move |call| renewals::keep_alive(call, renewals.clone())),
         front.method(Other, lease::TIME_TO_LIVE, lease::time_to_live),
         front.method(Other, "/etcdserverpb.Lease/LeaseLeases", lease::list),
         front.method(Other, "/etcdserverpb.Cluster/MemberList", admin::member_list),

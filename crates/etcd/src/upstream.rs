@@ -18,6 +18,8 @@ use crate::delivery::{DELIVERY_TIMEOUT, Delivery, decode, only_message};
 use crate::route::Route;
 
 const TXN_PATH: &str = "/etcdserverpb.KV/Txn";
+/// How many connections to each server one renewal may try. A balancer can lead each elsewhere.
+pub const RENEWAL_CONNECTIONS: usize = 4;
 
 /// The servers that calls are passed on to: a cache's upstream, or a member's peers.
 #[async_trait]
@@ -27,6 +29,11 @@ pub trait Upstream: Send + Sync + 'static {
 
     /// Where to send a call now, if anywhere.
     fn target(&self, lane: Lane<'_>) -> Option<Target>;
+
+    /// How many servers there are to choose from.
+    fn server_count(&self) -> usize {
+        1
+    }
 
     /// A new connection, for streams whose reader may stall and would then use up the shared
     /// connection's flow-control window.
@@ -52,8 +59,12 @@ pub enum Lane<'a> {
     Waiting(&'a Caller),
     /// That of the probes, for a tiny call that must not queue behind clients' calls.
     Probes,
-    /// Only while the others lead nowhere: to a server beside which no other can be the store.
-    Renewals,
+    /// One that carries only renewals, by its number. Consecutive numbers lead to different servers, and
+    /// then to further connections of each. A connection is replaced once the numbers have left it
+    /// behind by [`RENEWAL_CONNECTIONS`] for each server.
+    Renewals(usize),
+    /// For renewals while no server is proven: to one beside which no other can be the store.
+    Unproven(usize),
 }
 
 /// A connection, and what keeps a call on it within the right history.

@@ -195,6 +195,12 @@ impl Store for Requests {
             .search(&self.member.status.borrow().members)
     }
 
+    fn other_members(&self) -> Option<Arc<dyn Upstream>> {
+        let status = self.member.status.borrow();
+        let others = status.members.iter().filter(|it| it.id != status.id);
+        self.substitutes.among(others.map(|it| it.url.clone()))
+    }
+
     fn history_id(&self) -> u64 {
         self.member.status.borrow().history
     }

@@ -18,6 +18,7 @@ const RESEND_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Substitutes {
     pub channels: Channels,
+    for_renewals: Channels,
     /// The URLs on the command line, which stand in until the log has been read.
     configured: Vec<String>,
     /// Where the latest write's search has got to, so that the next skips the members that are down.
@@ -27,7 +28,8 @@ pub(crate) struct Substitutes {
 impl Substitutes {
     pub fn new(config: &consensus::Config, dialer: Dialer) -> Arc<Self> {
         Arc::new(Self {
-            channels: Channels::new(dialer),
+            channels: Channels::new(dialer.clone()),
+            for_renewals: Channels::new(dialer),
             configured: config.members.values().cloned().collect(),
             latest_turn: AtomicUsize::new(0),
         })
@@ -36,15 +38,21 @@ impl Substitutes {
     /// Begins one write's search among `members`. This member is one of them, so a write that no
     /// other takes is carried out here once it serves.
     pub fn search(self: &Arc<Self>, members: &[consensus::Member]) -> Option<Arc<dyn Upstream>> {
-        let urls = match members {
-            [] => self.configured.clone(),
-            _ => members.iter().map(|member| member.url.clone()).collect(),
-        };
+        match members {
+            [] => self.among(self.configured.iter().cloned()),
+            _ => self.among(members.iter().map(|member| member.url.clone())),
+        }
+    }
+
+    pub fn among(
+        self: &Arc<Self>,
+        urls: impl Iterator<Item = String>,
+    ) -> Option<Arc<dyn Upstream>> {
         let with_channel = |url: String| self.channels.to(&url).map(|channel| (url, channel));
         let search = Search {
             all: self.clone(),
             turn: self.latest_turn.load(Relaxed).into(),
-            members: urls.into_iter().filter_map(with_channel).collect(),
+            members: urls.filter_map(with_channel).collect(),
         };
         (!search.members.is_empty()).then(|| Arc::new(search) as _)
     }
@@ -73,8 +81,16 @@ impl Upstream for Search {
         match lane {
             Lane::Shared | Lane::Waiting(_) => Some(self.member().1.clone().into()),
             Lane::Dedicated => Some(self.dedicated_channel().into()),
-            Lane::Probes | Lane::Renewals => None,
+            Lane::Renewals(path) => {
+                let (url, _) = &self.members[path % self.members.len()];
+                self.all.for_renewals.to(url).map(Target::from)
+            }
+            Lane::Probes | Lane::Unproven(_) => None,
         }
+    }
+
+    fn server_count(&self) -> usize {
+        self.members.len()
     }
 
     fn dedicated_channel(&self) -> Channel {

@@ -2,6 +2,7 @@
 //!
 //! They go to the member that answered the latest probe, which keeps them out of cycles: a cache
 //! answers a probe only after its own was answered, so the chain of such members ends at the store.
+//! Only renewals go to any member that is trusted.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,7 +104,11 @@ impl tidemark_etcd::Upstream for Mirror {
 
     fn target(&self, lane: Lane<'_>) -> Option<Target> {
         let members = &self.upstream.members;
-        let (member, followed) = (members.preferred(), members.followed());
+        let followed = members.followed();
+        let member = match lane {
+            Lane::Renewals(path) => members.at((members.home().position + path) % members.count()),
+            _ => members.preferred(),
+        };
         if followed.era == Era::NONE {
             return None;
         }
@@ -116,16 +121,24 @@ impl tidemark_etcd::Upstream for Mirror {
                 connection.channel.clone()
             }
             Lane::Probes => member.probed_channel()?,
-            Lane::Renewals => {
+            Lane::Renewals(_) if !member.is_trusted_in(followed.era) => return None,
+            Lane::Renewals(path) => match path / members.count() {
+                // A balancer may never lead another connection to the one process that is trusted.
+                nth if nth % 2 == 1 && run != 0 && !followed.has_timelines() => {
+                    member.probed_channel()?
+                }
+                nth => member.for_renewals(nth),
+            },
+            Lane::Unproven(path) => {
                 let channel;
-                (channel, run) = members.channel_for_renewals()?;
+                (channel, run) = members.unproven_channel(path)?;
                 channel
             }
         };
         let guard: Arc<dyn Guard> = if followed.has_timelines() {
             followed
         } else if members.lead_to_etcd() {
-            Arc::new(EtcdGuard::new(self.upstream.clone()))
+            Arc::new(EtcdGuard::new(self.upstream.clone(), member))
         } else if run != 0 {
             Arc::new(RunGuard(run))
         } else {
@@ -137,6 +150,10 @@ impl tidemark_etcd::Upstream for Mirror {
             waiting,
             redials,
         })
+    }
+
+    fn server_count(&self) -> usize {
+        self.upstream.members.count()
     }
 
     fn dedicated_channel(&self) -> Channel {

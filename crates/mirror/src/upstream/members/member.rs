@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use tidemark_etcd::RENEWAL_CONNECTIONS;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_kv::{StoreKind, Timeline};
 use tidemark_net::{Arrivals, Caller, Dialer, WaitingConnection, WaitingPool};
@@ -47,6 +48,14 @@ pub type Listed = Option<Vec<Timeline>>;
 
 type Control = Mutex<Option<Arc<Connection>>>;
 
+/// A connection that carries only renewals.
+struct RenewalConnection {
+    nth: usize,
+    /// The serial number of the trusted connection for probes that it was made beside.
+    beside: Option<u64>,
+    channel: Channel,
+}
+
 pub struct Member {
     /// The configured address. Connections go to [`Member::address`].
     pub url: String,
@@ -65,6 +74,7 @@ pub struct Member {
     passing_on: Mutex<(Option<u64>, Channel)>,
     /// Replaced whenever `passing_on` is, for the same reasons.
     waiting: Mutex<WaitingPool>,
+    for_renewals: Mutex<[Option<RenewalConnection>; RENEWAL_CONNECTIONS]>,
     redials: AtomicU64,
     trusted_run: AtomicU64,
     /// It has answered with a history other than the mirror's, and not with the mirror's since.
@@ -104,6 +114,7 @@ impl Member {
             connections: connections.clone(),
             passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
             waiting: Mutex::default(),
+            for_renewals: Mutex::default(),
             redials: 0.into(),
             trusted_run: 0.into(),
             control,
@@ -194,6 +205,26 @@ impl Member {
         shared.1.clone()
     }
 
+    /// The `nth` connection for renewals, which takes the place of an earlier one. Like the shared
+    /// connection, it lasts no longer than the trust that it was made under.
+    pub fn for_renewals(&self, nth: usize) -> Channel {
+        let beside = self.trusted_control().map(|it| it.serial);
+        let place = &mut self.for_renewals.lock()[nth % RENEWAL_CONNECTIONS];
+        place.take_if(|it| it.nth < nth || it.beside != beside);
+        let dial = || RenewalConnection {
+            nth,
+            beside,
+            channel: self.dial(),
+        };
+        place.get_or_insert_with(dial).channel.clone()
+    }
+
+    /// Whether its connection for probes is known to lead to the history of `era`.
+    pub fn is_trusted_in(&self, era: Era) -> bool {
+        let trusted_at = self.trusted_control().and_then(|it| *it.trusted_at.lock());
+        trusted_at.is_some_and(|it| it.0 == era) && !self.is_stray()
+    }
+
     /// A connection for a call that may wait for ever.
     pub fn waiting_connection(&self, caller: &Caller) -> Arc<WaitingConnection> {
         // This replaces the pool if the trust that it was made under has ended.
@@ -234,6 +265,13 @@ impl Member {
     /// A new channel for clients' calls.
     pub fn dial(&self) -> Channel {
         channel_for_clients(&self.dialer, &self.address(), &self.control)
+            .expect("the URL was accepted before")
+    }
+
+    /// A new channel to whichever server answers at `url`.
+    pub(super) fn dial_unchecked(&self, url: &str) -> Channel {
+        self.dialer
+            .channel(url)
             .expect("the URL was accepted before")
     }
 

@@ -186,10 +186,6 @@ impl Members {
         other.unwrap_or(&self.all[failed.position])
     }
 
-    fn well_instead_of(&self, sick: &Member) -> Option<&Arc<Member>> {
-        (self.others_than(sick)).find(|it| it.is_usable())
-    }
-
     /// From the preferred one on.
     fn others_than(&self, member: &Member) -> impl Iterator<Item = &Arc<Member>> + use<'_> {
         let position = member.position;

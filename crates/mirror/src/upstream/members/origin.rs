@@ -12,10 +12,10 @@ use tidemark_proto::etcdserverpb::ResponseHeader;
 use tonic::Status;
 use tonic::transport::Channel;
 
-use super::Members;
 use super::connection::{Connection, list_members};
 use super::probing::Believed;
 use super::roster::Roster;
+use super::{Member, Members};
 use crate::upstream::Upstream;
 
 const MAY_HAVE_LEFT: &str = "the member that answered may have left the cluster";
@@ -28,8 +28,8 @@ pub struct EtcdGuard {
 }
 
 impl EtcdGuard {
-    pub fn new(upstream: Arc<Upstream>) -> Self {
-        let trusted = upstream.members.preferred().trusted_control();
+    pub fn new(upstream: Arc<Upstream>, member: &Member) -> Self {
+        let trusted = member.trusted_control();
         Self { upstream, trusted }
     }
 }

@@ -52,7 +52,11 @@ impl Members {
     /// skipped, unless all are unsuitable.
     pub async fn probe(&self, probe: Probe) -> Result<Answer, Unsuitable> {
         let is_first = probe.era == Era::NONE;
-        let order = Vec::from_iter(self.rotation().take(self.count()));
+        let mut order = Vec::from_iter(self.rotation().take(self.count()));
+        // Another member takes a sick one's place only by answering, since it may be frozen.
+        if order[0].is_sick.load(Relaxed) {
+            order.sort_by_cached_key(|member| !member.is_usable());
+        }
         let mut replies = select_all((0..).zip(&order).map(|(turn, member)| {
             // The first history needs a vote, so nobody's answer can be spared.
             Box::pin(self.keep_asking(member, probe, if is_first { 0 } else { turn }))
@@ -297,10 +301,8 @@ impl Members {
     }
 
     fn believe(&self, member: &Member, reply: &Reply) -> Answer {
-        let is_sick = member.is_sick.load(Relaxed);
-        let better = is_sick.then(|| self.well_instead_of(member)).flatten();
-        (self.preferred).store(better.map_or(member.position, |it| it.position), Relaxed);
-        if better.is_some() {
+        let before = &self.all[self.preferred.swap(member.position, Relaxed)];
+        if before.position != member.position && before.is_sick.load(Relaxed) {
             self.recall.notify_one();
         }
         let believed = Believed {

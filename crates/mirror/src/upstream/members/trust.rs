@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 
 use super::Members;
-use super::connection::{Connection, Run, is_broken, read_roster};
+use super::connection::{Connection, Run, greet, is_broken, read_roster};
 use super::continuity::{Verdict, compare_events, compare_state};
 use super::member::{Answer, Listed, Member};
 use super::probing::Reply;
@@ -45,7 +45,8 @@ pub struct Vouched {
 pub struct Candidate {
     probe: Probe,
     vote: Vote,
-    channel: Channel,
+    /// For renewals. The second carries the comparison's pages, but a balancer may lead the first elsewhere.
+    channels: [Channel; 2],
     run: u64,
 }
 
@@ -215,7 +216,10 @@ impl Members {
             Arc::new(Candidate {
                 probe,
                 vote: vote_of(member, connection, answer),
-                channel: connection.channel.clone(),
+                channels: [
+                    member.dial_unchecked(&connection.url),
+                    connection.channel.clone(),
+                ],
                 run: answer.run.id,
             })
         });
@@ -236,6 +240,10 @@ impl Members {
             return Ok(trusted == Trusted::Vouch);
         }
         *self.being_compared.lock() = while_it_waits;
+        // Once the pages fill a thin link, a new connection takes seconds.
+        if let Some(candidate) = &candidate {
+            _ = timeout(VOUCH_TIMEOUT, greet(&candidate.channels[0], &self.keys)).await;
+        }
         let (verdict, was_whole) = self.compare(connection, probe, answer, trusted).await?;
         match verdict {
             Verdict::Same => Ok(true),
@@ -260,10 +268,10 @@ impl Members {
 
     /// Where to renew leases while no other call can be passed on, which can take longer than they
     /// last. That is the server under comparison, or else a trusted one that is slow to answer probes.
-    pub fn channel_for_renewals(&self) -> Option<(Channel, u64)> {
+    pub fn unproven_channel(&self, path: usize) -> Option<(Channel, u64)> {
         let compared = self.being_compared.lock().upgrade();
         if let Some(compared) = compared.filter(|it| self.would_win_vote(it)) {
-            return Some((compared.channel.clone(), compared.run));
+            return Some((compared.channels[path % 2].clone(), compared.run));
         }
         let preferred = self.preferred();
         if preferred.probed_channel().is_some() {

@@ -14,6 +14,7 @@ mod passed_on;
 mod probes;
 mod progress;
 mod reads;
+mod renewals;
 mod restarts;
 mod shared_watches;
 mod stream_requests;

@@ -131,7 +131,7 @@ async fn only_the_named_writers_change_a_collection_through_any_etcd_port() {
                 .await,
         );
         assert_shut_out(other.lease().lease_revoke(LeaseRevokeRequest { id }).await);
-        assert!(scheduler.renew(id).await > Some(0) && other.renew(id).await.is_none());
+        assert!(scheduler.renew(id).await > Some(0) && other.renew(id).await == Some(0));
         assert!(other.get(KEY).await.is_some());
 
         other.put_pod("web", "n1").await;

@@ -80,7 +80,10 @@ async fn renewing_the_lease_of_a_secret_needs_the_right_to_secrets() {
             let requests = futures::stream::iter([pb::LeaseKeepAliveRequest { id }]);
             let mut client = Etcd::new(&security, &node.etcd_url).lease();
             let mut answers = client.lease_keep_alive(requests).await?.into_inner();
-            Ok::<_, Status>(answers.message().await?.unwrap().ttl)
+            let ttl = answers.message().await?.unwrap().ttl;
+            let ending = answers.message().await;
+            assert_eq!(ttl == 0, ending.is_err());
+            ending.map(|_| ttl)
         };
         assert_eq!(renew(&[Role::Writer], plain).await.unwrap(), 600);
         let refusal = renew(&[Role::Writer], secret).await.unwrap_err();

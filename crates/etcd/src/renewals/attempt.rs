@@ -1,0 +1,118 @@
+//! One attempt at a renewal: at this member, or by one path to another server.
+
+use prost::Message;
+use tidemark_kv::Position;
+use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
+use tokio::time::Instant;
+use tonic::{Code, Status};
+
+use super::rights::may_renew;
+use super::{KEEP_ALIVE, Outcome};
+use crate::backend::{Backend, Store};
+use crate::call::Call;
+use crate::delivery::{Answer, Delivery, decode, no_server, only_message};
+use crate::lease::require_writable_keys;
+use crate::route::Route;
+use crate::upstream::{Lane, Target, Upstream};
+
+pub async fn renew_locally<B: Backend>(
+    call: &Call<B>,
+    store: &dyn Store,
+    request: LeaseKeepAliveRequest,
+) -> Result<Outcome, Status> {
+    let renewing = async {
+        require_writable_keys(call, request.id).await?;
+        (store.lease_keep_alive(request, call.route.spares_secrets)).await
+    };
+    let answer = renewing.await.map(|mut answer| {
+        call.front.complete_header(&mut answer.header);
+        answer
+    });
+    outcome_of(request, answer)
+}
+
+fn outcome_of(
+    request: LeaseKeepAliveRequest,
+    answer: Result<LeaseKeepAliveResponse, Status>,
+) -> Result<Outcome, Status> {
+    match answer {
+        Err(refusal) if refusal.code() == Code::PermissionDenied => Ok(Outcome::Denied(request.id)),
+        answer => answer.map(Outcome::Answered),
+    }
+}
+
+/// One path to another server.
+pub struct Attempt<'a, B> {
+    pub call: &'a Call<B>,
+    upstream: &'a dyn Upstream,
+    lane: Lane<'static>,
+    route: Route,
+}
+
+impl<'a, B: Backend> Attempt<'a, B> {
+    /// `None` if that path leads nowhere now.
+    pub fn by(call: &'a Call<B>, upstream: &'a dyn Upstream, path: usize) -> Option<Self> {
+        let mut lanes = [Lane::Renewals(path), Lane::Unproven(path)].into_iter();
+        let lane = lanes.find(|lane| upstream.target(*lane).is_some())?;
+        let mut route = call.onward_route();
+        // The address that a member has for its peer may lead to another history.
+        if !call.front.is_cache() {
+            let view = call.front.view();
+            let (identity, revision) = (view.identity, view.revision());
+            let timeline = call.front.backend.timelines(identity)?.id_at(revision);
+            route.position = Some(Position {
+                identity,
+                timeline,
+                revision,
+            });
+        }
+        Some(Self {
+            call,
+            upstream,
+            lane,
+            route,
+        })
+    }
+
+    pub(super) async fn renew(&self, request: LeaseKeepAliveRequest) -> Result<Outcome, Status> {
+        if self.upstream.store_kind().is_etcd() && !Box::pin(may_renew(self, request.id)).await? {
+            return Ok(Outcome::Denied(request.id));
+        }
+        self.call.method.passed_on.inc();
+        // A refusal of the stream itself concerns this server's rights, and not the lease.
+        let (answer, _target) = self.send(KEEP_ALIVE, request).await?;
+        match self.read(answer).await {
+            // Only a server whose history is known to be the cache's may say that a lease has ended.
+            Ok(LeaseKeepAliveResponse { ttl: ..=0, .. })
+                if matches!(self.lane, Lane::Unproven(_)) =>
+            {
+                Err(no_server().into())
+            }
+            answer => outcome_of(request, answer),
+        }
+    }
+
+    /// Makes a small unary call, once.
+    pub async fn ask<A: Message + Default>(
+        &self,
+        method: &'static str,
+        request: impl Message,
+    ) -> Result<A, Status> {
+        let (answer, _target) = self.send(method, request).await?;
+        self.read(answer).await
+    }
+
+    async fn send(
+        &self,
+        method: &'static str,
+        request: impl Message,
+    ) -> Result<(Answer, Target), Status> {
+        let mut delivery = Delivery::new(self.upstream, self.lane, method, &request)?;
+        let sending = delivery.attempt(self.route, Instant::now(), |_| std::future::pending());
+        Ok(sending.await?)
+    }
+
+    async fn read<A: Message + Default>(&self, answer: Answer) -> Result<A, Status> {
+        decode(only_message(answer, self.upstream.store_kind()).await?)
+    }
+}

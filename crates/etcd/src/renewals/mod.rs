@@ -1,0 +1,127 @@
+//! Renewals of leases, which take a path of their own, since a late one costs its holder's keys.
+//!
+//! They share no queue and no connection with other calls, and need no proof that a cache is fresh.
+//! This file serves a client's stream, [`resend`] gets each renewal to a server that takes it, and
+//! [`attempt`] sends it once.
+
+mod attempt;
+mod resend;
+mod rights;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tidemark_kv::Error;
+use tidemark_net::Queue;
+use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+
+use crate::access;
+use crate::backend::Backend;
+use crate::call::Call;
+use crate::front::budget;
+use crate::grpc::{Reply, RequestReader, ResponseWriter};
+
+pub const KEEP_ALIVE: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
+
+/// Far above one renewal or its answer.
+const RENEWAL_BYTES: usize = 4 << 10;
+/// Renewals of one stream that may be unanswered together. They are answered in order, as in etcd.
+const RENEWALS_PER_STREAM: usize = 256;
+/// Renewals that may be under way in all, each with about 10 KB. So few take the store well under
+/// the shortest lease, which is how long another client's may wait behind them.
+const RENEWALS: usize = 4096;
+
+/// What the renewals at one server share.
+pub struct Renewals {
+    seats: Queue,
+    /// The path upstream that a cache tries first: the one that last answered.
+    first_path: AtomicUsize,
+}
+
+impl Default for Renewals {
+    fn default() -> Self {
+        Self {
+            seats: budget(RENEWALS),
+            first_path: 0.into(),
+        }
+    }
+}
+
+/// What the store has decided about one renewal.
+enum Outcome {
+    /// With a TTL of 0 if the lease has ended.
+    Answered(LeaseKeepAliveResponse),
+    /// The caller may not renew the lease with this id.
+    Denied(i64),
+}
+
+pub async fn keep_alive<B: Backend>(mut call: Call<B>, renewals: Arc<Renewals>) -> Reply {
+    access::require(call.peer.caller.may_write())?;
+    call.route.spares_secrets |= !call.peer.caller.may_read_secrets();
+    let requests = call.requests();
+    let (mut writer, response) = call.begin_response(RENEWAL_BYTES);
+    let call = Arc::new(call);
+    tokio::spawn(async move {
+        let outcome = tokio::select! {
+            biased;
+            status = call.interruption() => Err(status),
+            outcome = renew_all(&call, &renewals, requests, &mut writer) => outcome,
+        };
+        writer.finish(outcome).await;
+    });
+    Ok(response)
+}
+
+async fn renew_all<B: Backend>(
+    call: &Arc<Call<B>>,
+    renewals: &Arc<Renewals>,
+    requests: RequestReader,
+    writer: &mut ResponseWriter,
+) -> Result<(), Status> {
+    let started = stream::try_unfold(requests, |mut requests| async move {
+        let Some(request) = requests.next(RENEWAL_BYTES).await? else {
+            return Ok::<_, Status>(None);
+        };
+        let task = start(call.clone(), renewals.clone(), request).await;
+        let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
+        Ok(Some((outcome, requests)))
+    });
+    let mut outcomes = started.try_buffered(RENEWALS_PER_STREAM).boxed();
+    let mut was_denied = false;
+    while let Some(outcome) = writer.unless_abandoned(outcomes.try_next()).await?? {
+        let answer = match outcome {
+            Outcome::Answered(answer) => answer,
+            // An error would end the stream, which a client shares among all its leases.
+            Outcome::Denied(id) => {
+                was_denied = true;
+                let mut header = None;
+                call.front.complete_header(&mut header);
+                LeaseKeepAliveResponse { header, id, ttl: 0 }
+            }
+        };
+        writer.put(&answer).await?;
+        writer.flush().await?;
+    }
+    // The client has sent its last renewal, so it loses nothing by hearing the reason now.
+    Ok(access::require(!was_denied)?)
+}
+
+/// Returns once the renewal has its seat, so a stream is read no further while its client has its
+/// share. It is a task, so that a client which reads no answers keeps no seat.
+async fn start<B: Backend>(
+    call: Arc<Call<B>>,
+    renewals: Arc<Renewals>,
+    request: LeaseKeepAliveRequest,
+) -> AbortOnDropHandle<Result<Outcome, Status>> {
+    let (note_seat, has_seat) = tokio::sync::oneshot::channel();
+    let task = AbortOnDropHandle::new(tokio::spawn(Box::pin(async move {
+        let _seat = renewals.seats.wait_for(call.flow, 1).await;
+        _ = note_seat.send(());
+        resend::until_answered(&call, &renewals.first_path, request).await
+    })));
+    _ = has_seat.await;
+    task
+}
