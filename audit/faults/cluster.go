@@ -105,6 +105,20 @@ func (c *cluster) start(ctx context.Context, binary string, s Scenario) {
 		c.addEdges(ctx, binary, s)
 	}
 	each(c.nodes(), (*node).start)
+	c.found(s)
+}
+
+// found gives a new store its one order.
+func (c *cluster) found(s Scenario) {
+	if !s.OnEtcd {
+		must(c.stores[0].found().Run())
+	}
+}
+
+func (n *node) found() *exec.Cmd {
+	command := exec.Command(n.argv[0], "found", "--endpoints", n.url)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
 }
 
 func (c *cluster) nodes() []*node { return slices.Concat(c.stores, c.apiServers, c.caches, c.edges) }

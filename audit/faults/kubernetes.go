@@ -31,6 +31,7 @@ func (c *cluster) startKubernetes(ctx context.Context, binary string, s Scenario
 
 	c.addStores(ctx, binary, s)
 	each(c.stores, (*node).start)
+	c.found(s)
 	gateway := &clients.ControlPlane{Certify: ca.certify}
 	for range 2 {
 		n := c.add(ctx, &c.apiServers, "kube-apiserver", etcdPort)

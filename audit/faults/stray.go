@@ -19,6 +19,8 @@ func strayMember(l *lane) {
 	l.Println("replace", n, "with a stray")
 	end(syscall.SIGKILL, n)
 	stray.start()
+	order := stray.found()
+	must(order.Start())
 	// One that the others reach before it has founded a cluster takes itself for the member of its default name, and exits for its flags.
 	if l.IntN(4) > 0 && !l.outwait(stray) {
 		l.breaches = append(l.breaches, stray.name+" did not start: see "+stray.log)
@@ -34,6 +36,7 @@ func strayMember(l *lane) {
 	l.linger()
 	l.Println("bring back", n)
 	end(syscall.SIGKILL, stray)
+	_, _ = order.Process.Kill(), order.Wait() // It has usually ended.
 	must(os.RemoveAll(stray.data))
 	lift()
 	n.start()

@@ -281,10 +281,17 @@ class Cluster:
             for server in tier:
                 server.argv = self.store_argv(server) if tier is self.stores else self.cache_argv(server)
                 server.start()
+            if tier is self.stores and tier and not self.is_etcd:
+                self.found()
             for server in tier:
                 server.wait_ready()
         if self.balancer:
             self.start_balancer()
+
+    def found(self) -> None:
+        """Releases before 0.7.0 refuse the command, and need none."""
+        security = flags(**{what: self.credentials[what] for what in ("ca", "cert", "key")}) if self.keys else ["--insecure"]
+        self.spawn("found", TIDEMARK, "found", "--endpoints", self.stores[0].url, *security).wait()
 
     def store_argv(self, server: Server) -> list[object]:
         if self.is_etcd:

@@ -1,9 +1,11 @@
 """A member of three must not acknowledge a write that the cluster never gets.
 
 The operator wants a lone store to become a cluster. `member add` must refuse, and `tidemark import` must move it with nothing lost. Its machine
-then comes back with a copy of the lone store's disk (`old`) or with none (`empty`), while the others are running, or are paused (`-paused`).
+then comes back with a copy of the lone store's disk (`old`) or with none (`empty`),
+while the others are running, or are paused (`-paused`).
 In the cases `grown-*` the store has grown in place under 0.5.0 ($RELEASED), and the upgrade must refuse its first command line.
-Name cases to run only those. It has no control.
+That member then comes back with that command line too.
+Name cases to run only those. CONTROL=1 gives it the present flags.
 """
 
 from etcdrig import Kv
@@ -65,7 +67,7 @@ def case(rig, name):
         (rig.dir / f"{name}-copy").rename(rig.dir / f"{name}-a")
     paused = others if name.endswith("paused") else []
     [it.send_signal(signal.SIGSTOP) for it in paused]
-    first = start(A, "a")
+    first = start(A, "a") if os.environ.get("CONTROL") == "1" or not is_grown else start_lone()
     acknowledged = until(lambda: attempt(A, "KV/Put", f1="/third", f2="3"), 5, 0.01)
     [it.send_signal(signal.SIGCONT) for it in paused]
     time.sleep(6)

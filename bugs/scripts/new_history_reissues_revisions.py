@@ -12,6 +12,7 @@ from alone import *
 def check(rig):
     def found(*flags, backup=True):
         shutil.rmtree(rig.dir / "store")
+        rig.founder.expect_new_store()
         argv = [TIDEMARK, "restore", "backup", "--data-dir", "store", "--members", f"store-1={url(STORE)}", *map(str, flags)]
         return None if backup and subprocess.run(argv, cwd=rig.dir, capture_output=True).returncode else rig.store()
 

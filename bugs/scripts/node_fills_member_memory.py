@@ -70,7 +70,7 @@ class Sender:
 
 
 def check(rig):
-    rig.run("certs", "--dir", "pki", "--store", "store-1=127.0.0.1", "--node", "n1")
+    rig.run("certs", "--dir", "pki", "--store", "store-1=127.0.0.1", "--node", "n1", "--admin", "admin")
     store = rig.store("--ca", "pki/ca.crt", "--cert", "pki/store-1.crt", "--key", "pki/store-1.key")
     tls = ssl.create_default_context(cafile=rig.dir / "pki/ca.crt")
     tls.load_cert_chain(rig.dir / "pki/node-n1.crt", rig.dir / "pki/node-n1.key")

@@ -8,11 +8,11 @@ from alone import *
 
 
 def check(rig):
-    rig.run("certs", "--store=s=127.0.0.1", "--writer=w")
+    rig.run("certs", "--store=s=127.0.0.1", "--writer=w", "--admin=admin")
     tls = lambda name: ["--ca", "pki/ca.crt", "--cert", f"pki/{name}.crt", "--key", f"pki/{name}.key"]
     argv = ["prlimit", "--nofile=1024", TIDEMARK, "store", "--data-dir", "s", "--listen", f"127.0.0.1:{STORE}", *tls("s")]
     with open(rig.dir / f"{STORE}.log", "ab") as log:
-        rig.processes.append(subprocess.Popen(argv, cwd=rig.dir, stderr=log))
+        rig.processes.append(rig.founder.start(argv, stderr=log))
     rig.ready(STORE)
     put = lambda: subprocess.run(
         [TIDEMARK, "put", "--endpoints", f"https://127.0.0.1:{STORE}", *tls("w"), "k", "v"],

@@ -16,6 +16,9 @@ use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_kv::validate::{MAX_NESTED_OPERATIONS, encoded_txn};
 use tidemark_net::{Caller, Dialer, Peer};
 use tidemark_proto::etcdserverpb::{TxnRequest, request_op};
+use tidemark_proto::tidemark::v1::OrderRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_store::{Limits, assemble};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -120,7 +123,11 @@ async fn answers(calls: &[Call<'_>], frame_bytes: usize) -> Vec<Answer> {
         CancellationToken::new(),
     );
     let client = async {
-        // Long enough to elect itself.
+        let administrator = axum::Extension(Peer::detached(Caller::anonymous()));
+        let mut operator = OperatorClient::new(routes.clone().layer(administrator));
+        let order = Order::Found.into();
+        operator.give_order(OrderRequest { order }).await.unwrap();
+        // Long enough for all that it does at its start.
         sleep(Duration::from_secs(1)).await;
         let mut answers = Vec::new();
         for call in calls {

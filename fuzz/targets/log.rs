@@ -69,6 +69,7 @@ async fn run(disk: &MemoryDisk, count: u8) -> Result<Vec<Bytes>, Fatal> {
         Arc::new(disk.clone()),
         Dialer::default(),
     );
+    let _order = node.order(tidemark_consensus::Order::Found);
     let client = async {
         let mut status = node.status();
         status

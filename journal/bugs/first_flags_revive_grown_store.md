@@ -1,26 +1,18 @@
 # A grown store's first flags revive it as a lone store
 
-Status: open.
-
-Destroy the first member's old flags, and the copies of its disk from its time alone. Only stores that grew in place under 0.5.0 or earlier are concerned.
+Status: fixed.
 
 **Found by** the model that made [lone stores refuse to grow](../lone-stores.md). It is what remains of [an earlier bug](former_sole_voter_serves_alone.md).
 
 **How it showed.** A store grew from one member to three under 0.5.0, and was upgraded. The first member was started again with its first `--members`, on its first disk or an empty one, while the others
 were paused. It confirmed a write that the cluster never got.
 
-**Cause.** That start has the flags and the disk of a lawful lone store, and hears nobody. The earlier bug has the proof that no server can tell the two apart.
+**Cause.** A process began to serve alone on the word of its flags and its disk, and both can be replayed.
 
-**Test.** `bugs/scripts/first_flags_revive_grown_store.py`, which is expected to fail. With an empty disk it makes no difference how the cluster came about, so the script needs no earlier release.
+**Fix.** An empty member waits for `tidemark found`. A lone store whose disk lacks the mark that no cluster came of it waits for `tidemark found --from-disk`. [The rule](../orders.md) has the argument. A machine that is rebuilt with the program of an earlier release still has that release's fault.
 
-**Tried and failed.** `9f16eec8` ended the loss by changing the lawful start: a lone store needed `--allow-lone` on an empty disk, or on one of an earlier release. We took it out again.
-Every script, unit and test that starts a lone store stopped working, to guard operators who undo a step that the upgrade has forced on them. Asking only on an old disk leaves the likelier case open,
-and asking only beyond loopback guesses from an address.
+**Test.** `orders::the_first_disk_and_flags_of_a_grown_store_do_not_serve`. `former_sole_voter_serves_alone.py` has the old disks too. The script is `bugs/scripts/first_flags_revive_grown_store.py`.
 
-A second model attacked the proof, by reasoning only. It assumes that the start has nothing but its disk, its flags and the network to go by, and that clients still come to its address.
+**Cost.** One command at the upgrade of a lone store that never ran 0.6.0.
 
-| Idea | Why it fails |
-| --- | --- |
-| Note the growth outside the data directory | A machine that is rebuilt from its first image has lost that too. It may even run its first program, and so none of this code |
-| Have the cluster take the stray's writes afterwards | Both sides may have confirmed a comparison of the same key |
-| Make the upgrade move the first member to a new address, as `import` does | This would work once no client dials the old one, which no server can check. But 0.5.0 does not record that a store grew, so it would hit every cluster that has one founder left. Each would need new certificates and endpoints in order to upgrade. An operator who cannot destroy the old image can do it with `member replace` |
+**Tried and failed.** A wait to be dialled, which any cut outlasts. It is deleted. Refusing to grow helped only stores that had not grown yet.

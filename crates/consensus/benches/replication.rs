@@ -116,6 +116,7 @@ async fn main() {
         runners.push(tokio::spawn(runner.run(shutdown.clone())));
         nodes.push(node);
     }
+    let _order = nodes[0].order(tidemark_consensus::Order::Found);
     for node in &nodes {
         node.status()
             .wait_for(|status| status.phase == Phase::Serving)

@@ -91,6 +91,11 @@ impl Config {
         self.snapshot_log_bytes / 4
     }
 
+    /// Whether a store that is founded with these settings has one member for good.
+    pub(crate) fn founds_lone_store(&self) -> bool {
+        self.members.len() == 1 && !self.resizes_freely
+    }
+
     /// Refuses the flags of a lone store to a member of a cluster. With them it would found a store
     /// of its own once its disk is lost, so its operator must mend them while the disk is good.
     pub(crate) fn check_for(&self, membership: &Membership) -> Result<(), Fatal> {

@@ -5,9 +5,14 @@ use tonic::Status;
 
 use crate::node::Shared;
 use crate::wire::{DescribeRequest, Description, Identity, Membership};
-use crate::{Config, Phase};
+use crate::{Config, Order, Phase};
 
-/// Asks the members on the command line until one knows the cluster, or all agree to found it.
+const NOT_FOUNDED: &str = "the data directory is empty, and no other member in --members has data; \
+    if this store has run before, mount its volume or list all its members; if it is new, run \
+    `tidemark found --endpoints URL` once";
+
+/// Asks the members on the command line until one knows the cluster, or all agree to found it
+/// and one of them has the order to.
 pub async fn discover(shared: &Shared) -> Identity {
     let config = &shared.config;
     if config.members.len() > 1 {
@@ -23,7 +28,7 @@ pub async fn discover(shared: &Shared) -> Identity {
         let answers =
             join_all(others.map(async |(name, url)| (name.as_str(), describe(shared, url).await)))
                 .await;
-        match decide(config, &answers) {
+        match decide(shared, &answers) {
             Ok(identity) => {
                 shared.set_phase(Phase::Loading);
                 return identity;
@@ -43,9 +48,10 @@ pub async fn describe(shared: &Shared, url: &str) -> Result<Description, Status>
 }
 
 fn decide(
-    config: &Config,
+    shared: &Shared,
     answers: &[(&str, Result<Description, Status>)],
 ) -> Result<Identity, String> {
+    let config = &shared.config;
     let descriptions = answers.iter().filter_map(|(name, answer)| {
         let description = answer.as_ref().ok()?;
         let membership = description
@@ -70,6 +76,10 @@ fn decide(
             answers
                 .iter()
                 .try_for_each(|(name, answer)| check_founder(config, name, answer))?;
+            let mut others = answers.iter().flat_map(|(_, answer)| answer);
+            if !shared.has_order(Order::Found) && !others.any(|it| it.may_found) {
+                return Err(NOT_FOUNDED.to_owned());
+            }
             Membership::founding(&config.members)
         }
     };
@@ -93,6 +103,7 @@ fn decide(
     Ok(Identity {
         id: member.id,
         name: config.name.clone(),
+        is_known_lone: membership.history == 0 && config.founds_lone_store(),
         membership: Some(membership),
         ..Identity::default()
     })

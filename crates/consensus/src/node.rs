@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::applier::Replier;
 use crate::metrics::Metrics;
+use crate::orders::{Order, OrderGuard, OrdersInForce};
 use crate::service::{PeerHandler, PeerService};
 use crate::wire::peer_client::PeerClient;
 use crate::wire::{
@@ -42,6 +43,7 @@ pub(crate) struct Shared {
     pub report: Mutex<Option<Report>>,
     /// Set from before this member asks the others about an overrule, until that is settled.
     pub is_overruling: AtomicBool,
+    pub orders: OrdersInForce,
     pub committed: AtomicU64,
     pub applied: AtomicU64,
     pub unapplied_bytes: AtomicU64,
@@ -74,6 +76,11 @@ impl Shared {
                 .filter(|_| !matches!(phase, Phase::Loading | Phase::Stopped));
             status.phase = phase;
         });
+    }
+
+    /// The releases that let a store resize freely asked for no order.
+    pub fn has_order(&self, order: Order) -> bool {
+        self.orders.has(order) || self.config.resizes_freely
     }
 
     /// Microseconds since 1970.
@@ -164,6 +171,7 @@ impl<R: Send + 'static> Node<R> {
             membership: Mutex::default(),
             report: Mutex::default(),
             is_overruling: AtomicBool::default(),
+            orders: OrdersInForce::default(),
             committed: AtomicU64::default(),
             applied: AtomicU64::default(),
             unapplied_bytes: AtomicU64::default(),
@@ -254,6 +262,11 @@ impl<R: Send + 'static> Node<R> {
     /// Adds the metrics, with names that start with `raft_`.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.shared.metrics.clone().register(registry);
+    }
+
+    /// Gives this process the operator's word. A member that does not wait for it ignores it.
+    pub fn order(&self, order: Order) -> OrderGuard {
+        self.shared.orders.give(order)
     }
 
     /// Adds a member, as a learner so that a wrong URL costs no quorum. It gets its vote once it

@@ -69,6 +69,7 @@ pub async fn found_after<E: From<Fatal>>(
         id,
         name: config.name.clone(),
         membership,
+        is_known_lone: config.founds_lone_store(),
         ..Identity::default()
     };
     let finished = storage::finish_founding(disk, &identity).await;

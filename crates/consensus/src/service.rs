@@ -15,7 +15,7 @@ use crate::wire::{
     Change, ChangeOutcome, DescribeRequest, Description, Frame, Part, SnapshotPiece,
     SnapshotRequest, Subscription, frame, snapshot_piece,
 };
-use crate::{Node, Phase, node};
+use crate::{Node, Order, Phase, node};
 
 /// Frames that may wait for one peer; more are dropped, as a network would. Their bytes are
 /// bounded by Raft's window of appends and by the room for proposals.
@@ -106,6 +106,7 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
             membership: shared.membership.lock().clone(),
             report: shared.report.lock().clone(),
             is_overruling,
+            may_found: shared.has_order(Order::Found),
         }))
     }
 

@@ -231,7 +231,7 @@ impl Faults {
                 let ending = pick(random, &[Ending::Kill, Ending::PowerLoss]);
                 let back = now() + spread(random, 10..640);
                 self.end(machines, member, ending, back);
-                // It serves only once its cluster has had the time to dial it.
+                // That leaves it the time to start and to be founded.
                 let until = until + Duration::from_millis(2_500);
                 machines[member].stray(until);
                 self.impair(Impairment {

@@ -9,6 +9,7 @@ use axum::Router;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{DiskFault, Fatal, MemoryDisk};
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -39,6 +40,8 @@ pub struct Machine {
     /// Whether the disk was tampered with, and no process has been ready since.
     is_suspect: bool,
     has_been_ready: bool,
+    /// What the operator tells each of its processes, until one has served.
+    pub order: Option<Order>,
     /// Whether its command line names only the founders of a cluster that is to grow.
     lists_founders: bool,
     /// Until then it runs as a cluster of its own, on an empty disk.
@@ -89,6 +92,7 @@ impl Machine {
             backups: Vec::new(),
             is_suspect: false,
             has_been_ready: false,
+            order: (host == FOUNDERS.start).then_some(Order::Found),
             stray_until: None,
             is_disk_failing: false,
             slow_disk_until: None,
@@ -122,7 +126,7 @@ impl Machine {
             running.process.step(self.scenario.tick);
         }
         if running.signs.has_been_ready.load(Relaxed) && self.stray_until.is_none() {
-            (self.is_suspect, self.has_been_ready) = (false, true);
+            (self.is_suspect, self.order, self.has_been_ready) = (false, None, true);
         }
         let Ok(exit) = running.exit.try_recv() else {
             return Ok(());
@@ -165,6 +169,7 @@ impl Machine {
             signs: signs.clone(),
             etcd_log: self.etcd_log,
             steering: Default::default(),
+            order: self.stray_until.map(|_| Order::Found).or(self.order),
         };
         let disk = self
             .scenario

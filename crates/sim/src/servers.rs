@@ -25,6 +25,9 @@ use tidemark_kube::Catalog;
 use tidemark_net::{Caller, Peer, Steering, serve_stream};
 use tidemark_proto::etcdserverpb::StatusRequest;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_proto::tidemark::v1::OrderRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_store::{FirstRevision, Limits};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -59,6 +62,8 @@ pub struct Boot {
     pub signs: Arc<Signs>,
     pub etcd_log: EtcdLog,
     pub steering: Steering,
+    /// What the operator tells this process.
+    pub order: Option<Order>,
 }
 
 /// What a member shows of itself, so that faults can be aimed.
@@ -111,6 +116,10 @@ impl Boot {
             self.shutdown.clone(),
         );
         let local = (routes.clone()).layer(axum::Extension(Peer::detached(Caller::anonymous())));
+        if let Some(order) = self.order.map(Into::into) {
+            let mut member = OperatorClient::new(local.clone());
+            tokio::spawn(async move { member.give_order(OrderRequest { order }).await });
+        }
         if scenario.emphasis.forks() {
             _ = self.signs.routes.set(local);
         }

@@ -17,6 +17,7 @@ mod loudest;
 mod member;
 mod metrics;
 mod operator;
+mod orders;
 mod process;
 mod referrals;
 mod replica;

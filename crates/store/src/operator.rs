@@ -7,7 +7,7 @@ use anyhow::Context;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tidemark_consensus::{Phase, Resolution};
+use tidemark_consensus::{Order, Phase, Resolution};
 use tidemark_etcd::Error;
 use tidemark_history::{KeyRange, Revision, Snapshot};
 use tidemark_mvcc::Command;
@@ -17,7 +17,8 @@ use tidemark_proto::mvccpb::KeyValue;
 use tidemark_proto::tidemark::v1::operator_server::Operator;
 use tidemark_proto::tidemark::v1::{
     CopyHistoryRequest, DescribeHistoryRequest, HistoryDescription, ListWarningsRequest,
-    ListWarningsResponse, OverruleRequest, OverruleResponse, ResolveRequest, ResolveResponse,
+    ListWarningsResponse, OrderRequest, OrderResponse, OverruleRequest, OverruleResponse,
+    ResolveRequest, ResolveResponse, order_request,
 };
 use tonic::{Request, Response, Status};
 
@@ -99,6 +100,21 @@ fn latest_keys(state: &Snapshot, count: usize) -> Vec<KeyValue> {
 #[async_trait]
 impl Operator for Member {
     type CopyHistoryStream = BoxStream<'static, Result<SnapshotResponse, Status>>;
+
+    async fn give_order(
+        &self,
+        request: Request<OrderRequest>,
+    ) -> Result<Response<OrderResponse>, Status> {
+        let operator = operator_of(&request)?;
+        let order = match request.get_ref().order() {
+            order_request::Order::Found => Order::Found,
+            order_request::Order::FoundFromDisk => Order::FoundFromDisk,
+            order_request::Order::Unspecified => {
+                return Err(Status::invalid_argument("tidemark: unknown order"));
+            }
+        };
+        self.obey(order, operator).await.map(Response::new)
+    }
 
     async fn list_warnings(
         &self,

@@ -51,7 +51,9 @@ impl Restored {
     pub fn next_step(&self) -> &'static str {
         match self.is_lone {
             true => "Now start it. It is a lone store, which no other member can join.",
-            false => "Now start this member, and every other with an empty data directory.",
+            false => {
+                "Now start this member, and every other with an empty data directory. Then run `tidemark found --from-disk --endpoints URL` with this member's URL."
+            }
         }
     }
 }

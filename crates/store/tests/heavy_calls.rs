@@ -14,6 +14,9 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     CompactionRequest, HashKvRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
 };
+use tidemark_proto::tidemark::v1::OrderRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_store::{Limits, assemble};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -39,6 +42,8 @@ async fn start_member() -> Channel {
     let (routes, member) = assemble(config, limits, disk, dialer, never.clone());
     tokio::spawn(member);
     tokio::spawn(serve(listener, routes, never));
+    let (mut operator, order) = (OperatorClient::new(channel.clone()), Order::Found.into());
+    operator.give_order(OrderRequest { order }).await.unwrap();
     let probe = RangeRequest {
         key: "/".into(),
         ..Default::default()

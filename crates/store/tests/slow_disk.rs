@@ -20,6 +20,9 @@ use tidemark_proto::etcdserverpb::{
     Compare, LeaseGrantRequest, LeaseLeasesRequest, PutRequest, RangeRequest, RequestOp,
     StatusRequest, TxnRequest,
 };
+use tidemark_proto::tidemark::v1::OrderRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_store::{Limits, assemble};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +48,12 @@ struct Member {
     _running: AbortOnDropHandle<()>,
 }
 
+fn found(routes: Router) {
+    let routes = routes.layer(Extension(Peer::detached(Caller::anonymous())));
+    let (mut operator, order) = (OperatorClient::new(routes), Order::Found.into());
+    tokio::spawn(async move { operator.give_order(OrderRequest { order }).await });
+}
+
 impl Member {
     async fn start(disk: &MemoryDisk, seed: u64) -> Self {
         Self::start_with(disk, config(seed), LIMITS).await
@@ -62,6 +71,9 @@ impl Member {
         let other = Extension(Peer::detached(Caller::new("other", [Role::Writer])));
         let others_kv = KvClient::new(routes.clone().layer(other));
         let routes = routes.layer(Extension(Peer::detached(Caller::anonymous())));
+        if disk.list().unwrap().is_empty() {
+            found(routes.clone());
+        }
         let member = Self {
             maintenance: MaintenanceClient::new(routes.clone()),
             lease: LeaseClient::new(routes.clone()),
@@ -378,7 +390,8 @@ async fn a_member_stops_although_its_disk_does_not_answer() {
         Dialer::from_fn(|_| unreachable!()),
         CancellationToken::new(),
     );
-    let (_routes, run) = assemble(config(1), LIMITS, disk, nobody, stop.clone());
+    let (routes, run) = assemble(config(1), LIMITS, disk, nobody, stop.clone());
+    found(routes);
     let running = tokio::spawn(run);
     sleep(Duration::from_secs(5)).await;
     stop.cancel();

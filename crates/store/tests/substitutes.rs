@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_consensus::{Config, MemoryDisk};
+use tidemark_consensus::{Config, Disk, MemoryDisk};
 use tidemark_mvcc::Machine;
 use tidemark_net::{Listener, Security, SecurityArgs};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_proto::tidemark::v1::OrderRequest;
+use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_store::{Limits, assemble};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -45,7 +48,12 @@ struct Member {
 impl Member {
     fn start(listener: Listener, config: Config, disk: MemoryDisk) -> Self {
         let (dialer, never) = (plain_text().dialer(), CancellationToken::new());
-        let kv = KvClient::new(dialer.channel(&config.members[&config.name]).unwrap());
+        let channel = dialer.channel(&config.members[&config.name]).unwrap();
+        let kv = KvClient::new(channel.clone());
+        if disk.list().unwrap().is_empty() {
+            let (mut operator, order) = (OperatorClient::new(channel), Order::Found.into());
+            tokio::spawn(async move { operator.give_order(OrderRequest { order }).await });
+        }
         let (routes, run) = assemble(config, LIMITS, Arc::new(disk), dialer, never.clone());
         let running = async {
             let (ran, served) = tokio::join!(run, tidemark_net::serve(listener, routes, never));

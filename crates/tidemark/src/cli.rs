@@ -7,7 +7,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::logging::Logging;
 use crate::{
-    certs, client, collections, config, limit, migrate, operate, resolve, status, top, up,
+    certs, client, collections, config, limit, migrate, operate, order, resolve, status, top, up,
 };
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
@@ -54,6 +54,11 @@ pub enum Command {
         after_help = "Examples:\n  tidemark store --data-dir /tmp/store\n  tidemark store --name a --listen 10.0.0.1:7400 --data-dir /var/lib/tidemark \\\n      --members a=https://10.0.0.1:7400,b=https://10.0.0.2:7400,c=https://10.0.0.3:7400 \\\n      --ca ca.crt --cert a.crt --key a.key"
     )]
     Store(tidemark_store::Options),
+    /// Tell one running member that its store is new. Run it once, and never as part of a start
+    #[command(
+        after_help = "Examples:\n  tidemark found --endpoints https://10.0.0.1:7400\n  tidemark found --endpoints https://10.0.0.1:7400 --from-disk"
+    )]
+    Found(order::Found),
     /// Show the members, the leader, and each cache's lag, window and watchers
     #[command(
         after_help = "Examples:\n  tidemark status\n  tidemark status --endpoints http://127.0.0.1:7400 --cache-urls http://127.0.0.1:7420"

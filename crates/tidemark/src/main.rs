@@ -16,6 +16,7 @@ mod manifest;
 mod migrate;
 mod objects;
 mod operate;
+mod order;
 mod resolve;
 mod status;
 mod top;
@@ -98,6 +99,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
         Command::Cache(options) => tidemark_cache::run(*options, on_server_signal()?).await,
         Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
+        Command::Found(options) => order::found(options).await,
         Command::Backup(options) => operate::backup(options, on_signal_or_hangup()?).await,
         Command::Restore(options) => operate::restore(options).await,
         Command::Import(options) => migrate::import(options).await,

@@ -74,7 +74,7 @@ impl<R: Send + 'static> Engine<R> {
             self.trust = Trust::Waiting(objection);
             return;
         }
-        if self.trust.is_trusted() || self.may_yet_be_dialled() || self.is_left_behind {
+        if self.trust.is_trusted() || self.is_left_behind {
             return;
         }
         // Once it has taken a term or an entry, only that mark shows that the disk was empty.
@@ -106,10 +106,9 @@ impl<R: Send + 'static> Engine<R> {
         };
         let has_just_claimed =
             self.generations.own != 0 && self.now <= self.generations.claimed_at + HEARTBEAT_TICKS;
-        match (
-            outsiders.and_then(|()| poll.conclude()),
-            self.trust.promises(),
-        ) {
+        let bound = outsiders.and_then(|()| poll.conclude());
+        let bound = bound.and_then(|it| self.check_order_to_lead_alone().map(|()| it));
+        match (bound, self.trust.promises()) {
             (Ok(_), _) if self.generations.own == 0 => {
                 self.claim_generation();
                 self.reconsider_trust();

@@ -3,7 +3,8 @@
 //! With two or more voters, every change of members leaves a witness among the previous voters. A
 //! sole voter has none. So a lone store never grows, and a cluster has one voter only just after an
 //! overrule or a restore. That voter's disk lists the others, and before it leads it asks them and
-//! everyone else on its command line.
+//! everyone else on its command line. They may all have been replaced and wiped since, so it also
+//! needs the operator's order.
 //!
 //! Releases before 0.6.0 let a lone store grow, and its disks and flags may still be around. If a
 //! member has led from those, its log has forked and must never be merged.
@@ -13,13 +14,9 @@ use std::collections::BTreeMap;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Engine, Event, Exit};
-use crate::config::SILENCE_TICKS;
 use crate::discovery::describe;
 use crate::wire::{MemberRecord, Membership, Report};
-use crate::{ChangeError, MemberId};
-
-/// A member whose dial is refused tries again at every tick.
-const REDIAL_TICKS: u64 = 5;
+use crate::{ChangeError, MemberId, Order};
 
 /// The members on the command line that the membership lacks, by name.
 #[derive(Default)]
@@ -44,26 +41,32 @@ impl<R: Send + 'static> Engine<R> {
         is_sole_voter(&self.membership) || self.proposed_memberships().iter().any(is_sole_voter)
     }
 
-    /// Whether a lone store must still wait, at its first start under this release. Its disk may be
-    /// an emptied or old one of a cluster, and only a dial of the others tells it so. Beyond loopback,
-    /// their last may have vanished while this machine was down, and the next comes only when they
-    /// give that one up.
-    pub(super) fn may_yet_be_dialled(&self) -> bool {
-        let config = &self.shared.config;
-        let is_local = || tidemark_net::is_loopback_url(&config.members[&config.name]);
-        self.membership.members.len() == 1
-            && !self.changes.is_known_lone
-            && self.now < SILENCE_TICKS + REDIAL_TICKS
-            && (self.now < REDIAL_TICKS || !is_local())
-    }
-
-    /// Records that this is a lone store, or stops a member that has found that it is none but has
-    /// the flags of one.
-    pub(super) fn tick_lone_store(&mut self) {
-        if self.has_served && self.stays_lone() && !self.changes.is_known_lone {
+    /// Fails, with the reason, while this member might lead alone on the word of its flags and disk.
+    pub(super) fn check_order_to_lead_alone(&mut self) -> Result<(), String> {
+        if !self.may_lead_alone() || self.stays_lone() && self.changes.is_known_lone {
+            return Ok(());
+        }
+        let (order, flag) = match self.membership.history {
+            0 => (Order::Found, ""),
+            _ => (Order::FoundFromDisk, " --from-disk"),
+        };
+        if !self.shared.has_order(order) {
+            return Err(format!(
+                "this member's disk says that it is the only voter, but it could be an old copy; if \
+                 it is, empty it and list every member in --members; otherwise run `tidemark found{flag} \
+                 --endpoints {}`",
+                self.shared.config.members[&self.shared.config.name]
+            ));
+        }
+        if self.stays_lone() {
             self.changes.is_known_lone = true;
             self.save_identity();
         }
+        Ok(())
+    }
+
+    /// Stops a member that has found that it is no lone store, but has the flags of one.
+    pub(super) fn tick_lone_store(&mut self) {
         // Once the membership is saved, each later start is refused too.
         if self.changes.saved_membership_index >= self.membership.index
             && let Err(refusal) = self.shared.config.check_for(&self.membership)

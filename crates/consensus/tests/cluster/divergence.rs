@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use tidemark_consensus::{Fatal, MemoryDisk, Phase};
+use tidemark_consensus::{Fatal, MemoryDisk, Order, Phase};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
@@ -47,11 +47,12 @@ async fn a_member_that_was_once_alone_waits_for_those_on_its_command_line() {
     }
 }
 
-/// Nothing can warn member 0 here, so it forks. Its entries get the cluster's terms and indexes.
+/// The operator wrongly vouches for member 0, so it forks. Its entries get the cluster's terms and indexes.
 async fn forked_cluster(seed: u64, writes: u64) -> Cluster {
     let mut cluster = grown_cluster(seed).await;
     cluster.isolate(0);
     cluster.boot(0);
+    cluster.order(0, Order::FoundFromDisk);
     let serves = || cluster.status(0).phase == Phase::Serving;
     cluster.until("it serves alone", serves).await;
     for value in 1000..1000 + writes {
@@ -104,6 +105,7 @@ async fn a_member_left_alone_starts_once_the_removed_are_off_its_command_line() 
     cluster.kill(0).await;
     cluster.list_only(0, [0]);
     cluster.boot(0);
+    cluster.order(0, Order::FoundFromDisk);
     cluster.assert_holds_all_writes().await;
 }
 

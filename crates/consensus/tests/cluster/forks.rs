@@ -1,9 +1,7 @@
 //! A former sole voter leads from an old or empty disk, and others follow it. Only a store that
 //! has grown under 0.5.0 has such a member.
 
-use std::time::Duration;
-
-use tidemark_consensus::{Error, Fatal, MemoryDisk};
+use tidemark_consensus::{Fatal, MemoryDisk, Order};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
@@ -39,6 +37,7 @@ async fn grow_and_fork(cluster: &mut Cluster, disk: MemoryDisk) {
     cluster.split(&[0, 3]);
     cluster.members[0].disk = disk;
     cluster.boot(0);
+    cluster.order(0, Order::FoundFromDisk);
 }
 
 /// Starts member 0 again as 0.5.0, which lets its fork grow.
@@ -110,33 +109,13 @@ async fn a_forks_member_that_is_added_to_the_cluster_gives_up_its_data() {
 async fn a_member_that_founded_a_cluster_of_its_own_stops_when_its_cluster_reaches_it() {
     let mut cluster = lone_member().await;
     grow_and_fork(&mut cluster, MemoryDisk::default()).await;
+    cluster.order(0, Order::Found);
     write_to_fork(&cluster, 1).await;
     cluster.network.heal();
     sleep(seconds(1)).await;
     let reason = cluster.assert_waits(0).await;
     assert!(reason.contains("founded a cluster of its own"), "{reason}");
     cluster.write(1, 1).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_former_sole_voter_waits_until_members_that_run_have_dialled_again() {
-    for is_empty in [false, true] {
-        let mut cluster = lone_member().await;
-        let disk = match is_empty {
-            true => MemoryDisk::default(),
-            false => cluster.members[0].disk.copy(),
-        };
-        grow_and_fork(&mut cluster, disk).await;
-        // A dial whose packets were lost is given up only after three election timeouts.
-        sleep(Duration::from_millis(2_500)).await;
-        let written = cluster.node(0).propose(command(1000, 8)).await;
-        assert_eq!(written, Err(Error::Recovering));
-        cluster.network.heal();
-        assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Config(_))));
-        cluster.list_only(0, 0..3);
-        cluster.boot(0);
-        cluster.assert_holds_all_writes().await;
-    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,6 +131,7 @@ async fn a_stray_at_a_founders_url_removes_no_other_founder() {
     let own_disk = std::mem::take(&mut cluster.members[2].disk);
     cluster.list_only(2, [2]);
     cluster.boot(2);
+    cluster.order(2, Order::Found);
     cluster.until_serving(2).await;
     cluster.start_all();
     cluster.assert_waits(0).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{ChangeError, Fatal, MemberId, Phase, found};
+use tidemark_consensus::{ChangeError, Fatal, MemberId, Order, Phase, found};
 use tokio::time::sleep;
 
 use crate::harness::ledger::{chunks, command};
@@ -33,7 +33,7 @@ async fn a_lone_store_takes_no_member_and_goes_on_serving() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_store_waits_to_be_dialled_only_at_its_first_start() {
+async fn a_lone_store_of_an_earlier_release_needs_an_order_only_at_its_first_start() {
     for is_from_earlier_release in [false, true] {
         let mut cluster = Cluster::stopped(1, 1);
         cluster.resizes_freely = is_from_earlier_release;
@@ -46,6 +46,7 @@ async fn a_lone_store_waits_to_be_dialled_only_at_its_first_start() {
             cluster.boot(0);
             sleep(Duration::from_millis(500)).await;
             assert_eq!(cluster.status(0).phase != Phase::Serving, must_wait);
+            cluster.order(0, Order::FoundFromDisk);
         }
     }
 }
@@ -58,6 +59,7 @@ async fn a_lone_store_keeps_its_learner_of_an_earlier_release_but_never_promotes
     cluster.terminate(0).await.unwrap();
     cluster.resizes_freely = false;
     cluster.start_all();
+    cluster.order(0, Order::FoundFromDisk);
     cluster.settle().await;
     cluster.write(learner, 1).await;
     sleep(seconds(2)).await;

@@ -10,6 +10,7 @@ mod keeping_up;
 mod leaving;
 mod lone_stores;
 mod members;
+mod orders;
 mod overrules;
 mod random_faults;
 mod random_members;

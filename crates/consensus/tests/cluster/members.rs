@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{ChangeError, Fatal, Phase};
+use tidemark_consensus::{ChangeError, Fatal, Order, Phase};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
@@ -84,7 +84,17 @@ async fn a_dead_member_is_replaced_under_its_own_name() {
 async fn start_founder_with_its_first_flags(cluster: &mut Cluster) {
     cluster.list_only(0, [0]);
     cluster.boot(0);
-    assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Config(_))));
+    if cluster.files(0, "").is_empty() {
+        assert!(
+            cluster
+                .assert_waits(0)
+                .await
+                .contains("list all its members")
+        );
+        cluster.kill(0).await;
+    } else {
+        assert!(matches!(cluster.exit_of(0).await, Err(Fatal::Config(_))));
+    }
     cluster.list_everyone();
     cluster.boot(0);
 }
@@ -246,6 +256,7 @@ async fn a_learner_with_a_faster_disk_does_not_hold_up_recovery() {
         cluster.cut_power(0).await;
         cluster.resizes_freely = false;
         cluster.boot(0);
+        cluster.order(0, Order::FoundFromDisk);
         let serves = || cluster.status(0).phase == Phase::Serving;
         cluster.until("the voter serves", serves).await;
     }
@@ -260,6 +271,7 @@ async fn a_sole_voter_that_waits_for_a_learner_lets_the_operator_remove_it() {
     cluster.terminate(0).await.unwrap();
     cluster.resizes_freely = false;
     cluster.boot(0);
+    cluster.order(0, Order::FoundFromDisk);
     cluster.assert_waits(0).await;
     cluster.node(0).remove_member(added.id).await.unwrap();
     cluster.assert_holds_all_writes().await;

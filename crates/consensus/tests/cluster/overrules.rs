@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{ChangeError, Error, Phase, found};
+use tidemark_consensus::{ChangeError, Error, Order, Phase, found};
 use tokio::time::sleep;
 
 use crate::harness::ledger::{chunks, command};
@@ -389,6 +389,7 @@ async fn a_power_cut_at_any_moment_leaves_all_of_an_overrule_or_nothing() {
         cluster.cut_power(0).await;
         let answer = overruling.await.unwrap();
         cluster.start_all();
+        cluster.order(0, Order::FoundFromDisk);
         let stands = cluster.status(cluster.settle().await).history != former;
         cluster
             .assert_holds(if stands { &[0, 9] } else { &[0] })

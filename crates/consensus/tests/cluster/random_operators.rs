@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidemark_consensus::{ChangeError, Error, MemoryDisk, Phase, Status};
+use tidemark_consensus::{ChangeError, Error, MemoryDisk, Order, Phase, Status};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -103,7 +103,8 @@ struct Run {
 }
 
 impl Run {
-    fn new(cluster: Cluster) -> Self {
+    fn new(mut cluster: Cluster) -> Self {
+        cluster.standing_orders = vec![Order::FoundFromDisk];
         let mut run = Self {
             cluster,
             seen: Arc::default(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{Error, Fatal, Phase, Resolution};
+use tidemark_consensus::{Error, Fatal, Order, Phase, Resolution};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
@@ -122,6 +122,7 @@ async fn members_that_wrote_after_an_overrule_also_pause_for_a_founder_that_has_
         cluster.node(1).propose(command(11, 8)).await.unwrap();
         cluster.kill(0).await;
         cluster.boot(0);
+        cluster.order(0, Order::FoundFromDisk);
         cluster.network.heal();
         for member in [1, 2] {
             assert_pauses_with_its_data(&cluster, member).await;
@@ -356,6 +357,7 @@ async fn longer_logs_join_a_founder_that_has_restarted_once_they_are_told_to() {
     cluster.node(0).overrule(command(9, 8)).await.unwrap();
     cluster.terminate(0).await.unwrap();
     cluster.start_all();
+    cluster.order(0, Order::FoundFromDisk);
     for member in [1, 2] {
         assert_pauses_with_its_data(&cluster, member).await;
     }
@@ -541,6 +543,7 @@ async fn the_writes_of_a_founder_that_started_once_without_its_disk_can_be_kept(
     cluster.kill(0).await;
     cluster.members[0].disk = volume;
     cluster.boot(0);
+    cluster.order(0, Order::FoundFromDisk);
     for member in [1, 2] {
         assert_pauses_with_its_data(&cluster, member).await;
     }

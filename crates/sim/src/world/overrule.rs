@@ -11,8 +11,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tidemark_consensus::MemoryDisk;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_proto::tidemark::v1::{
-    DescribeHistoryRequest, HistoryDescription, OverruleRequest, ResolveRequest,
+    DescribeHistoryRequest, HistoryDescription, OrderRequest, OverruleRequest, ResolveRequest,
 };
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -129,6 +130,16 @@ impl World {
             let all = || survey.0.iter().map(|it| &it.1);
             if is_complete && held.len() == 1 && all().all(|it| it.problem.is_empty()) {
                 return Ok(());
+            }
+            let asking = survey
+                .0
+                .iter()
+                .find(|(_, it)| it.problem.contains("--from-disk"));
+            if let Some(&(host, _)) = asking {
+                let order = Order::FoundFromDisk.into();
+                self.ask(vec![host], CALL_LIMIT, move |mut member| async move {
+                    member.give_order(OrderRequest { order }).await
+                })?;
             }
             if all().any(|it| it.is_paused) && !held.is_empty() {
                 // The choice is made anew if nobody holds that history any more, and now and then on a whim.

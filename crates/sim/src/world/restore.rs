@@ -9,6 +9,7 @@ use tidemark_mirror::restores::{NOTE_KEY, Note, accept_restore};
 use tidemark_mvcc::{Command, Machine};
 use tidemark_proto::etcdserverpb::SnapshotRequest;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_store::backup;
 
 use super::World;
@@ -152,6 +153,7 @@ impl World {
                 false => MemoryDisk::default(),
             });
             member.etcd_log = etcd_log;
+            member.order = (host == founder).then_some(Order::FoundFromDisk);
         }
         let are_all_down = random.random_bool(0.3);
         for cache in &mut self.machines[self.scenario.caches.clone()] {

@@ -4,6 +4,7 @@ mod demo;
 mod layout;
 mod process;
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use tidemark_net::Security;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -19,6 +21,7 @@ use self::process::Node;
 use crate::endpoints::{Cluster, fetch};
 use crate::logging::Logging;
 use crate::manifest::{self, Manifest};
+use crate::order;
 
 const READY_POLL: Duration = Duration::from_millis(20);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -93,7 +96,10 @@ pub async fn run(
             caches: Vec::new(),
             security: manifest.security().load()?,
         };
-        nodes.wait_until_ready(&cluster.security).await?;
+        tokio::select! {
+            ready = nodes.wait_until_ready(&cluster.security) => ready?,
+            never = nodes.found(&cluster.security) => match never {},
+        }
         let fleet = if options.demo {
             Some(demo::Fleet::load(&cluster).await?)
         } else {
@@ -136,6 +142,19 @@ impl Nodes {
                 .push(Node::start(&mut cache.process, &cache.http)?);
         }
         Ok(())
+    }
+
+    /// Every member's disk is in this one directory, so no store can have gone on without them. Each
+    /// refuses an order that does not fit its disk.
+    async fn found(&self, security: &Security) -> Infallible {
+        let found = async |store: &Node| {
+            order::listening(security, &store.url).await;
+            for order in [Order::Found, Order::FoundFromDisk] {
+                drop(order::give(order, security, &store.url).await);
+            }
+        };
+        join_all(self.stores.iter().map(found)).await;
+        std::future::pending().await
     }
 
     /// Has no deadline, since a large store may take long to load, but says what it waits for.

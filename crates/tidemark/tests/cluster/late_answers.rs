@@ -59,7 +59,7 @@ async fn the_refusal_of_a_stray_is_not_passed_on() {
     let come_back_empty = async |store: &Node| {
         store.kill();
         store.wipe();
-        store.start();
+        store.start_new_store();
         store.ready().await;
     };
     let answer = held_during(&mut cluster, "/Put", put, come_back_empty).await;

@@ -78,7 +78,7 @@ async fn a_cache_that_is_a_second_late_learns_of_a_move_and_ignores_its_former_a
 
     for store in old {
         cluster.separate(store, new, Link::Cut);
-        store.start();
+        store.start_new_store();
     }
     cluster.separate(cache, new, Link::Cut);
     until("the former addresses' answer", async || {

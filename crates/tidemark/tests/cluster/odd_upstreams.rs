@@ -143,7 +143,7 @@ async fn a_resume_that_waits_for_older_events_while_the_history_is_replaced_is_t
             cache.metric(watches).await > 0.0
         })
         .await;
-        store.start();
+        store.start_new_store();
     };
     let (event, ()) = tokio::join!(first_event(cache, held), replace);
     assert_eq!(event["object"]["code"], 410, "{event}");
@@ -197,7 +197,7 @@ async fn a_resume_from_a_replaced_history_is_too_old_also_where_the_cache_never_
     cluster.isolate(cache, Link::Cut);
     let held = store.etcd().put_pod("b", "n1").await;
     store.wipe();
-    store.start();
+    store.start_new_store();
     store.ready().await;
     cluster.heal();
     until_it_lists_nothing(cache).await;

@@ -60,7 +60,7 @@ async fn a_fetch_of_an_old_state_ends_with_its_history() {
         })
         .await;
         store.wipe();
-        store.start();
+        store.start_new_store();
         store.ready().await;
         is_cut_off.store(false, SeqCst);
     };

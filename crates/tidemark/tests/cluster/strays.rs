@@ -40,7 +40,7 @@ pub async fn split_off(cluster: &Cluster) {
         let members = arguments.iter().position(|it| it == "--members").unwrap();
         arguments[members + 1] = format!("{}={}", store.name, store.proxied_url);
     }
-    store.start();
+    store.start_new_store();
     store.ready().await;
 }
 

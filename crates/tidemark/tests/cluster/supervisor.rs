@@ -104,6 +104,9 @@ async fn a_store_serves_on_an_inherited_socket() {
     let data = format!("--data-dir={}", directory.path().join("data").display());
     let mut command = activated(&socket, &["store", &data, "--listen", &address]);
     let _store = Process::spawn(&mut command, &directory.path().join("log"));
+    crate::harness::tidemark(["found", "--endpoints", &address])
+        .await
+        .success();
     let http = Http::new(&Security::default(), &format!("http://{address}"));
     until("readiness", async || {
         http.get("/readyz").await.status == 200

@@ -12,7 +12,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_consensus::{Config, Disk, Fatal, MemoryDisk, Node, Phase, Resolution, Status};
+use tidemark_consensus::{
+    Config, Disk, Fatal, MemoryDisk, Node, Order, OrderGuard, Phase, Resolution, Status,
+};
 use tidemark_net::Caller;
 use tokio::sync::watch;
 
@@ -36,6 +38,9 @@ pub struct Cluster {
     pub members: Vec<Member>,
     /// Whether members that start from now on may grow from one or shrink to one, as 0.5.0 could.
     pub resizes_freely: bool,
+    /// What a careless operator tells every process that starts from now on. Random faults then reach
+    /// all that only an order allows.
+    pub standing_orders: Vec<Order>,
     /// In place of the default, which is too short for any round on this network to have reserves.
     commit_delay: Option<Duration>,
     next_value: u64,
@@ -51,6 +56,7 @@ pub struct Member {
     name: String,
     listed: BTreeMap<String, String>,
     process: Option<Process>,
+    has_booted: bool,
 }
 
 struct Process {
@@ -59,6 +65,8 @@ struct Process {
     frozen: watch::Sender<bool>,
     runner: AbortOnDropHandle<Result<(), Fatal>>,
     _server: AbortOnDropHandle<()>,
+    orders: Vec<AbortOnDropHandle<()>>,
+    _standing_orders: Vec<OrderGuard>,
 }
 
 #[derive(Clone)]
@@ -98,6 +106,7 @@ impl Cluster {
             random,
             members: Vec::new(),
             resizes_freely: false,
+            standing_orders: Vec::new(),
             commit_delay: None,
             next_value: 0,
             began: Instant::now(),
@@ -146,6 +155,7 @@ impl Cluster {
             name: name(self.members.len()),
             listed,
             process: None,
+            has_booted: false,
         });
         self.members.len() - 1
     }
@@ -264,6 +274,7 @@ impl Cluster {
             running.instrument(tracing::info_span!("m", member)),
         ));
         self.members[member].process = Some(Process {
+            _standing_orders: Vec::from_iter(self.standing_orders.iter().map(|it| node.order(*it))),
             client: Client {
                 node,
                 published,
@@ -273,7 +284,28 @@ impl Cluster {
             frozen,
             runner,
             _server,
+            orders: Vec::new(),
         });
+        if std::mem::replace(&mut self.members[member].has_booted, true) {
+            // A store is founded once, and not at every start.
+        } else if self.files(member, "").is_empty() {
+            self.order(member, Order::Found);
+        } else if self.members[member].listed.len() > 1 {
+            self.order(member, Order::FoundFromDisk);
+        }
+    }
+
+    /// Keeps an order in force until the member has a leader, as the operator's command does.
+    pub fn order(&mut self, member: usize, order: Order) {
+        let node = self.node(member);
+        let order = node.order(order);
+        let command = tokio::spawn(async move {
+            let is_led = |it: &Status| it.leader.is_some() && it.history != 0;
+            drop(node.status().wait_for(is_led).await);
+            drop(order);
+        });
+        let process = self.members[member].process.as_mut().unwrap();
+        process.orders.push(AbortOnDropHandle::new(command));
     }
 
     /// Ends the process; what it wrote stays in the page cache.

@@ -246,6 +246,7 @@ impl Cluster {
             arguments: Mutex::new(arguments),
             limits: Mutex::default(),
             process: Mutex::default(),
+            founding: Mutex::default(),
             security,
             name,
         }

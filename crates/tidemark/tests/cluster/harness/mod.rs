@@ -7,6 +7,7 @@
 mod cluster;
 mod damage;
 mod etcd;
+mod founding;
 mod go_between;
 mod http;
 mod node;

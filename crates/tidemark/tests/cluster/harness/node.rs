@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Signal};
 use tidemark_net::Security;
 
+use super::founding::Founding;
 use super::{Etcd, Http, PATIENCE, Process, eventually, until};
 
 const LOG_LINES_ON_FAILURE: usize = 40;
@@ -35,6 +36,7 @@ pub struct Node {
     /// Caps on its resources. Changes apply from the next start.
     pub limits: Mutex<Vec<(Resource, u64)>>,
     pub(super) log: PathBuf,
+    pub(super) founding: Mutex<Founding>,
     pub(super) security: Security,
     pub(super) process: Mutex<Option<Process>>,
 }
@@ -52,7 +54,11 @@ impl Node {
         for &(resource, limit) in self.limits.lock().iter() {
             Process::limit(&mut command, resource, limit);
         }
+        let order = self.order_for_start();
         *self.process.lock() = Some(Process::spawn(&mut command, &self.log));
+        if let Some(order) = order {
+            self.order(order);
+        }
     }
 
     /// SIGKILL. The process is gone when this returns.

@@ -352,7 +352,7 @@ async fn caches_follow_a_store_whose_members_have_all_been_replaced() {
     other.kill();
     new.wipe();
     *new.arguments.lock().last_mut().unwrap() = format!("{}={}", new.name, new.proxied_url);
-    new.start();
+    new.start_new_store();
     new.ready().await;
     let list = cache.http().get(PODS).await;
     assert_eq!(list.status, 429, "{}", list.text());

@@ -6,6 +6,7 @@ mod costly_requests;
 mod damaged_values;
 mod durability;
 mod formats;
+mod founding;
 mod guarded_revokes;
 mod late_writes;
 mod leases;

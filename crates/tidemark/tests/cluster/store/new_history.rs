@@ -343,7 +343,7 @@ async fn a_cluster_that_replaces_a_wiped_one_reuses_none_of_its_revisions() {
     assert!(old.revision < 1 << 53, "JSON tools would round it");
 
     cluster.stores.iter().for_each(Node::wipe);
-    cluster.stores.iter().for_each(Node::start);
+    cluster.stores.iter().for_each(Node::start_new_store);
     cluster.ready().await;
     let first = header(store).await.revision;
     for _ in 0..5 {

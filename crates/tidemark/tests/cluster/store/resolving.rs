@@ -9,6 +9,8 @@ use tidemark_net::pki::Subject;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tidemark_proto::tidemark::v1::{CopyHistoryRequest, DescribeHistoryRequest, ResolveRequest};
 
+use tidemark_proto::tidemark::v1::order_request::Order;
+
 use super::new_history::run_restore;
 use super::*;
 
@@ -308,6 +310,7 @@ async fn swap_the_choice_without_its_members(has_founder_heard: bool, is_laggard
         fs::remove_dir_all(&lost.data_dir).unwrap();
         lost.start();
     }
+    founder.order(Order::FoundFromDisk);
     let next = founder.etcd().put_eventually("/kept-at-last", "").await;
     assert!(next > discarded + 1, "{next} is issued after {discarded}");
     assert!(too_old(&founder.etcd(), discarded + 1).await > discarded + 1);
