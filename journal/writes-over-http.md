@@ -1,6 +1,6 @@
 # Writes over HTTP
 
-**Result.** This stands. A standalone cache or an edge takes creates, updates, patches and deletes, and each is one compare-and-swap at the store.
+**Result.** This stands, except that a line of writers [no longer hands on a version](bugs/writers_in_line_never_win.md), and that each write has [a budget](bugs/defaults_multiply_one_write.md). A standalone cache or an edge takes creates, updates, patches and deletes, and each is one compare-and-swap at the store.
 
 Heartbeats as merge patches of Leases, from 2,000 client-go nodes with a TLS connection each, on three stores and three servers. `89921fd2` and the peer (kube-apiserver 1.37 on etcd) ran in turn on an idle machine with 32 virtual cores, which they shared with the clients. Each figure is the median of three runs, with the range. The command is `compat/cmd/heartbeats`, which checks every answer.
 

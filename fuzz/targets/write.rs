@@ -5,11 +5,11 @@
 use std::sync::LazyLock;
 
 use tidemark_history::Revision;
-use tidemark_kube::write::{Write, encode, load};
+use tidemark_kube::write::{Change, Write};
 use tidemark_kube::{Catalog, Encoding, Status};
 
 static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
-    let custom = "[[collection]]\ngroup = 'a.io'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'";
+    let custom = "[[collection]]\ngroup = 'a.io'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'\nstatus-subresource = true";
     Catalog::new("/", custom).unwrap()
 });
 
@@ -48,17 +48,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
 fn carry_out(write: Write, stored: &[u8], body: &[u8]) -> Result<(), Status> {
     let change = write.with_body(body, 1)?;
-    let (collection, key) = (&change.write.collection, &change.key());
-    let old = (!stored.is_empty()).then(|| load(collection, key, stored, Revision(1)));
-    let mut outcome = change.apply(old.transpose()?.as_ref(), 0)?;
-    let value = encode(
-        collection,
-        key,
-        &mut outcome.object,
-        change.encoding(),
-        stored,
-    )?;
-    load(collection, key, &value, Revision(2)).unwrap();
+    let old = (!stored.is_empty()).then_some((stored, Revision(1)));
+    let outcome = change.apply(old, 0)?;
+    if let Some(value) = &outcome.value {
+        Change::put(change.write.collection.clone(), &change.key(), value, 1).unwrap();
+    }
     change.write.answer(outcome, Some(Revision(2)));
     Ok(())
 }

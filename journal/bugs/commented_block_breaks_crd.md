@@ -1,6 +1,6 @@
 # Commented block breaks crd
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The same budget refuses, with "budget breached", 100 aliases of one anchor, a schema of 30 nested objects, 250,000 nodes, and a bundle of 1,025 documents. kubectl and kube-apiserver took all four (as a dry run).
 
-**Fix.** None has been tried.
+**Fix.** The reader skips comments, and has no budget for a CRD, which is the operator's own file. Its limits on the expansion of aliases stay.
 
-**Test.** `bugs/scripts/commented_block_breaks_crd.py`, which is expected to fail.
+**Test.** `a_crd_may_have_long_comments_and_a_deep_schema` in `crates/tidemark/tests/cluster/own_platform/writes/kinds.rs`, and `bugs/scripts/commented_block_breaks_crd.py`.
+
+**Cost.** None.

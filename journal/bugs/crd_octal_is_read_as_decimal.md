@@ -1,6 +1,6 @@
 # Crd octal is read as decimal
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `tRUE` and `oN` become booleans, where kubectl keeps strings.
 
-**Fix.** None has been tried.
+**Fix.** CRDs are read with the library's option for the octal numbers of YAML 1.1. Spellings such as `tRUE` are still booleans here and strings for kubectl, but a default of the wrong type is refused.
 
-**Test.** `bugs/scripts/crd_octal_is_read_as_decimal.py`, which is expected to fail.
+**Test.** `a_number_with_a_leading_zero_in_a_crd_is_octal` in `crates/tidemark/tests/cluster/own_platform/writes/kinds.rs`, and `bugs/scripts/crd_octal_is_read_as_decimal.py`.
+
+**Cost.** A recorded schema keeps the wrong number until its file is applied again.

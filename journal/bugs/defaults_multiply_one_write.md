@@ -1,6 +1,6 @@
 # Defaults multiply one write
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the tests and the design.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** One_write_takes_gigabytes and small_patches_hold_up_gets are other expansions in the same step; their fixes would leave this one.
 
-**Fix.** None has been tried.
+**Fix.** A write has one budget of bytes (`write/budget.rs`). Parsing, copying, patching, defaulting and validation pay before they build, and the write gets 413 when it is spent. A write starts with 2 MiB. If that is too little, it starts over with 32 MiB and then with 320 MiB, for which it waits in a fair queue, and which it uses only on the threads for large jobs. No object is stored that takes over 48 MiB when parsed, so that later writes can afford its copies.
 
-**Test.** `bugs/scripts/defaults_multiply_one_write.py`, which is expected to fail.
+**Test.** `defaults_do_not_multiply_a_write` in `crates/tidemark/tests/cluster/own_platform/writes/budget.rs`, and `bugs/scripts/defaults_multiply_one_write.py`.
+
+**Cost.** An object may have about 60,000 small maps, or 1.5 million numbers. A large write may do its first steps up to three times, and only two of the largest run at once.
+
+**Not chosen.** A larger multiple of the body's length. A patch or a default has no such bound.

@@ -1,6 +1,6 @@
 # Delete skips unread finalizers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** crates/kube/src/write/whole.rs:77: `put` replaces such an object as if there were none, with a new uid (seen). Over HTTP the object cannot be deleted or patched at all (500).
 
-**Fix.** None has been tried.
+**Fix.** `put`, `delete` and `delete --prefix` build a `Change`, as a write over HTTP does, and that loads the stored value itself. Any failure to load fails the command, which names `--force`. So does a record of collections that cannot be read, which had made all its objects plain keys.
 
-**Test.** `bugs/scripts/delete_skips_unread_finalizers.py`, which is expected to fail.
+**Test.** `a_value_that_does_not_load_is_neither_deleted_nor_replaced_unless_forced` in `crates/tidemark/tests/cluster/own_platform/writes/commands.rs`, and `bugs/scripts/delete_skips_unread_finalizers.py`.
+
+**Cost.** Replacing or deleting a damaged value now takes `--force`.
+
+**Not chosen.** Taking a damaged value for one without finalizers. One label that is a number makes an object damaged, and its controller still has to clean up.

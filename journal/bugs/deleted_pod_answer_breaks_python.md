@@ -1,6 +1,6 @@
 # Deleted pod answer breaks python
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By Kubernetes' API, the other kinds that return the object, once declared: service accounts, volumes and claims, quotas, pod templates, storage classes, CSI kinds.
 
-**Fix.** None has been tried.
+**Fix.** The deletion of a kind for which Kubernetes returns the object is answered with the object. `write/answer.rs` lists those kinds.
 
-**Test.** `bugs/scripts/deleted_pod_answer_breaks_python.py`, which is expected to fail.
+**Test.** `a_deletion_is_answered_with_the_type_that_generated_clients_decode` in `crates/kube/tests/protocol/writes.rs`, and `bugs/scripts/deleted_pod_answer_breaks_python.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Describe service panics
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** A new pod has no `status.phase`, so kubectl shows "Unknown". A pod with no `containers`, as in the tutorial, fails every list of pods in Python's and Java's official clients.
 
-**Fix.** None has been tried.
+**Fix.** The ports of an endpoint slice get an empty `name` and the `protocol` TCP, as at kube-apiserver. Built-in kinds get no other defaults, as the manual says.
 
-**Test.** `bugs/scripts/describe_service_panics.py`, which is expected to fail.
+**Test.** `an_endpoint_slices_ports_get_the_pointers_that_kubectl_follows` in `crates/kube/tests/protocol/writes.rs`, and `bugs/scripts/describe_service_panics.py`.
+
+**Cost.** None.

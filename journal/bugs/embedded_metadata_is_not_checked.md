@@ -1,6 +1,6 @@
 # Embedded metadata is not checked
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The other differences in journal/schemas.md (Limits), which I did not run.
 
-**Fix.** None has been tried.
+**Fix.** An embedded resource's `metadata` must fit Go's `ObjectMeta`, and its `apiVersion` and `kind` must be strings that are not empty. Otherwise the write gets 422. The spelling of its names and labels is not checked, since no reader fails for that.
 
-**Test.** `bugs/scripts/embedded_metadata_is_not_checked.py`, which is expected to fail.
+**Test.** `the_metadata_of_an_embedded_resource_must_fit_its_go_type` in `crates/tidemark/tests/cluster/own_platform/writes/kinds.rs`, and `bugs/scripts/embedded_metadata_is_not_checked.py`.
+
+**Cost.** None.

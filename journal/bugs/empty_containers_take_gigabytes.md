@@ -1,6 +1,6 @@
 # Empty containers take gigabytes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/write/mod.rs:53 counts 8 times the body, and crates/kube/src/write/body.rs:170 builds the whole tree, of whatever kind the body names. `small_patches_hold_up_gets` notes the same for JSON. It is not the cause of `one_write_takes_gigabytes`.
 
-**Fix.** None has been tried.
+**Fix.** JSON is weighed before it is parsed, also that which comes from protobuf or from Go's spelling, and is paid for from the budget of [defaults multiply one write](defaults_multiply_one_write.md). The questions of `kubectl auth` get a budget of 64 KiB.
 
-**Test.** `bugs/scripts/empty_containers_take_gigabytes.py`, which is expected to fail.
+**Test.** `a_body_is_weighed_before_it_is_parsed_and_a_large_object_stays_writable` in `crates/tidemark/tests/cluster/own_platform/writes/budget.rs`, and `bugs/scripts/empty_containers_take_gigabytes.py`.
+
+**Cost.** One more scan of each body.

@@ -1,6 +1,6 @@
 # Marking for deletion drops lease
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/objects.rs:167-171 puts without `ignore_lease`.
 
-**Fix.** None has been tried.
+**Fix.** `put` and `delete` keep an object's lease, as a write over HTTP does. `put --force` is etcd's put, and drops it.
 
-**Test.** `bugs/scripts/marking_for_deletion_drops_lease.py`, which is expected to fail.
+**Test.** `an_object_keeps_its_lease_and_a_put_that_deletes_it_says_so` in `crates/tidemark/tests/cluster/own_platform/writes/commands.rs`, and `bugs/scripts/marking_for_deletion_drops_lease.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # New schema holds finalizer
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** A label patch raises `generation` after a new default (seen; the peer does not). dropped_field_blocks_apply has the same root.
 
-**Fix.** None has been tried.
+**Fix.** The stored object is pruned and defaulted, silently, before it is patched or compared, as kube-apiserver does when it reads. The result is stored even if the client changes nothing, since our reads add no defaults. A node's rights are still judged by the object as it is stored, so a default cannot give it one.
 
-**Test.** `bugs/scripts/new_schema_holds_finalizer.py`, which is expected to fail.
+**Test.** `what_a_new_schema_adds_and_prunes_is_not_the_clients_change` in `crates/tidemark/tests/cluster/own_platform/writes/kinds.rs`, and `bugs/scripts/new_schema_holds_finalizer.py`.
+
+**Cost.** One more copy of the object in each update of a kind with a schema. A write at `/status` now prunes and defaults the rest too.

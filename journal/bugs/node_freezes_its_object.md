@@ -1,6 +1,6 @@
 # Node freezes its object
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** A stored pod with `"priority":"3"` in its spec refuses every patch of its status (seen).
 
-**Fix.** None has been tried.
+**Fix.** A quantity that is a number is held to the same rule as one that is a string, so the node's write is refused. An object from the etcd port that does not fit its Go type still refuses a patch that leaves it so.
 
-**Test.** `bugs/scripts/node_freezes_its_object.py`, which is expected to fail.
+**Test.** `no_write_stores_a_quantity_for_which_the_next_is_refused` in `crates/tidemark/tests/cluster/own_platform/writes/lossless.rs`, and `bugs/scripts/node_freezes_its_object.py`.
+
+**Cost.** kube-apiserver takes an exponent above 127, and Tidemark does not.

@@ -1,6 +1,6 @@
 # One write takes gigabytes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, crates/kube/src/schema/violations.rs:76 (unchanged values), :128 (duplicates) and `paths_down_to`.
 
-**Fix.** None has been tried.
+**Fix.** Only the first 32 unknown fields get a path, and each name in a path is cut to 256 characters. The same holds for built-in kinds.
 
-**Test.** `bugs/scripts/one_write_takes_gigabytes.py`, which is expected to fail.
+**Test.** `the_paths_of_unknown_fields_take_little` in `crates/tidemark/tests/cluster/own_platform/writes/budget.rs`, and `bugs/scripts/one_write_takes_gigabytes.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Patch refuses negative index
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** An `add` with no `value` gets 400, where kube-apiserver takes it for null.
 
-**Fix.** None has been tried.
+**Fix.** Negative indexes in `path` and `from` are counted from the end of their list before the library gets the operation.
 
-**Test.** `bugs/scripts/patch_refuses_negative_index.py`, which is expected to fail.
+**Test.** `a_negative_index_counts_from_the_end_of_its_list` in `crates/kube/tests/protocol/writes.rs`, and `bugs/scripts/patch_refuses_negative_index.py`.
+
+**Cost.** None.

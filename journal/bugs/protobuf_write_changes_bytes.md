@@ -1,6 +1,6 @@
 # Protobuf write changes bytes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** `load` (crates/kube/src/write/stored.rs:44) does it to the stored value: a delete that only marks an object from the etcd port rewrote its data (seen), and by reading so do any patch, a status write and `tidemark put`.
 
-**Fix.** None has been tried.
+**Fix.** A body in protobuf with a string that is not UTF-8 gets 400, as one in JSON always did. The message names the fields that hold bytes. For stored values, see [patch repairs stored bytes](patch_repairs_stored_bytes.md).
 
-**Test.** `bugs/scripts/protobuf_write_changes_bytes.py`, which is expected to fail.
+**Test.** `a_body_is_refused_if_its_bytes_or_numbers_would_change` in `crates/tidemark/tests/cluster/own_platform/writes/lossless.rs`, and `bugs/scripts/protobuf_write_changes_bytes.py`.
+
+**Cost.** kube-apiserver takes such a write, and Tidemark does not.
+
+**Not chosen.** Carrying the bytes through. Patches, schemas and answers all work on `serde_json::Value`, whose strings are UTF-8.

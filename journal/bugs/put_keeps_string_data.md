@@ -1,6 +1,6 @@
 # Put keeps string data
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Put_stores_time_that_go_refuses. The next patch over HTTP merges the stored `stringData`, so `kubectl label` changes the password (seen by hand).
 
-**Fix.** None has been tried.
+**Fix.** `put` is a `Change` with the one normalization of all writes, and stores its result. The steps that `whole.rs` repeated are gone. A patch that does not name a stored `stringData` leaves it alone, so a label no longer changes a password.
 
-**Test.** `bugs/scripts/put_keeps_string_data.py`, which is expected to fail.
+**Test.** `put_stores_what_a_create_would` in `crates/tidemark/tests/cluster/own_platform/writes/commands.rs`, and `bugs/scripts/put_keeps_string_data.py`.
+
+**Cost.** `put` stores a built-in kind in Go's spelling, which has a few empty members more. `--force` stores the exact bytes.

@@ -1,6 +1,6 @@
 # Put revives unread object
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/kube/src/write/whole.rs:75-77 takes "does not convert" for "there is none".
 
-**Fix.** None has been tried.
+**Fix.** As for [delete skips unread finalizers](delete_skips_unread_finalizers.md).
 
-**Test.** `bugs/scripts/put_revives_unread_object.py`, which is expected to fail.
+**Test.** `a_value_that_does_not_load_is_neither_deleted_nor_replaced_unless_forced` in `crates/tidemark/tests/cluster/own_platform/writes/commands.rs`, and `bugs/scripts/put_revives_unread_object.py`.
+
+**Cost.** Replacing such an object takes `--force`.

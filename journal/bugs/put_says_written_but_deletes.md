@@ -1,6 +1,6 @@
 # Put says written but deletes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/objects.rs:93 drops `Swapped::exists`, after crates/kube/src/write/whole.rs has turned the put into a delete.
 
-**Fix.** None has been tried.
+**Fix.** The commands report what the transaction did. Such a put prints "it was marked for deletion, and has no finalizer left: deleted 1 at revision N".
 
-**Test.** `bugs/scripts/put_says_written_but_deletes.py`, which is expected to fail.
+**Test.** `an_object_keeps_its_lease_and_a_put_that_deletes_it_says_so` in `crates/tidemark/tests/cluster/own_platform/writes/commands.rs`, and `bugs/scripts/put_says_written_but_deletes.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Removals hold up large writes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/kube/src/write/patch.rs:50: each of 10,000 removals moves a list of a million values, in one job that neither yields nor is charged.
 
-**Fix.** None has been tried.
+**Fix.** A patch pays from the budget of [defaults multiply one write](defaults_multiply_one_write.md) for each item that it shifts, so it may shift 80 million in all.
 
-**Test.** `bugs/scripts/removals_hold_up_large_writes.py`, which is expected to fail.
+**Test.** `a_json_patch_pays_for_the_items_that_it_shifts` in `crates/tidemark/tests/cluster/own_platform/writes/budget.rs`, and `bugs/scripts/removals_hold_up_large_writes.py`.
+
+**Cost.** Such a patch gets 413.

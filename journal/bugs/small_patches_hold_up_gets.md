@@ -1,6 +1,6 @@
 # Small patches hold up gets
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** A list of `{}` takes 300 times its length, where `COPIES` counts 8 (seen: 1 MB took 320 MiB).
 
-**Fix.** None has been tried.
+**Fix.** A patch pays for its copies from the budget of [defaults multiply one write](defaults_multiply_one_write.md). After 2 MiB it leaves the threads that serve requests, and waits for memory.
 
-**Test.** `bugs/scripts/small_patches_hold_up_gets.py`, which is expected to fail.
+**Test.** `a_json_patch_pays_for_what_it_copies` in `crates/tidemark/tests/cluster/own_platform/writes/budget.rs`, and `bugs/scripts/small_patches_hold_up_gets.py`.
+
+**Cost.** None.

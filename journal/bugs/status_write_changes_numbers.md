@@ -1,6 +1,6 @@
 # Status write changes numbers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, a label patch, a marking delete, and `tidemark put` (crates/kube/src/write/whole.rs:59).
 
-**Fix.** None has been tried.
+**Fix.** Loading notes each number that would be written back as another decimal, and a write whose object still has one gets 422, which names it (`write/inexact.rs`). A body with such a number gets 400. A float that is printed with all its 17 digits, such as 0.10000000000000001, counts as that float, since C programs write every float so.
 
-**Test.** `bugs/scripts/status_write_changes_numbers.py`, which is expected to fail.
+**Test.** `a_stored_number_is_never_rounded` in `crates/tidemark/tests/cluster/own_platform/writes/lossless.rs`, and `bugs/scripts/status_write_changes_numbers.py`.
+
+**Cost.** An object with such a number can be changed only over etcd v3, or by a write that replaces the number. Each write scans its JSON once more.
+
+**Not chosen.** serde_json's `arbitrary_precision`. It applies to the whole workspace, and like `raw_value` it gives a meaning to a key that any client can send.

@@ -1,6 +1,6 @@
 # Unfinished bodies stop heartbeats
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** Six nodes that announce large bodies and send nothing do the same (seen).
 
-**Fix.** None has been tried.
+**Fix.** A write holds 32 KiB until that much of its body has arrived. Only then does it wait for room for the rest, at its length and not at eight times that.
 
-**Test.** `bugs/scripts/unfinished_bodies_stop_heartbeats.py`, which is expected to fail.
+**Test.** `bodies_that_never_come_hold_up_no_other_write` in `crates/tidemark/tests/cluster/own_platform/writes/budget.rs`, and `bugs/scripts/unfinished_bodies_stop_heartbeats.py`.
+
+**Cost.** A client that freezes after the first 32 KiB holds up to 3 MiB for 34 s.
+
+**Not chosen.** Waiting for each piece. Large bodies that each held a part could then block one another.

@@ -1,6 +1,6 @@
 # Unicode class in pattern
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Seen too: `\Q..\E`, `\x{e9}` and `\012` are refused; `\b` is Unicode's; `\s` includes `\v`.
 
-**Fix.** None has been tried.
+**Fix.** The translation copies `\p{..}` and `\x{..}` whole, escapes one of two hyphens in a class, and knows `\Q..\E`, octal escapes, and Go's `\b` and `\s`.
 
-**Test.** `bugs/scripts/unicode_class_in_pattern.py`, which is expected to fail.
+**Test.** `a_pattern_means_what_it_does_in_go` in `crates/kube/src/schema/pattern.rs`, and `bugs/scripts/unicode_class_in_pattern.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Writers in line never win
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** This may be why one very busy object slowed all its writers.
 
-**Fix.** None has been tried.
+**Fix.** The version that the line handed on is gone, as in [contended write too large for etcd](contended_write_too_large_for_etcd.md). A write keeps its turn until it has its answer.
 
-**Test.** `bugs/scripts/writers_in_line_never_win.py`, which is expected to fail.
+**Test.** `writers_in_line_send_etcd_a_large_object_only_once` in `crates/tidemark/tests/cluster/own_platform/writes/races.rs` shows that no version is handed on, and `bugs/scripts/writers_in_line_never_win.py`.
+
+**Cost.** One more read for each write that waits in a line. It was not measured.

@@ -11,7 +11,12 @@ pub(crate) fn complete(
     written: &mut Map<String, Value>,
     text: &str,
 ) -> Result<Vec<String>, String> {
-    let documents: Vec<Value> = serde_saphyr::from_multiple(text).map_err(|why| why.to_string())?;
+    // kubectl reads YAML 1.1, in which 0644 is octal. The library's budget is for strangers' input,
+    // and refuses long comments, deep schemas and large bundles.
+    let options =
+        serde_saphyr::options! { legacy_octal_numbers: true, emit_comments: false, budget: None };
+    let documents: Vec<Value> =
+        serde_saphyr::from_multiple_with_options(text, options).map_err(|why| why.to_string())?;
     let spec = &choose(&documents, written)?["spec"];
     let is_chosen = |it: &&Value| match written.get("version") {
         Some(name) => it["name"] == *name,

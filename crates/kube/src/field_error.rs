@@ -54,3 +54,22 @@ impl FieldError {
         }
     }
 }
+
+/// The way to a value from the object's root. It becomes text only for an error, with long names cut.
+#[derive(Clone, Copy)]
+pub(crate) enum Path<'a> {
+    Root,
+    Member(&'a Path<'a>, &'a str),
+    Item(&'a Path<'a>, usize),
+}
+
+impl Display for Path<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Root => Ok(()),
+            Self::Member(Self::Root, name) => write!(f, "{name:.256}"),
+            Self::Member(parent, name) => write!(f, "{parent}.{name:.256}"),
+            Self::Item(parent, index) => write!(f, "{parent}[{index}]"),
+        }
+    }
+}

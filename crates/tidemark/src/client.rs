@@ -18,7 +18,7 @@ use tonic::transport::Channel;
 
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
-use crate::objects::{Objects, Swapped};
+use crate::objects::{Done, Objects};
 
 pub const PAGE_KEYS: i64 = 500;
 /// As a range's start this is the lowest key, and as its end it means "no end".
@@ -137,20 +137,38 @@ pub async fn put(options: Put) -> anyhow::Result<()> {
         None => drop(std::io::stdin().read_to_end(&mut value)?),
     }
     let mut client = kv(options.cluster).await?;
-    let revision =
-        match Objects::among(client.clone(), KeyRange::key(options.key.as_bytes())).await? {
-            Some(object) => object.put(&value, options.force).await?,
-            None => {
-                let request = PutRequest {
-                    key: options.key.into(),
-                    value: value.into(),
-                    ..Default::default()
-                };
-                let response = client.put(request).await.map_err(explain)?;
-                revision_of(response.into_inner().header)?
-            }
-        };
-    Ok(writeln!(stdout(), "written at revision {revision}")?)
+    let keys = KeyRange::key(options.key.as_bytes());
+    let done = match Objects::among(client.clone(), keys, options.force).await? {
+        Some(mut object) => object.put(&value).await?,
+        None => {
+            let request = PutRequest {
+                key: options.key.into(),
+                value: value.into(),
+                ..Default::default()
+            };
+            let response = client.put(request).await.map_err(explain)?;
+            Done::Put(revision_of(response.into_inner().header)?)
+        }
+    };
+    if let Done::Deleted { .. } = done {
+        write!(
+            stdout(),
+            "it was marked for deletion, and has no finalizer left: "
+        )?;
+    }
+    report(done)
+}
+
+fn report(done: Done) -> anyhow::Result<()> {
+    let (outcome, revision) = match done {
+        Done::Put(revision) => ("written".into(), revision),
+        Done::Marked(revision) => (
+            "it has finalizers, so it was only marked for deletion".into(),
+            revision,
+        ),
+        Done::Deleted { keys, revision } => (format!("deleted {keys}"), revision),
+    };
+    Ok(writeln!(stdout(), "{outcome} at revision {revision}")?)
 }
 
 pub async fn get(options: Get) -> anyhow::Result<()> {
@@ -197,21 +215,12 @@ pub async fn delete(options: Delete) -> anyhow::Result<()> {
     let mut client = kv(options.cluster).await?;
     let keys = KeyRange::from_etcd(&key, &range_end);
     if !options.force
-        && let Some(objects) = Objects::among(client.clone(), keys).await?
+        && let Some(mut objects) = Objects::among(client.clone(), keys, false).await?
     {
-        if !options.keys.prefix {
-            let Swapped {
-                existed,
-                exists,
-                revision,
-            } = objects.delete().await?;
-            let outcome = match exists {
-                true => "it has finalizers, so it was only marked for deletion".into(),
-                false => format!("deleted {}", u8::from(existed)),
-            };
-            return Ok(writeln!(stdout(), "{outcome} at revision {revision}")?);
-        }
-        objects.require_no_finalizers().await?;
+        return report(match options.keys.prefix {
+            true => objects.delete_all().await?,
+            false => objects.delete().await?,
+        });
     }
     let request = DeleteRangeRequest {
         key,
@@ -223,11 +232,10 @@ pub async fn delete(options: Delete) -> anyhow::Result<()> {
         .await
         .map_err(explain)?
         .into_inner();
-    let (deleted, revision) = (response.deleted, revision_of(response.header)?);
-    Ok(writeln!(
-        stdout(),
-        "deleted {deleted} at revision {revision}"
-    )?)
+    report(Done::Deleted {
+        keys: response.deleted,
+        revision: revision_of(response.header)?,
+    })
 }
 
 pub async fn watch(options: Watch) -> anyhow::Result<()> {

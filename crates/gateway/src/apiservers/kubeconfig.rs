@@ -134,7 +134,11 @@ fn part(path: &str, field: &str, contents: Vec<u8>) -> PemFile {
 
 /// The reader takes UTF-16 too, if it starts with a byte order mark.
 fn first_document(mut bytes: &[u8]) -> anyhow::Result<Value> {
-    let options = serde_saphyr::options! { duplicate_keys: DuplicateKeyPolicy::LastWins };
+    // The library would otherwise keep comments, and refuse a long block of them.
+    let options = serde_saphyr::options! {
+        duplicate_keys: DuplicateKeyPolicy::LastWins,
+        emit_comments: false,
+    };
     let first = serde_saphyr::read_with_options(&mut bytes, options).next();
     first
         .context("it is empty")?
@@ -196,6 +200,15 @@ users:
         assert_eq!(config.server_name.as_deref(), Some("fd00::1"));
         assert!(config.authority == part(&config.path, "certificate-authority", b"ca".into()));
         assert_eq!(config.token.as_deref(), Some("secret"));
+    }
+
+    #[test]
+    fn a_long_block_of_comments_is_skipped() {
+        let text = format!("users:\n{}- name: me", "# - name: former\n".repeat(100));
+        assert_eq!(
+            first_document(text.as_bytes()).unwrap()["users"][0]["name"],
+            "me"
+        );
     }
 
     #[test]

@@ -5,87 +5,136 @@ use serde_json::Value;
 
 use super::schema::{Count, Field, Form, MessageId, Type};
 use super::{Mismatch, checked_to_json, from_json};
+use crate::field_error::Path;
 
-/// A member that the Go type does not have.
-pub(crate) struct UnknownMember {
-    /// The JSON pointer to the object that had it.
-    pub parent: String,
-    pub name: String,
-    pub value: Value,
+/// Says whether to keep a member that a Go type lacks, given that type and the member's name. It gets
+/// a path too, except for a `kind` or an `apiVersion`, of which kube-apiserver does not warn.
+pub(crate) type KeepsMember<'a> = dyn FnMut(MessageId, &str, Option<Path>) -> bool + 'a;
+
+/// The members that have been taken out of a value and of those inside it, and are to be kept.
+#[derive(Default)]
+pub(crate) struct UnknownMembers {
+    own: Vec<(String, Value)>,
+    in_members: Vec<(String, Self)>,
+    in_items: Vec<(usize, Self)>,
 }
 
-/// Checks every member's type, leaves out what is empty, and rewrites times. Returns the members that
-/// it has taken out for being unknown.
+impl UnknownMembers {
+    /// It makes a parent again that was left out for being empty without them.
+    pub fn put_back(self, value: &mut Value) {
+        for (nth, inner) in self.in_items {
+            inner.put_back(&mut value[nth]);
+        }
+        for (name, inner) in self.in_members {
+            inner.put_back(&mut value[name]);
+        }
+        for (name, member) in self.own {
+            value[name] = member;
+        }
+    }
+
+    /// Lets `prune` add those of the value at `path`, which is directly inside this one.
+    fn inside<T>(&mut self, path: Path, prune: impl FnOnce(Path, &mut Self) -> T) -> T {
+        let mut inner = Self::default();
+        let outcome = prune(path, &mut inner);
+        let is_empty = inner.own.len() + inner.in_members.len() + inner.in_items.len() == 0;
+        match path {
+            Path::Member(_, name) if !is_empty => self.in_members.push((name.into(), inner)),
+            Path::Item(_, nth) if !is_empty => self.in_items.push((nth, inner)),
+            _ => {}
+        }
+        outcome
+    }
+}
+
+/// The JSON that Go would write for `object`, once it has taken the unknown members out of that.
+/// It checks every member's type, leaves out what is empty, and rewrites times.
 pub(crate) fn conform(
     message: MessageId,
     object: &mut Value,
-) -> Result<Vec<UnknownMember>, Mismatch> {
-    let mut unknown = Vec::new();
-    prune(message, object, &mut unknown)?;
-    let json = checked_to_json(message, &from_json(message, object.to_string().as_bytes())?)?;
-    *object = serde_json::from_slice(&json).map_err(Mismatch::new)?;
-    Ok(unknown)
+    keeps: &mut KeepsMember,
+    kept: &mut UnknownMembers,
+) -> Result<Vec<u8>, Mismatch> {
+    prune(message, object, Path::Root, keeps, kept)?;
+    let protobuf = from_json(message, object.to_string().as_bytes())?;
+    Ok(checked_to_json(message, &protobuf)?.json)
 }
 
+/// It goes on after a failure, so that `keeps` hears of every unknown member.
 fn prune(
     message: MessageId,
     value: &mut Value,
-    unknown: &mut Vec<UnknownMember>,
+    path: Path,
+    keeps: &mut KeepsMember,
+    kept: &mut UnknownMembers,
 ) -> Result<(), Mismatch> {
     let members = match (message.get().form, value) {
         (Form::Object, Value::Object(members)) => members,
-        (Form::Quantity, Value::String(text)) if !is_quantity(text.trim_ascii()) => {
-            return Err(Mismatch::new("a quantity such as 500m or 2Gi was expected"));
-        }
+        (Form::Quantity, Value::String(text)) => return check_quantity(text.trim_ascii()),
+        (Form::Quantity, Value::Number(number)) => return check_quantity(&number.to_string()),
         _ => return Ok(()),
     };
-    let field = |name: &str| message.get().members.iter().find(|it| it.name == name);
+    let mut outcome = Ok(());
     members.retain(|name, value| {
-        let is_type = || matches!(&**name, "kind" | "apiVersion") && message.has_member("metadata");
-        let is_known = field(name).is_some();
-        unknown.extend((!is_known && !is_type()).then(|| UnknownMember {
-            parent: String::new(),
-            name: name.clone(),
-            value: value.take(),
-        }));
-        is_known
+        let path = Path::Member(&path, name);
+        let Some(field) = message.get().members.iter().find(|it| it.name == name) else {
+            let is_type =
+                matches!(&**name, "kind" | "apiVersion") && message.has_member("metadata");
+            if keeps(message, name, Some(path).filter(|_| !is_type)) {
+                kept.own.push((name.clone(), value.take()));
+            }
+            return false;
+        };
+        let own = kept.inside(path, |path, kept| {
+            prune_member(field, value, path, keeps, kept)
+        });
+        if outcome.is_ok() {
+            outcome = own.map_err(|it| it.within(field.name));
+        }
+        true
     });
-    for (name, value) in members {
-        let field = field(name).expect("the others are gone");
-        prune_member(field, value, unknown).map_err(|it| it.within(field.name))?;
-    }
-    Ok(())
+    outcome
 }
 
 fn prune_member(
     field: &Field,
     value: &mut Value,
-    unknown: &mut Vec<UnknownMember>,
+    path: Path,
+    keeps: &mut KeepsMember,
+    kept: &mut UnknownMembers,
 ) -> Result<(), Mismatch> {
     let Type::Message(message) = field.kind else {
         return Ok(());
     };
-    // Few members are unknown, so their paths are put together only on the way back.
-    let mut descend = |message, value: &mut Value, step: &dyn Fn() -> String| {
-        let first = unknown.len();
-        prune(message, value, unknown)?;
-        for member in &mut unknown[first..] {
-            member.parent = format!("/{}{}{}", field.name, step(), member.parent);
+    let mut outcome = Ok(());
+    let mut descend = |message, value: &mut Value, path: Path| {
+        let own = kept.inside(path, |path, kept| prune(message, value, path, keeps, kept));
+        if outcome.is_ok() {
+            outcome = own;
         }
-        Ok(())
     };
     match (field.count, value) {
-        (Count::List, Value::Array(elements)) => (elements.iter_mut().enumerate())
-            .try_for_each(|(nth, it)| descend(message, it, &|| format!("/{nth}"))),
-        (Count::Map, Value::Object(entries)) => match message.get().fields[1].kind {
-            Type::Message(message) => entries.iter_mut().try_for_each(|(name, it)| {
-                descend(message, it, &|| {
-                    format!("/{:.128}", name.replace('~', "~0").replace('/', "~1"))
-                })
-            }),
-            _ => Ok(()),
-        },
-        (_, value) => descend(message, value, &String::new),
+        (Count::List, Value::Array(items)) => {
+            for (nth, item) in items.iter_mut().enumerate() {
+                descend(message, item, Path::Item(&path, nth));
+            }
+        }
+        (Count::Map, Value::Object(entries)) => {
+            if let Type::Message(message) = message.get().fields[1].kind {
+                for (name, entry) in entries {
+                    descend(message, entry, Path::Member(&path, name));
+                }
+            }
+        }
+        (_, value) => return prune(message, value, path, keeps, kept),
+    }
+    outcome
+}
+
+fn check_quantity(text: &str) -> Result<(), Mismatch> {
+    match is_quantity(text) {
+        true => Ok(()),
+        false => Err(Mismatch::new("a quantity such as 500m or 2Gi was expected")),
     }
 }
 

@@ -15,7 +15,7 @@ mod schema;
 mod to_json;
 pub(crate) mod wire;
 
-pub(crate) use conform::{UnknownMember, conform};
+pub(crate) use conform::{KeepsMember, UnknownMembers, conform};
 pub(crate) use extract::{decode, decode_layout, identity};
 pub(crate) use from_json::from_json;
 pub(crate) use layout::Layout;

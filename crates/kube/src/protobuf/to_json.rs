@@ -30,12 +30,24 @@ pub(crate) fn to_json(
     Ok(writer.out)
 }
 
-/// The same for an object that a write has brought, which nobody has checked yet.
-pub(crate) fn checked_to_json(message: MessageId, object: &[u8]) -> Outcome<Vec<u8>> {
+pub(crate) struct Converted {
+    pub json: Vec<u8>,
+    /// Whether a string was not UTF-8, and has U+FFFD in `json`.
+    pub has_repaired_text: bool,
+}
+
+/// The same for the object of a write, which need not have been checked yet.
+pub(crate) fn checked_to_json(message: MessageId, object: &[u8]) -> Outcome<Converted> {
     super::check::check(message, object)?;
-    let mut writer = Writer::new(object);
+    let mut writer = Writer {
+        has_repaired_text: Some(false),
+        ..Writer::new(object)
+    };
     writer.object(message.get(), object)?;
-    Ok(writer.out)
+    Ok(Converted {
+        json: writer.out,
+        has_repaired_text: writer.has_repaired_text == Some(true),
+    })
 }
 
 /// The same without whatever does not convert. It is for finding fields, and is never served.
@@ -57,6 +69,8 @@ struct Writer<'a> {
     drops_retired: bool,
     has_null_devices: bool,
     drops_anything: bool,
+    /// `None` if nobody asks, which spares readers the check.
+    has_repaired_text: Option<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +106,7 @@ impl<'a> Writer<'a> {
             drops_retired: true,
             has_null_devices: false,
             drops_anything: false,
+            has_repaired_text: None,
         }
     }
 
@@ -234,7 +249,12 @@ impl<'a> Writer<'a> {
     fn value(&mut self, kind: Type, payload: Payload<'a>) -> Outcome {
         let out = &mut self.out;
         match kind {
-            Type::String => json::write_string(out, payload.bytes()?),
+            Type::String => {
+                if let Some(has_repaired) = &mut self.has_repaired_text {
+                    *has_repaired |= str::from_utf8(payload.bytes()?).is_err();
+                }
+                json::write_string(out, payload.bytes()?);
+            }
             Type::Bytes => json::write_string(out, STANDARD.encode(payload.bytes()?).as_bytes()),
             Type::Bool => json::write(out, &(payload.varint()? != 0)),
             Type::Int32 => json::write(out, &(payload.varint()? as i32)),

@@ -7,6 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use jsonschema::{Draft, ValidationError, Validator};
 use serde_json::{Map, Number, Value, json};
 
+use super::embedded::EmbeddedMetadata;
 use super::pattern::GoPattern;
 
 /// These mean the same in both.
@@ -45,6 +46,9 @@ fn validator(translated: &Value) -> Result<Validator, String> {
             Ok(Box::new(
                 pattern.ok_or(ValidationError::schema("it is no pattern"))?,
             ))
+        })
+        .with_keyword(EmbeddedMetadata::KEYWORD, |_, _, _| {
+            Ok(Box::new(EmbeddedMetadata))
         })
         .should_validate_formats(true)
         .with_format("byte", |text| STANDARD.decode(text).is_ok())
@@ -163,7 +167,10 @@ fn translate(
     if schema["x-kubernetes-embedded-resource"] == true
         && let Value::Array(all) = out.entry("allOf").or_insert(json!([]))
     {
-        all.push(json!({"required": ["apiVersion", "kind"]}));
+        let name = json!({"type": "string", "minLength": 1});
+        let metadata = json!({EmbeddedMetadata::KEYWORD: true});
+        let members = json!({"apiVersion": name, "kind": name, "metadata": metadata});
+        all.push(json!({"required": ["apiVersion", "kind"], "properties": members}));
     }
     if schema["nullable"] == true {
         types.extend((!types.is_empty()).then(|| json!("null")));
@@ -194,6 +201,7 @@ fn check_default(schema: &Value, translated: &Value, path: &str) -> Result<(), S
     let Some(default) = super::normalize::default_of(schema) else {
         return Ok(());
     };
+    let default = default.map_err(|why| format!("the default of {path} is too large: {why}"))?;
     let outcome = validator(translated)?.validate(&default);
     outcome.map_err(|why| format!("the default of {path} does not fit its schema: {why}"))
 }

@@ -5,6 +5,7 @@
 //! tolerance for unchanged values in [`violations`].
 
 mod dialect;
+mod embedded;
 mod normalize;
 mod pattern;
 mod violations;
@@ -70,23 +71,4 @@ fn schema_of_member<'a>(schema: &'a Value, name: &str) -> Option<&'a Value> {
             .filter(|it| **it != false)
     };
     schema["properties"].get(name).or_else(of_any)
-}
-
-/// The way to a value from the object's root. It becomes text only for an error.
-#[derive(Clone, Copy)]
-enum Path<'a> {
-    Root,
-    Member(&'a Path<'a>, &'a str),
-    Item(&'a Path<'a>, usize),
-}
-
-impl std::fmt::Display for Path<'_> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Root => Ok(()),
-            Self::Member(Self::Root, name) => write!(f, "{name}"),
-            Self::Member(parent, name) => write!(f, "{parent}.{name}"),
-            Self::Item(parent, index) => write!(f, "{parent}[{index}]"),
-        }
-    }
 }

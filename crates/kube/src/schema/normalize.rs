@@ -2,7 +2,10 @@
 
 use serde_json::{Map, Value};
 
-use super::{Path, Schema, schema_of_member};
+use super::{Schema, schema_of_member};
+use crate::field_error::Path;
+use crate::status::Status;
+use crate::write::{Budget, MAX_BUDGET, MAX_WARNINGS};
 
 /// Every resource has these, whatever its schema lists.
 const OF_EVERY_RESOURCE: [&str; 3] = ["apiVersion", "kind", "metadata"];
@@ -24,73 +27,94 @@ impl Schema {
     }
 
     /// Removes the fields that the schema does not have and the nulls that it does not allow, and adds
-    /// its defaults. Returns the paths of the unknown fields.
-    pub fn normalize(&self, object: &mut Value) -> Vec<String> {
-        let mut unknown = Vec::new();
-        normalize(&self.root, object, Path::Root, false, &mut unknown);
-        unknown
+    /// its defaults. Returns the paths of the first unknown fields.
+    pub fn normalize(
+        &self,
+        object: &mut Value,
+        budget: &mut Budget,
+    ) -> Result<Vec<String>, Status> {
+        let unknown = Vec::new();
+        let mut normalizer = Normalizer { unknown, budget };
+        normalizer.value(&self.root, object, Path::Root, false)?;
+        Ok(normalizer.unknown)
     }
 }
 
 /// What a missing value becomes, with the defaults inside it too.
-pub(super) fn default_of(schema: &Value) -> Option<Value> {
+pub(super) fn default_of(schema: &Value) -> Option<Result<Value, Status>> {
     let mut default = schema.get("default").filter(|it| !it.is_null())?.clone();
+    let (unknown, budget) = (Vec::new(), &mut Budget(MAX_BUDGET));
     let path = Path::Member(&Path::Root, "default");
-    normalize(schema, &mut default, path, false, &mut Vec::new());
-    Some(default)
+    let outcome = Normalizer { unknown, budget }.value(schema, &mut default, path, false);
+    Some(outcome.map(|()| default))
 }
 
-/// A list that keeps unknown fields passes that on to its items, as `keeps_unknown`.
-fn normalize(
-    schema: &Value,
-    value: &mut Value,
-    path: Path,
-    keeps_unknown: bool,
-    unknown: &mut Vec<String>,
-) {
-    if value.is_null() && schema["nullable"] != true {
-        value.clone_from(&schema["default"]);
-    }
-    let keeps_unknown = keeps_unknown || schema["x-kubernetes-preserve-unknown-fields"] == true;
-    match value {
-        Value::Object(members) => normalize_members(schema, members, path, keeps_unknown, unknown),
-        Value::Array(items) => {
-            for (index, item) in items.iter_mut().enumerate() {
-                let path = Path::Item(&path, index);
-                normalize(&schema["items"], item, path, keeps_unknown, unknown);
-            }
-        }
-        _ => {}
-    }
+struct Normalizer<'a> {
+    unknown: Vec<String>,
+    budget: &'a mut Budget,
 }
 
-fn normalize_members(
-    schema: &Value,
-    members: &mut Map<String, Value>,
-    path: Path,
-    keeps_unknown: bool,
-    unknown: &mut Vec<String>,
-) {
-    for (name, property) in schema["properties"].as_object().into_iter().flatten() {
-        if !property["default"].is_null() && !members.contains_key(name) {
-            members.insert(name.clone(), property["default"].clone());
+impl Normalizer<'_> {
+    /// A list that keeps unknown fields passes that on to its items, as `keeps_unknown`.
+    fn value(
+        &mut self,
+        schema: &Value,
+        value: &mut Value,
+        path: Path,
+        keeps_unknown: bool,
+    ) -> Result<(), Status> {
+        if value.is_null() && schema["nullable"] != true {
+            *value = self.budget.copy(&schema["default"])?;
+        }
+        let keeps_unknown = keeps_unknown || schema["x-kubernetes-preserve-unknown-fields"] == true;
+        match value {
+            Value::Object(members) => self.members(schema, members, path, keeps_unknown),
+            Value::Array(items) => items.iter_mut().enumerate().try_for_each(|(index, item)| {
+                self.value(
+                    &schema["items"],
+                    item,
+                    Path::Item(&path, index),
+                    keeps_unknown,
+                )
+            }),
+            _ => Ok(()),
         }
     }
-    let is_resource =
-        matches!(path, Path::Root) || schema["x-kubernetes-embedded-resource"] == true;
-    members.retain(|name, member| {
-        let path = Path::Member(&path, name);
-        match schema_of_member(schema, name) {
-            _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
-            Some(Value::Bool(true)) => true,
-            Some(schema) => {
-                normalize(schema, member, path, false, unknown);
-                !member.is_null() || schema["nullable"] == true
-            }
-            None => {
-                unknown.extend((!keeps_unknown).then(|| path.to_string()));
-                keeps_unknown
+
+    fn members(
+        &mut self,
+        schema: &Value,
+        members: &mut Map<String, Value>,
+        path: Path,
+        keeps_unknown: bool,
+    ) -> Result<(), Status> {
+        for (name, property) in schema["properties"].as_object().into_iter().flatten() {
+            if !property["default"].is_null() && !members.contains_key(name) {
+                self.budget.add_member(name, members.len())?;
+                members.insert(name.clone(), self.budget.copy(&property["default"])?);
             }
         }
-    });
+        let is_resource =
+            matches!(path, Path::Root) || schema["x-kubernetes-embedded-resource"] == true;
+        let mut outcome = Ok(());
+        members.retain(|name, member| {
+            let path = Path::Member(&path, name);
+            match schema_of_member(schema, name) {
+                _ if outcome.is_err() => true,
+                _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
+                Some(Value::Bool(true)) => true,
+                Some(schema) => {
+                    outcome = self.value(schema, member, path, false);
+                    !member.is_null() || schema["nullable"] == true
+                }
+                None => {
+                    if !keeps_unknown && self.unknown.len() < MAX_WARNINGS {
+                        self.unknown.push(path.to_string());
+                    }
+                    keeps_unknown
+                }
+            }
+        });
+        outcome
+    }
 }

@@ -2,35 +2,52 @@
 
 use std::collections::{HashMap, HashSet};
 
+use json_patch::jsonptr::Pointer;
 use jsonschema::ValidationError;
 use jsonschema::error::{TypeKind, ValidationErrorKind as Kind};
-use jsonschema::paths::LocationSegment;
 use serde_json::Value;
 
-use super::{Path, Schema, schema_of_member};
-use crate::field_error::FieldError;
+use super::{Schema, schema_of_member};
+use crate::field_error::{FieldError, Path};
+use crate::status::Status;
+use crate::write::Budget;
 
 /// An answer names no more than these, however many items of a long list are wrong.
 const MAX_ERRORS: usize = 100;
 /// Nor does it repeat more of a value than this.
 const MAX_SHOWN_CHARACTERS: usize = 256;
+/// About what the library takes for an error, beside its path.
+const ERROR_SIZE: usize = 400;
+
+/// Values of the new object, by their addresses. Paths could be long, and ambiguous as text.
+type Unchanged = HashSet<*const Value>;
 
 impl Schema {
     /// What is wrong with `object`, which has been normalized. As in Kubernetes, a value that is the
     /// same in `old` is let through, or a stricter schema would freeze the objects that predate it.
-    pub fn violations(&self, object: &Value, old: Option<&Value>) -> Vec<FieldError> {
+    pub fn violations(
+        &self,
+        object: &Value,
+        old: Option<&Value>,
+        budget: &mut Budget,
+    ) -> Result<Vec<FieldError>, Status> {
         let mut errors = Vec::new();
-        if !self.validator.is_valid(object) {
-            let mut unchanged = HashSet::new();
+        if let Err(first) = self.validator.validate(object) {
+            let mut unchanged = Unchanged::new();
             if let Some(old) = old {
-                find_unchanged(&self.root, [object, old], Path::Root, &mut unchanged);
+                find_unchanged(&self.root, [object, old], &mut unchanged);
             }
-            let all = self.validator.iter_errors(object).filter_map(|error| {
-                let paths = paths_down_to(&error, object);
-                let is_new = !paths.iter().any(|it| unchanged.contains(it));
-                is_new.then(|| describe(&error, paths.last().expect("it has the root")))
-            });
-            errors.extend(all.take(MAX_ERRORS));
+            let if_new = |error: ValidationError| {
+                path_if_changed(&error, object, &unchanged).map(|path| describe(&error, &path))
+            };
+            // The library makes all errors at once, each with its whole path.
+            match budget.spend(size_of_all_errors(object, 0)) {
+                Ok(()) => {
+                    let all = self.validator.iter_errors(object).filter_map(if_new);
+                    errors.extend(all.take(MAX_ERRORS));
+                }
+                Err(refusal) => errors.push(if_new(first).ok_or(refusal)?),
+            }
         }
         let duplicates = |object| {
             let mut found = Vec::new();
@@ -42,56 +59,60 @@ impl Schema {
             errors.extend(found);
         }
         errors.truncate(MAX_ERRORS);
-        errors
+        Ok(errors)
     }
 }
 
-/// The paths of the root, of each value on the way to the one at fault, and of that.
-fn paths_down_to(error: &ValidationError, mut value: &Value) -> Vec<String> {
-    let mut paths = vec![String::new()];
-    for segment in error.instance_path().segments() {
-        let parent = paths.last().expect("it has the root");
-        // The library takes any name of digits for an index.
-        let (path, child) = match (&segment, value) {
-            (LocationSegment::Index(index), Value::Array(_)) => {
-                (format!("{parent}[{index}]"), &value[index])
-            }
-            _ if paths.len() == 1 => (segment.to_string(), &value[segment.to_string()]),
-            _ => (format!("{parent}.{segment}"), &value[segment.to_string()]),
+/// The memory for an error at `value`, and for one at each value inside it.
+fn size_of_all_errors(value: &Value, path_bytes: usize) -> usize {
+    let items = value.as_array().into_iter().flatten();
+    let members = value.as_object().into_iter().flatten();
+    let inner = (items.map(|it| size_of_all_errors(it, path_bytes + "/1000000".len())))
+        .chain(members.map(|(name, it)| size_of_all_errors(it, path_bytes + 1 + name.len())));
+    inner.fold(ERROR_SIZE + path_bytes, usize::saturating_add)
+}
+
+/// The path of the value at fault, unless that or one around it is unchanged.
+fn path_if_changed(
+    error: &ValidationError,
+    mut value: &Value,
+    unchanged: &Unchanged,
+) -> Option<String> {
+    let is_unchanged = |value: &Value| unchanged.contains(&std::ptr::from_ref(value));
+    let (mut path, mut is_excused) = (String::new(), is_unchanged(value));
+    // The library's own segments would take the name "07" for the index 7.
+    let pointer = Pointer::parse(error.instance_path().as_str()).unwrap_or(Pointer::root());
+    for step in pointer.tokens() {
+        let step = step.decoded();
+        let (shown, inner) = match (value, step.parse::<usize>()) {
+            (Value::Array(_), Ok(index)) => (format!("[{index}]"), &value[index]),
+            _ => (format!(".{step:.MAX_SHOWN_CHARACTERS$}"), &value[&*step]),
         };
-        paths.push(path);
-        value = child;
+        path += &shown;
+        value = inner;
+        is_excused |= is_unchanged(value);
     }
-    paths
+    (!is_excused).then(|| path.strip_prefix('.').unwrap_or(&path).into())
 }
 
 /// Collects the outermost values that are as they were. Only in a list with keys has an item a past.
-fn find_unchanged(
-    schema: &Value,
-    [new, old]: [&Value; 2],
-    path: Path,
-    found: &mut HashSet<String>,
-) {
+fn find_unchanged(schema: &Value, [new, old]: [&Value; 2], found: &mut Unchanged) {
     match (new, old) {
-        _ if new == old => drop(found.insert(path.to_string())),
+        _ if new == old => drop(found.insert(new)),
         (Value::Object(members), _) => {
             for (name, new) in members {
-                if let Some((schema, old)) = schema_of_member(schema, name).zip(old.get(name)) {
-                    find_unchanged(schema, [new, old], Path::Member(&path, name), found);
+                if let Some(old) = old.get(name) {
+                    let schema = schema_of_member(schema, name).unwrap_or(&Value::Null);
+                    find_unchanged(schema, [new, old], found);
                 }
             }
         }
         (Value::Array(items), Value::Array(old)) if schema["x-kubernetes-list-type"] == "map" => {
             let old = old.iter().map(|it| (key_of_item(schema, it), it));
             let old = HashMap::<_, _>::from_iter(old);
-            for (index, new) in items.iter().enumerate() {
+            for new in items {
                 if let Some(old) = old.get(&key_of_item(schema, new)) {
-                    find_unchanged(
-                        &schema["items"],
-                        [new, old],
-                        Path::Item(&path, index),
-                        found,
-                    );
+                    find_unchanged(&schema["items"], [new, old], found);
                 }
             }
         }
@@ -121,6 +142,9 @@ fn find_duplicates(schema: &Value, value: &Value, path: Path, found: &mut Vec<Fi
     }
     let mut seen = HashSet::new();
     for (index, item) in value.as_array().into_iter().flatten().enumerate() {
+        if found.len() >= MAX_ERRORS {
+            return;
+        }
         let path = Path::Item(&path, index);
         if let Some(key) = key_of_item(schema, item).and_then(|key| seen.replace(key)) {
             found.push(FieldError {

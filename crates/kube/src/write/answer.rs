@@ -7,7 +7,18 @@ use super::stored::serialize;
 use super::{Effect, Outcome, Write, WriteVerb, events, text};
 use crate::format::{Encoding, Shape};
 
+/// The built-in kinds whose deletion Kubernetes answers with the object, and not with a Status.
+/// Generated clients decode just that type.
+const RETURNED_WHEN_DELETED: &str = "CSIDriver CSINode DeviceClass DeviceTaintRule PersistentVolume \
+    PersistentVolumeClaim Pod PodTemplate ResourceClaim ResourceClaimTemplate ResourceQuota \
+    ResourceSlice Service ServiceAccount StorageClass VolumeAttachment VolumeAttributesClass";
+
 impl Write {
+    fn returns_deleted_object(&self) -> bool {
+        let mut kinds = RETURNED_WHEN_DELETED.split(' ');
+        !self.collection.is_custom && kinds.any(|it| it == self.collection.kind)
+    }
+
     /// The body of the answer, and its encoding. `revision` is that of the write, if the store made one.
     pub fn answer(&self, outcome: Outcome, revision: Option<Revision>) -> (Vec<u8>, Encoding) {
         let Outcome {
@@ -16,7 +27,9 @@ impl Write {
         if let (Effect::Put, Some(revision)) = (effect, revision) {
             object["metadata"]["resourceVersion"] = revision.to_string().into();
         }
-        if (self.verb, effect) == (WriteVerb::Delete, Effect::Delete) {
+        if (self.verb, effect) == (WriteVerb::Delete, Effect::Delete)
+            && !self.returns_deleted_object()
+        {
             let details = [
                 ("name", &*self.name),
                 ("group", &self.collection.group),

@@ -4,6 +4,8 @@ use std::collections::HashSet;
 
 use serde_json::Value;
 
+use super::budget::{Budget, check_object_size, size_of_json};
+use super::inexact::Inexact;
 use super::{Body, Change, Patch, Write, WriteVerb, metadata, text};
 use crate::decoded::Defect;
 use crate::json::Scanner;
@@ -14,7 +16,9 @@ use crate::status::Status;
 /// The longest body, as in kube-apiserver.
 pub const MAX_BODY_BYTES: usize = 3 << 20;
 /// No more unknown and repeated members than this are reported.
-pub(super) const MAX_WARNINGS: usize = 32;
+pub(crate) const MAX_WARNINGS: usize = 32;
+/// For a body that is only a question, and waits in no queue.
+const QUESTION_BUDGET: usize = 64 << 10;
 
 /// What a `Content-Type` says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,16 +51,19 @@ impl Write {
     /// Adds the body. `random` decides the uid of a new object, and its name if that is generated.
     pub fn with_body(mut self, bytes: &[u8], random: u128) -> Result<Change, Status> {
         let is_protobuf = self.media_type == MediaType::Protobuf;
+        let mut budget = Budget(self.budget);
         let body = match self.verb {
-            WriteVerb::Patch => Body::Patch(self.patch(bytes)?),
+            WriteVerb::Patch => Body::Patch(self.patch(bytes, &mut budget)?),
             WriteVerb::Delete if bytes.is_empty() => Body::Preconditions(Value::Null),
-            WriteVerb::Delete => self.take_delete_options(decode(self.media_type, bytes)?)?,
+            WriteVerb::Delete => {
+                self.take_delete_options(decode(self.media_type, bytes, &mut budget)?)?
+            }
             _ if is_protobuf && !self.collection.has_protobuf() => {
                 return Err(unsupported(
                     "only Kubernetes' own kinds can be sent as protobuf: send application/json",
                 ));
             }
-            _ => Body::Object(decode(self.media_type, bytes)?),
+            _ => Body::Object(decode(self.media_type, bytes, &mut budget)?),
         };
         if let (WriteVerb::Create, Body::Object(object)) = (self.verb, &body) {
             let generated = metadata::generated_name(object, random);
@@ -77,21 +84,23 @@ impl Write {
             body,
             duplicates,
             random,
+            budget,
         })
     }
 
-    fn patch(&self, bytes: &[u8]) -> Result<Patch, Status> {
+    fn patch(&self, bytes: &[u8], budget: &mut Budget) -> Result<Patch, Status> {
         let strategic = || {
             unsupported(
                 "strategic merge patch is not supported: send application/merge-patch+json or application/json-patch+json. With kubectl, use `patch --type merge`, or `replace` in place of `apply` and `edit`",
             )
         };
         match self.media_type {
-            MediaType::MergePatch => decode(MediaType::Json, bytes).map(Patch::Merge),
-            MediaType::JsonPatch => Patch::of_operations(parse_json(bytes)?),
+            MediaType::MergePatch => decode(MediaType::Json, bytes, budget).map(Patch::Merge),
+            MediaType::JsonPatch => Patch::of_operations(parse_json(bytes, budget)?),
             // client-go's recorders count a repeated Event with one, and cannot be told otherwise.
             MediaType::StrategicMergePatch if self.collection.holds_events() => {
-                Patch::of_plain_strategic(decode(MediaType::Json, bytes)?).ok_or_else(strategic)
+                Patch::of_plain_strategic(decode(MediaType::Json, bytes, budget)?)
+                    .ok_or_else(strategic)
             }
             MediaType::StrategicMergePatch => Err(strategic()),
             MediaType::Apply => Err(unsupported(
@@ -126,15 +135,19 @@ impl Write {
     }
 }
 
-/// The JSON object in a body, which may also be the protobuf of any of Kubernetes' own kinds.
+/// The JSON object in a small body, which may also be the protobuf of any of Kubernetes' own kinds.
 pub fn decode_body(content_type: &str, bytes: &[u8]) -> Result<Value, Status> {
-    decode(MediaType::of(content_type), bytes)
+    decode(
+        MediaType::of(content_type),
+        bytes,
+        &mut Budget(QUESTION_BUDGET),
+    )
 }
 
-fn decode(media_type: MediaType, bytes: &[u8]) -> Result<Value, Status> {
+fn decode(media_type: MediaType, bytes: &[u8], budget: &mut Budget) -> Result<Value, Status> {
     let object = match media_type {
-        MediaType::Json => parse_json(bytes)?,
-        MediaType::Protobuf => parse_protobuf(bytes)?,
+        MediaType::Json => parse_json(bytes, budget)?,
+        MediaType::Protobuf => parse_protobuf(bytes, budget)?,
         _ => {
             return Err(unsupported(
                 "the body must be application/json or application/vnd.kubernetes.protobuf",
@@ -146,8 +159,13 @@ fn decode(media_type: MediaType, bytes: &[u8]) -> Result<Value, Status> {
         .ok_or_else(|| unreadable("it is not an object"))
 }
 
-fn parse_json(bytes: &[u8]) -> Result<Value, Status> {
+fn parse_json(bytes: &[u8], budget: &mut Budget) -> Result<Value, Status> {
+    let size = size_of_json(bytes);
+    check_object_size(size)?;
+    budget.spend(size)?;
     let mut value = serde_json::from_slice(bytes).map_err(unreadable)?;
+    let inexact = Inexact::of_body(bytes).map_err(unreadable)?;
+    inexact.require_none_in(&value).map_err(unreadable)?;
     make_whole_numbers_integers(&mut value);
     Ok(value)
 }
@@ -167,7 +185,8 @@ pub(crate) fn make_whole_numbers_integers(value: &mut Value) {
     }
 }
 
-fn parse_protobuf(bytes: &[u8]) -> Result<Value, Status> {
+fn parse_protobuf(bytes: &[u8], budget: &mut Budget) -> Result<Value, Status> {
+    budget.spend(bytes.len())?;
     let opened = bytes.starts_with(MAGIC).then(|| envelope::open(bytes).ok());
     let (named, object) = opened
         .flatten()
@@ -181,8 +200,13 @@ fn parse_protobuf(bytes: &[u8]) -> Result<Value, Status> {
     };
     let message = MessageId::of_kind(home, &kind)
         .ok_or_else(|| unreadable(format!("{kind:.64} of {api_version:.64} is unknown")))?;
-    let json = checked_to_json(message, object).map_err(unreadable)?;
-    let mut object: Value = serde_json::from_slice(&json).map_err(unreadable)?;
+    let converted = checked_to_json(message, object).map_err(unreadable)?;
+    if converted.has_repaired_text {
+        return Err(unreadable(
+            "a string in it is not UTF-8. Bytes belong in a Secret's data or a ConfigMap's binaryData",
+        ));
+    }
+    let mut object = parse_json(&converted.json, budget)?;
     (object["apiVersion"], object["kind"]) = (api_version.into(), kind.into());
     Ok(object)
 }

@@ -1,10 +1,11 @@
 //! What a write means, for every kind as in Kubernetes for a custom resource.
 //!
 //! A [`Write`] is the head of a request, and with its body a [`Change`]. [`Change::apply`] takes the
-//! stored object, as [`load`] gives it, and returns the [`Outcome`]. The caller stores that with one
+//! stored value, and returns the [`Outcome`]. The caller stores that with one
 //! compare-and-swap, and applies the change again if another write came first.
 //!
 //! ```
+//! use tidemark_history::Revision;
 //! use tidemark_kube::Catalog;
 //! use tidemark_kube::write::{Effect, Write, WriteVerb};
 //!
@@ -16,14 +17,18 @@
 //!
 //! let created = change.apply(None, 0)?;
 //! assert_eq!(created.effect, Effect::Put);
-//! assert_eq!(change.apply(Some(&created.object), 0).unwrap_err().reason, "AlreadyExists");
+//! let stored = created.value.as_deref().map(|it| (it, Revision(1)));
+//! assert_eq!(change.apply(stored, 0).unwrap_err().reason, "AlreadyExists");
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
 mod answer;
 mod body;
+mod budget;
 mod events;
+mod inexact;
 mod metadata;
+mod normalize;
 mod patch;
 mod rules;
 mod stored;
@@ -36,14 +41,16 @@ use std::time::Duration;
 use serde_json::Value;
 
 pub use self::body::{MAX_BODY_BYTES, decode_body};
-pub(crate) use self::body::{MediaType, make_whole_numbers_integers};
+pub(crate) use self::body::{MAX_WARNINGS, MediaType, make_whole_numbers_integers};
+pub(crate) use self::budget::Budget;
+pub use self::budget::{MAX_BUDGET, is_over_budget};
 use self::patch::Patch;
-pub use self::stored::{encode, encoding_of, load};
-pub use self::whole::WholeValue;
+pub use self::whole::check_intact;
 use crate::collection::Collection;
 use crate::format::{Encoding, Format, Shape};
 use crate::request::{Freshness, Read, Verb};
 use crate::selector::Selector;
+use crate::status::Status;
 
 /// The head of a request that changes one object.
 #[derive(Clone, Debug)]
@@ -58,6 +65,8 @@ pub struct Write {
     pub is_dry_run: bool,
     /// When the client stops waiting, if it said.
     pub timeout: Option<Duration>,
+    /// The bytes that parsing, patching, defaulting and validation may take together.
+    pub budget: usize,
     /// Empty outside namespaces.
     pub(crate) namespace: String,
     /// A create has it only from its body.
@@ -98,11 +107,15 @@ pub struct Change {
     duplicates: Vec<String>,
     /// For a new object's uid and generated name.
     random: u128,
+    /// What the body has left of the write's budget.
+    budget: Budget,
 }
 
 #[derive(Clone, Debug)]
 enum Body {
     Object(Value),
+    /// See [`whole`].
+    Whole(Value),
     Patch(Patch),
     /// The `uid` and the `resourceVersion` that an object must have to be deleted, if they are given.
     Preconditions(Value),
@@ -117,6 +130,45 @@ pub struct Outcome {
     pub object: Value,
     /// For the client's `Warning` headers.
     pub warnings: Vec<String>,
+    /// What to put, if that is its effect.
+    pub value: Option<Vec<u8>>,
+    /// How much of the write's budget it took, the body included.
+    pub spent: usize,
+}
+
+/// An object that the writer must have a right to.
+pub enum Access<'a> {
+    /// The stored one, before any answer could give it away. It is `None` if the key has no value, or
+    /// an unreadable one. A create has no such step.
+    Stored(Option<&'a Value>),
+    /// The one that is to replace it. It is `None` for a delete.
+    New(Option<&'a Value>),
+}
+
+/// Why a step has failed that does not know whose object it was given.
+enum Failure {
+    /// The code of the answer depends on whether it is a body's, a patch's or the store's.
+    Invalid(String),
+    Refused(Status),
+}
+
+impl Failure {
+    fn invalid(why: impl ToString) -> Self {
+        Self::Invalid(why.to_string())
+    }
+
+    fn into_status(self, if_invalid: impl FnOnce(String) -> Status) -> Status {
+        match self {
+            Self::Invalid(why) => if_invalid(why),
+            Self::Refused(status) => status,
+        }
+    }
+}
+
+impl From<Status> for Failure {
+    fn from(status: Status) -> Self {
+        Self::Refused(status)
+    }
 }
 
 /// What happens to the object's key.
@@ -137,6 +189,7 @@ impl Write {
             is_status: false,
             is_dry_run: false,
             timeout: None,
+            budget: MAX_BUDGET,
             namespace: namespace.into(),
             name: name.into(),
             uses_events_api: false,
@@ -171,11 +224,15 @@ impl Change {
     }
 
     /// The encoding of its body, in which a new object is stored. Its writer's like will read it.
-    pub fn encoding(&self) -> Encoding {
+    fn encoding(&self) -> Encoding {
         match self.write.media_type {
             MediaType::Protobuf => Encoding::Protobuf,
             _ => Encoding::Json,
         }
+    }
+
+    fn is_whole(&self) -> bool {
+        matches!(self.body, Body::Whole(_))
     }
 
     /// The same create under another generated name. `None` if the client has chosen the name.

@@ -3,124 +3,163 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use serde_json::Value;
+use tidemark_history::Revision;
 
-use super::body::MAX_WARNINGS;
+use super::budget::{Budget, MAX_BUDGET, check_object_size, is_over_budget, size_of_value};
 use super::metadata::{self, elements};
-use super::stored::{conform, set_type};
-use super::{
-    Body, Change, Effect, FieldValidation, Outcome, WriteVerb, events, set, text, validate,
-};
+use super::normalize::{is_kind, normalized, prune_and_default};
+use super::stored::{Stored, encode, encoding_of};
+use super::{Access, Body, Change, Effect, Outcome, WriteVerb, events, set, text, validate};
 use crate::field_error::FieldError;
 use crate::status::Status;
 
 /// Controllers search for these words.
-pub(super) const MODIFIED: &str =
+const MODIFIED: &str =
     "the object has been modified; please apply your changes to the latest version and try again";
 
 impl Change {
-    /// What it makes of the `stored` object, `now` seconds after the Unix epoch.
-    pub fn apply(&self, stored: Option<&Value>, now: i64) -> Result<Outcome, Status> {
-        let old = || stored.ok_or_else(|| Status::not_found(&self.write.collection, &self.key()));
-        let (mut object, mut warnings);
-        let effect = match &self.body {
-            Body::Object(sent) => {
-                let is_create = self.write.verb == WriteVerb::Create;
-                object = sent.clone();
-                warnings = self
-                    .normalize(&mut object, stored.filter(|_| !is_create))
-                    .map_err(|why| {
-                        let kind = &self.write.collection.kind;
-                        Status::bad_request(format!(
-                            "the object cannot be handled as a {kind}: {why}"
-                        ))
-                    })?;
-                self.place(&mut object)?;
-                match is_create {
-                    true => self.create(&mut object, stored, now)?,
-                    false => {
-                        self.require_same("uid", object["metadata"].get("uid"), old()?)?;
-                        self.update(&mut object, old()?)?
-                    }
+    /// What it makes of the `version` that its key holds, `now` seconds after the Unix epoch.
+    pub fn apply(&self, version: Option<(&[u8], Revision)>, now: i64) -> Result<Outcome, Status> {
+        self.apply_if(version, now, |_| Ok(()))
+    }
+
+    /// The same for a writer whose rights depend on the object.
+    pub fn apply_if(
+        &self,
+        version: Option<(&[u8], Revision)>,
+        now: i64,
+        authorize: impl Fn(Access) -> Result<(), Status>,
+    ) -> Result<Outcome, Status> {
+        let budget = &mut self.budget.clone();
+        let stored = match self.write.verb {
+            // It is refused whatever the key holds, which its caller may have no right to hear.
+            WriteVerb::Create => version.map(|it| self.load(it, budget).unwrap_or_default()),
+            _ => match version.map(|it| self.load(it, budget)).transpose() {
+                // A larger budget will show whose object it is.
+                Err(why) if is_over_budget(&why) && self.write.budget < MAX_BUDGET => {
+                    return Err(why);
                 }
-            }
-            Body::Patch(patch) => {
-                object = old()?.clone();
-                if self.write.uses_events_api {
-                    events::to_events_api(&mut object);
+                stored => {
+                    let found = stored.iter().flatten().next();
+                    authorize(Access::Stored(found.map(|it| &it.object)))?;
+                    stored?
                 }
-                object = patch.apply(object)?;
-                warnings = (self.normalize(&mut object, stored))
-                    .map_err(|why| self.invalid(vec![FieldError::invalid("patch", "", why)]))?;
-                self.place(&mut object)?;
-                self.update(&mut object, old()?)?
-            }
-            Body::Preconditions(wanted) => {
-                (object, warnings) = (old()?.clone(), Vec::new());
-                for member in ["uid", "resourceVersion"] {
-                    self.require_same(member, wanted.get(member), &object)?;
-                }
-                delete(&mut object["metadata"], now)
-            }
+            },
         };
-        if self.write.field_validation == FieldValidation::Ignore {
-            warnings.clear();
-        }
+        let (mut object, warnings) = self.requested_object(stored.as_ref(), budget)?;
+        let effect = self.effect_on(&mut object, stored.as_ref(), now, budget)?;
+        let is_delete = self.write.verb == WriteVerb::Delete;
+        authorize(Access::New(Some(&object).filter(|_| !is_delete)))?;
+        let replaced = version.map(|(value, _)| value).zip(stored.as_ref());
+        let value = (effect == Effect::Put).then(|| self.value_of(&mut object, replaced));
         Ok(Outcome {
+            value: value.transpose()?,
+            spent: self.write.budget - budget.0,
             effect,
             object,
             warnings,
         })
     }
 
-    /// Gives the client's object the form in which it is stored. Returns the warnings.
-    fn normalize(&self, object: &mut Value, stored: Option<&Value>) -> Result<Vec<String>, String> {
-        let collection = &*self.write.collection;
-        if !object.is_object() {
-            return Err("it is not an object".into());
-        }
-        if self.write.uses_events_api {
-            events::from_events_api(object);
-        }
-        for (member, expected) in [
-            ("apiVersion", &collection.api_version),
-            ("kind", &collection.kind),
-        ] {
-            let given = &object[member];
-            let is_implied = !collection.is_custom && (given.is_null() || given == "");
-            // As in kube-apiserver, this one is refused later, among the invalid fields.
-            let is_other_kind = collection.is_custom && member == "kind" && given.is_string();
-            if given != expected && !is_implied && !is_other_kind {
-                return Err(format!(
-                    "its {member} is {:.64}, and must be {expected:?}",
-                    given.to_string()
+    fn load(
+        &self,
+        (value, revision): (&[u8], Revision),
+        budget: &mut Budget,
+    ) -> Result<Stored, Status> {
+        let mut stored = Stored::load(&self.write.collection, &self.key(), value, budget)?;
+        stored.object["metadata"]["resourceVersion"] = revision.to_string().into();
+        Ok(stored)
+    }
+
+    /// The object that the client asks for, and the warnings about it.
+    fn requested_object(
+        &self,
+        stored: Option<&Stored>,
+        budget: &mut Budget,
+    ) -> Result<(Value, Vec<String>), Status> {
+        let mut object = match &self.body {
+            Body::Object(sent) | Body::Whole(sent) => budget.copy(sent)?,
+            Body::Patch(patch) => {
+                let mut object = budget.copy(&self.require_stored(stored)?.object)?;
+                prune_and_default(&self.write.collection, &mut object, budget)?;
+                if self.write.uses_events_api {
+                    events::to_events_api(&mut object);
+                }
+                patch.apply(object, budget)?
+            }
+            Body::Preconditions(_) => {
+                return Ok((
+                    budget.copy(&self.require_stored(stored)?.object)?,
+                    Vec::new(),
                 ));
             }
-        }
-        let mut unknown = conform(collection, object, stored).map_err(|why| why.to_string())?;
-        if !collection.is_custom {
-            set_type(collection, object);
-        }
-        unknown.extend(validate::normalize(collection, object));
-        if (&*collection.api_version, &*collection.kind) == ("v1", "Secret") {
-            merge_string_data(object);
-        }
-        let duplicates = self
-            .duplicates
-            .iter()
-            .map(|it| format!("duplicate field \"{it}\""));
-        let unknown = unknown
-            .iter()
-            .map(|it| format!("unknown field \"{it:.256}\""));
-        let warnings = Vec::from_iter(duplicates.chain(unknown).take(MAX_WARNINGS));
-        match self.write.field_validation {
-            FieldValidation::Strict if !warnings.is_empty() => {
-                Err(format!("strict decoding error: {}", warnings.join(", ")))
+        };
+        let refuse = |why| match self.body {
+            Body::Patch(_) => self.invalid(vec![FieldError::invalid("patch", "", why)]),
+            _ => {
+                let kind = &self.write.collection.kind;
+                Status::bad_request(format!("the object cannot be handled as a {kind}: {why}"))
             }
-            _ => Ok(warnings),
+        };
+        let replaced = stored.filter(|_| self.write.verb != WriteVerb::Create);
+        let warnings =
+            (self.normalize(&mut object, replaced, budget)).map_err(|it| it.into_status(refuse))?;
+        self.place(&mut object)?;
+        Ok((object, warnings))
+    }
+
+    /// Adds the server's part to the requested `object`, and validates it.
+    fn effect_on(
+        &self,
+        object: &mut Value,
+        stored: Option<&Stored>,
+        now: i64,
+        budget: &mut Budget,
+    ) -> Result<Effect, Status> {
+        match &self.body {
+            Body::Whole(_) => self.put_whole(object, stored, now, budget),
+            Body::Object(_) if self.write.verb == WriteVerb::Create => {
+                self.create(object, stored, now, budget)
+            }
+            Body::Object(_) => {
+                let stored = self.require_stored(stored)?;
+                self.require_same("uid", object["metadata"].get("uid"), &stored.object)?;
+                self.update(object, stored, budget)
+            }
+            Body::Patch(_) => self.update(object, self.require_stored(stored)?, budget),
+            Body::Preconditions(wanted) => {
+                for member in ["uid", "resourceVersion"] {
+                    self.require_same(member, wanted.get(member), object)?;
+                }
+                Ok(delete(&mut object["metadata"], now))
+            }
         }
+    }
+
+    /// The bytes to store for `object`.
+    fn value_of(
+        &self,
+        object: &mut Value,
+        replaced: Option<(&[u8], &Stored)>,
+    ) -> Result<Vec<u8>, Status> {
+        let (replaced, stored) = replaced.unzip();
+        if let Some(Err(why)) = stored.map(|it| it.inexact.require_none_in(object)) {
+            let why = format!("{why}: replace that value too, or write the object over etcd v3");
+            return Err(self.invalid(vec![FieldError::forbidden("object", &why)]));
+        }
+        let kept = replaced.filter(|_| !self.is_whole());
+        let encoding = kept.map_or(self.encoding(), encoding_of);
+        let (collection, replaced) = (&self.write.collection, replaced.unwrap_or_default());
+        let value = encode(collection, &self.key(), object, encoding, replaced)?;
+        if !is_being_deleted(&object["metadata"]) {
+            check_object_size(size_of_value(object))?;
+        }
+        Ok(value)
+    }
+
+    fn require_stored<'a>(&self, stored: Option<&'a Stored>) -> Result<&'a Stored, Status> {
+        stored.ok_or_else(|| Status::not_found(&self.write.collection, &self.key()))
     }
 
     /// Makes `object` name the namespace and the name of its key, unless it names others.
@@ -149,14 +188,16 @@ impl Change {
     fn create(
         &self,
         object: &mut Value,
-        stored: Option<&Value>,
+        stored: Option<&Stored>,
         now: i64,
+        budget: &mut Budget,
     ) -> Result<Effect, Status> {
         let (collection, name) = (&*self.write.collection, &self.write.name);
         // A node registers with its capacity.
-        if collection.has_status && (&*collection.api_version, &*collection.kind) != ("v1", "Node")
-        {
+        if collection.has_status && !is_kind(collection, "v1", "Node") {
             set(object, "status", None);
+            // The status may have a default.
+            validate::normalize(collection, object, budget)?;
         }
         let metadata = &mut object["metadata"];
         for member in [
@@ -169,7 +210,12 @@ impl Change {
         for (member, value) in first_metadata(self.random, now) {
             metadata[member] = value;
         }
-        self.require_valid(metadata::check_new(collection, object), object, None)?;
+        self.require_valid(
+            metadata::check_new(collection, object),
+            object,
+            None,
+            budget,
+        )?;
         let revision = text(object, "resourceVersion").parse::<u64>();
         if revision.is_ok_and(|it| it > 0) && !self.write.is_dry_run {
             // kube-apiserver notices this only as it stores the object, and so gives this code.
@@ -182,7 +228,7 @@ impl Change {
         let Some(stored) = stored else {
             return Ok(Effect::Put);
         };
-        let state = if is_being_deleted(&stored["metadata"]) {
+        let state = if is_being_deleted(&stored.object["metadata"]) {
             "object is being deleted: "
         } else {
             ""
@@ -191,15 +237,22 @@ impl Change {
         Err(Status::new(409, "AlreadyExists", message).about(collection, name))
     }
 
-    fn update(&self, object: &mut Value, old: &Value) -> Result<Effect, Status> {
-        self.require_current(text(object, "resourceVersion"), old)?;
+    fn update(
+        &self,
+        object: &mut Value,
+        stored: &Stored,
+        budget: &mut Budget,
+    ) -> Result<Effect, Status> {
+        self.require_current(text(object, "resourceVersion"), &stored.object)?;
+        let old = &*normalized(&self.write.collection, stored, budget)?;
         if self.write.is_status {
             let status = object.get_mut("status").map(Value::take);
-            object.clone_from(old);
+            *object = budget.copy(old)?;
             set(object, "status", status);
         } else {
-            if self.write.collection.has_status {
-                set(object, "status", old.get("status").cloned());
+            if self.write.collection.has_status && !self.is_whole() {
+                let status = old.get("status").map(|it| budget.copy(it));
+                set(object, "status", status.transpose()?);
             }
             let has_changed = !contents(object).eq(contents(old));
             keep_servers_metadata(&mut object["metadata"], &old["metadata"]);
@@ -207,12 +260,49 @@ impl Change {
                 raise_generation(&mut object["metadata"]);
             }
         }
-        self.require_valid(metadata::check_update(object, old), object, Some(old))?;
-        Ok(match object == old {
+        self.require_valid(
+            metadata::check_update(object, old),
+            object,
+            Some(old),
+            budget,
+        )?;
+        // New defaults have to be stored, since reads do not add them.
+        Ok(match *object == stored.object {
             _ if is_released(object, old) => Effect::Delete,
             true => Effect::Nothing,
             false => Effect::Put,
         })
+    }
+
+    /// See [`super::whole`]. Like any put of etcd's, it makes a revision even if nothing has changed.
+    fn put_whole(
+        &self,
+        object: &mut Value,
+        stored: Option<&Stored>,
+        now: i64,
+        budget: &mut Budget,
+    ) -> Result<Effect, Status> {
+        let collection = &*self.write.collection;
+        if let Some(stored) = stored {
+            if self.update(object, stored, budget)? == Effect::Delete {
+                return Ok(Effect::Delete);
+            }
+        } else if ["", "0"].contains(&text(object, "resourceVersion")) {
+            self.require_valid(
+                metadata::check_new(collection, object),
+                object,
+                None,
+                budget,
+            )?;
+        } else {
+            return Err(Status::conflict(collection, &self.write.name, MODIFIED));
+        }
+        for (member, value) in first_metadata(self.random, now) {
+            if object["metadata"][member].is_null() {
+                object["metadata"][member] = value;
+            }
+        }
+        Ok(Effect::Put)
     }
 
     /// Fails unless an update that names the `given` version may replace `old`.
@@ -232,6 +322,7 @@ impl Change {
         } {
             // Kubernetes lets most of its own kinds be replaced unseen, and programs rely on that.
             Ok(0) if !collection.is_custom && collection.kind != "Lease" => Ok(()),
+            Ok(0) if self.is_whole() => Ok(()),
             Ok(0) => invalid("must be specified for an update"),
             Err(_) => invalid("must be a whole number"),
             given if given == text(old, "resourceVersion").parse() => Ok(()),
@@ -265,13 +356,28 @@ impl Change {
         mut errors: Vec<FieldError>,
         object: &Value,
         old: Option<&Value>,
+        budget: &mut Budget,
     ) -> Result<(), Status> {
+        if self.is_whole() {
+            // What was written before 0.6.0 may have no uid yet.
+            let lacks_uid = old.is_some_and(|it| text(it, "uid").is_empty());
+            errors.retain(|it| match (&*it.field, it.reason) {
+                ("metadata.annotations", "FieldValueTooLong") => false,
+                ("metadata.uid", _) => !lacks_uid,
+                _ => true,
+            });
+        }
         let kind = &self.write.collection.kind;
         if object["kind"] != *kind {
             let why = format!("must be {kind}");
             errors.push(FieldError::invalid("kind", object["kind"].clone(), why));
         }
-        errors.extend(validate::validate(&self.write.collection, object, old));
+        errors.extend(validate::validate(
+            &self.write.collection,
+            object,
+            old,
+            budget,
+        )?);
         match errors.is_empty() {
             true => Ok(()),
             false => Err(self.invalid(errors)),
@@ -284,7 +390,7 @@ impl Change {
 }
 
 /// What the server gives a new object.
-pub(super) fn first_metadata(random: u128, now: i64) -> [(&'static str, Value); 3] {
+fn first_metadata(random: u128, now: i64) -> [(&'static str, Value); 3] {
     let uid = uuid::Builder::from_random_bytes(random.to_le_bytes()).into_uuid();
     [
         ("uid", uid.to_string().into()),
@@ -294,7 +400,7 @@ pub(super) fn first_metadata(random: u128, now: i64) -> [(&'static str, Value); 
 }
 
 /// Whether replacing `old` by `object` completes its deletion.
-pub(super) fn is_released(object: &Value, old: &Value) -> bool {
+fn is_released(object: &Value, old: &Value) -> bool {
     // Only what has been moved here from Kubernetes can have a grace period left.
     let has_grace = old["metadata"]["deletionGracePeriodSeconds"].as_i64() > Some(0);
     is_being_deleted(&old["metadata"]) && !has_finalizers(&object["metadata"]) && !has_grace
@@ -316,7 +422,7 @@ fn delete(metadata: &mut Value, now: i64) -> Effect {
 }
 
 /// Puts back what no client can change. Some attempts are left in, to be refused.
-pub(super) fn keep_servers_metadata(new: &mut Value, old: &Value) {
+fn keep_servers_metadata(new: &mut Value, old: &Value) {
     for (member, is_kept) in [
         ("resourceVersion", true),
         ("generation", true),
@@ -335,11 +441,11 @@ pub(super) fn keep_servers_metadata(new: &mut Value, old: &Value) {
 }
 
 /// All but the metadata.
-pub(super) fn contents(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+fn contents(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
     (object.as_object().into_iter().flatten()).filter(|(name, _)| *name != "metadata")
 }
 
-pub(super) fn raise_generation(metadata: &mut Value) {
+fn raise_generation(metadata: &mut Value) {
     metadata["generation"] = metadata["generation"]
         .as_i64()
         .unwrap_or(0)
@@ -358,14 +464,4 @@ fn has_finalizers(metadata: &Value) -> bool {
 fn timestamp(now: i64) -> Value {
     let time = UNIX_EPOCH + Duration::from_secs(now.unsigned_abs());
     humantime::format_rfc3339_seconds(time).to_string().into()
-}
-
-/// A Secret's `stringData` is only a way to write its `data`.
-fn merge_string_data(secret: &mut Value) {
-    let plain = secret
-        .as_object_mut()
-        .and_then(|it| it.remove("stringData"));
-    for (name, text) in plain.iter().filter_map(Value::as_object).flatten() {
-        secret["data"][name] = STANDARD.encode(text.as_str().unwrap_or_default()).into();
-    }
 }

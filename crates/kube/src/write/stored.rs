@@ -1,111 +1,140 @@
 //! Between the bytes in the store and the JSON object that a write works on.
 
-use serde_json::Value;
-use tidemark_history::Revision;
+use std::borrow::Cow;
+use std::collections::HashSet;
 
-use super::{set, text};
+use serde_json::Value;
+
+use super::budget::{Budget, size_of_json};
+use super::inexact::Inexact;
+use super::{Failure, set, text};
 use crate::collection::Collection;
-use crate::decoded::{Decoded, decode_stored};
+use crate::decoded::{Decoded, Defect, decode_stored};
 use crate::field_error::FieldError;
 use crate::format::Encoding;
 use crate::protobuf::envelope::{self, MAGIC, Type};
-use crate::protobuf::{self, MessageId, Mismatch, UnknownMember};
+use crate::protobuf::{self, KeepsMember, MessageId, Mismatch, UnknownMembers};
 use crate::status::Status;
 
-/// The object in a stored value, with its type, its name and its `resourceVersion`.
-pub fn load(
-    collection: &Collection,
-    key: &[u8],
-    value: &[u8],
-    revision: Revision,
-) -> Result<Value, Status> {
-    let decoded = decode_stored(collection, key, value, None);
-    let Decoded::Object(found) = &decoded else {
-        return Err(Status::unreadable(key, &decoded));
-    };
-    let mut object = parse(collection, found.replacement().unwrap_or(value))
-        .map_err(|why| Status::unconvertible(key, Encoding::Json, &why.to_string()))?;
-    set_type(collection, &mut object);
-    let (named, metadata) = (collection.name_of(key), &mut object["metadata"]);
-    if !metadata.is_object() {
-        *metadata = Value::Null;
-    }
-    metadata["name"] = String::from_utf8_lossy(named.name).into();
-    let namespace = collection
-        .namespaced
-        .then(|| String::from_utf8_lossy(named.namespace).into());
-    set(metadata, "namespace", namespace);
-    metadata["resourceVersion"] = revision.to_string().into();
-    Ok(object)
+/// A stored value, parsed.
+#[derive(Default)]
+pub(super) struct Stored {
+    /// It has its type and its name.
+    pub object: Value,
+    pub inexact: Inexact,
+    /// Its members that Kubernetes' Go types lack, each with the type that it was found in.
+    unknown: HashSet<(MessageId, String)>,
 }
 
-pub(super) fn parse(collection: &Collection, value: &[u8]) -> Result<Value, Mismatch> {
-    if encoding_of(value) == Encoding::Protobuf {
-        let json = protobuf::to_json(
-            collection,
-            collection.message_of(true),
-            envelope::open(value)?.1,
-        )?;
-        return serde_json::from_slice(&json).map_err(Mismatch::new);
+impl Stored {
+    pub fn load(
+        collection: &Collection,
+        key: &[u8],
+        value: &[u8],
+        budget: &mut Budget,
+    ) -> Result<Self, Status> {
+        let decoded = decode_stored(collection, key, value, None);
+        let Decoded::Object(found) = &decoded else {
+            return Err(Status::unreadable(key, &decoded));
+        };
+        let served = found.replacement().unwrap_or(value);
+        let mut stored = Self::parse(collection, value, served, budget)
+            .map_err(|it| it.into_status(|why| Status::unconvertible(key, Encoding::Json, &why)))?;
+        set_type(collection, &mut stored.object);
+        let (named, metadata) = (collection.name_of(key), &mut stored.object["metadata"]);
+        if !metadata.is_object() {
+            *metadata = Value::Null;
+        }
+        metadata["name"] = String::from_utf8_lossy(named.name).into();
+        let namespace = collection
+            .namespaced
+            .then(|| String::from_utf8_lossy(named.namespace).into());
+        set(metadata, "namespace", namespace);
+        Ok(stored)
     }
-    let start = memchr::memchr(b'{', value).unwrap_or(0);
-    let object: Value = serde_json::from_slice(&value[start..]).map_err(Mismatch::new)?;
-    // What came through the etcd port may be spelled otherwise than a write would leave it. That must
-    // not count as a change.
-    let mut conformed = object.clone();
-    Ok(match conform(collection, &mut conformed, Some(&object)) {
-        Ok(_) => conformed,
-        Err(_) => object,
-    })
+
+    /// Whether its writer's Go type has this member, which ours lacks. Its readers get such a member,
+    /// so a write keeps it, wherever in the object it has moved.
+    pub fn has_unknown(&self, message: MessageId, name: &str) -> bool {
+        self.unknown.contains(&(message, name.into()))
+    }
+
+    /// `served` is what readers get in place of `value`.
+    fn parse(
+        collection: &Collection,
+        value: &[u8],
+        served: &[u8],
+        budget: &mut Budget,
+    ) -> Result<Self, Failure> {
+        let (json, has_repaired_text) = match encoding_of(value) {
+            Encoding::Protobuf => {
+                let convert = || {
+                    protobuf::checked_to_json(
+                        collection.message_of(true),
+                        envelope::open(served)?.1,
+                    )
+                };
+                let converted = convert().map_err(Failure::invalid)?;
+                (Cow::Owned(converted.json), converted.has_repaired_text)
+            }
+            Encoding::Json => {
+                let check = || crate::json::require_one_value(from_first_brace(value));
+                let is_repaired = served != value && matches!(check(), Err(Defect::Unicode(_)));
+                (Cow::Borrowed(from_first_brace(served)), is_repaired)
+            }
+        };
+        let (mut object, mut unknown) = (parse_json(&json, budget)?, HashSet::new());
+        // What came through the etcd port may be spelled otherwise than a write would leave it. That
+        // must not count as a change. If it does not fit the Go type at all, it stays as it is.
+        let conformed = conform(collection, &mut object, budget, &mut |message, name, _| {
+            unknown.insert((message, name.into()));
+            true
+        });
+        if let Err(refusal @ Failure::Refused(_)) = conformed {
+            return Err(refusal);
+        }
+        Ok(Self {
+            object,
+            inexact: Inexact::of_stored(&json, has_repaired_text).map_err(Failure::invalid)?,
+            unknown,
+        })
+    }
 }
 
-/// Holds the metadata, and all of a built-in kind, to Kubernetes' Go types. It takes out the members
-/// that they lack, and returns their paths. But those stay that `stored` has, for its readers get them.
+/// Skips a byte order mark.
+fn from_first_brace(json: &[u8]) -> &[u8] {
+    &json[memchr::memchr(b'{', json).unwrap_or(0)..]
+}
+
+fn parse_json(json: &[u8], budget: &mut Budget) -> Result<Value, Failure> {
+    budget.spend(size_of_json(json))?;
+    serde_json::from_slice(json).map_err(Failure::invalid)
+}
+
+/// Holds the metadata, and all of a built-in kind, to Kubernetes' Go types. Of the members that those
+/// lack, it leaves the ones that `keeps` asks for, also if it fails.
 pub(super) fn conform(
     collection: &Collection,
     object: &mut Value,
-    stored: Option<&Value>,
-) -> Result<Vec<String>, Mismatch> {
-    let (root, unknown) = match collection.message {
-        Some(message) => ("", protobuf::conform(message, object)?),
-        None if object["metadata"].is_null() => ("", Vec::new()),
-        None => {
-            let outcome = protobuf::conform(
-                MessageId::named("meta/v1.ObjectMeta"),
-                &mut object["metadata"],
-            );
-            ("/metadata", outcome.map_err(|it| it.within("metadata"))?)
-        }
+    budget: &mut Budget,
+    keeps: &mut KeepsMember,
+) -> Result<(), Failure> {
+    let (message, part, name) = match collection.message {
+        Some(message) => (message, object, ""),
+        None if object["metadata"].is_null() => return Ok(()),
+        None => (
+            MessageId::named("meta/v1.ObjectMeta"),
+            &mut object["metadata"],
+            "metadata",
+        ),
     };
-    let mut dropped = Vec::new();
-    for UnknownMember {
-        parent,
-        name,
-        value,
-    } in unknown
-    {
-        let parent = [root, &parent].concat();
-        let was_stored = stored
-            .and_then(|it| it.pointer(&parent)?.get(&name))
-            .is_some();
-        match object.pointer_mut(&parent) {
-            Some(Value::Object(members)) if was_stored => drop(members.insert(name, value)),
-            _ => dropped.push(field_path(&parent, &name)),
-        }
-    }
-    Ok(dropped)
-}
-
-/// As in `spec.ports[0].name`.
-fn field_path(parent: &str, name: &str) -> String {
-    let steps = parent
-        .split('/')
-        .skip(1)
-        .map(|step| match step.parse::<usize>() {
-            Ok(nth) => format!("[{nth}]"),
-            Err(_) => format!(".{step}"),
-        });
-    format!("{}.{name}", String::from_iter(steps))[1..].into()
+    let mut unknown = UnknownMembers::default();
+    let outcome = match protobuf::conform(message, part, keeps, &mut unknown) {
+        Ok(json) => parse_json(&json, budget).map(|conformed| *part = conformed),
+        Err(why) => Err(Failure::invalid(why.within(name))),
+    };
+    unknown.put_back(part);
+    outcome
 }
 
 pub(super) fn set_type(collection: &Collection, object: &mut Value) {
@@ -114,7 +143,7 @@ pub(super) fn set_type(collection: &Collection, object: &mut Value) {
 }
 
 /// The encoding of a stored object. An update keeps it, since programs at the etcd port may rely on it.
-pub fn encoding_of(value: &[u8]) -> Encoding {
+pub(super) fn encoding_of(value: &[u8]) -> Encoding {
     match value.starts_with(MAGIC) {
         true => Encoding::Protobuf,
         false => Encoding::Json,
@@ -123,7 +152,7 @@ pub fn encoding_of(value: &[u8]) -> Encoding {
 
 /// The value to store for `object`, in the place of `replaced`, which is empty for a new key. It
 /// fails unless every reader could be served the value. `object` is left as it was.
-pub fn encode(
+pub(super) fn encode(
     collection: &Collection,
     key: &[u8],
     object: &mut Value,

@@ -2,15 +2,21 @@
 
 use serde_json::Value;
 
+use super::budget::Budget;
 use crate::collection::Collection;
 use crate::field_error::FieldError;
 use crate::schema::LazySchema;
+use crate::status::Status;
 
-/// Prunes and defaults all but the metadata of a request's object. Returns the paths of what it pruned.
-pub(super) fn normalize(collection: &Collection, object: &mut Value) -> Vec<String> {
+/// Prunes and defaults all but the metadata of an object. Returns the paths of what it pruned.
+pub(super) fn normalize(
+    collection: &Collection,
+    object: &mut Value,
+    budget: &mut Budget,
+) -> Result<Vec<String>, Status> {
     match collection.schema.as_ref().map(LazySchema::get) {
-        Some(Ok(schema)) => schema.normalize(object),
-        Some(Err(_)) | None => Vec::new(),
+        Some(Ok(schema)) => schema.normalize(object, budget),
+        Some(Err(_)) | None => Ok(Vec::new()),
     }
 }
 
@@ -19,14 +25,15 @@ pub(super) fn validate(
     collection: &Collection,
     object: &Value,
     old: Option<&Value>,
-) -> Vec<FieldError> {
+    budget: &mut Budget,
+) -> Result<Vec<FieldError>, Status> {
     match collection.schema.as_ref().map(LazySchema::get) {
-        Some(Ok(schema)) => schema.violations(object, old),
+        Some(Ok(schema)) => schema.violations(object, old, budget),
         // Only a record that was written by hand can have such a schema.
         Some(Err(why)) => {
             let why = format!("{why}: mend it with `tidemark collections apply`");
-            vec![FieldError::forbidden("kind", &why)]
+            Ok(vec![FieldError::forbidden("kind", &why)])
         }
-        None => Vec::new(),
+        None => Ok(Vec::new()),
     }
 }

@@ -1,6 +1,7 @@
 //! Collections that are taken from CRDs, and what their schemas do to a write.
 
 use serde_json::{Value, json};
+use tidemark_history::Revision;
 use tidemark_kube::write::{Write, WriteVerb};
 use tidemark_kube::{Catalog, Declaration};
 
@@ -39,7 +40,8 @@ fn write(schema: &Value, old: Option<&Value>, new: &Value) -> Result<Value, Stri
     let change = write
         .with_body(thing(new).to_string().as_bytes(), 0)
         .unwrap();
-    let outcome = change.apply(old.map(thing).as_ref(), 0);
+    let stored = old.map(|it| thing(it).to_string());
+    let outcome = change.apply(stored.as_ref().map(|it| (it.as_bytes(), Revision(1))), 0);
     Ok(outcome.map_err(|why| why.message)?.object["spec"].take())
 }
 

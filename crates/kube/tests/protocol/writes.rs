@@ -3,10 +3,8 @@
 
 use serde_json::{Value, json};
 use tidemark_history::Revision;
-use tidemark_kube::write::{Effect, Outcome, Write, encode, load};
-use tidemark_kube::{Catalog, Encoding, Status};
-
-use crate::{POD_KEY, pods};
+use tidemark_kube::write::{Effect, Outcome, Write};
+use tidemark_kube::{Catalog, Status};
 
 const POD: &str = "/api/v1/namespaces/shop/pods/web";
 const MERGE: &str = "merge-patch+json";
@@ -19,7 +17,10 @@ fn write(
     body: Value,
     stored: Option<&Value>,
 ) -> Result<(Outcome, Value), Status> {
-    let catalog = Catalog::new("/registry/", "[[collection]]\nplural = 'secrets'").unwrap();
+    let tasks =
+        "group = 'a.b'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'\nowner = 'spec.node'";
+    let declared = format!("[[collection]]\nplural = 'secrets'\n[[collection]]\n{tasks}");
+    let catalog = Catalog::new("/registry/", &declared).unwrap();
     let (method, target) = line.split_once(' ').unwrap();
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     let write = Write::parse(
@@ -31,15 +32,8 @@ fn write(
         &format!("application/{media_type}"),
     )?;
     let change = write.clone().with_body(body.to_string().as_bytes(), 1)?;
-    let stored = stored.map(|it| {
-        load(
-            &write.collection,
-            &change.key(),
-            it.to_string().as_bytes(),
-            Revision(7),
-        )
-    });
-    let outcome = change.apply(stored.transpose()?.as_ref(), 0)?;
+    let stored = stored.map(Value::to_string);
+    let outcome = change.apply(stored.as_ref().map(|it| (it.as_bytes(), Revision(7))), 0)?;
     let (answer, _) = write.answer(outcome.clone(), Some(Revision(8)));
     Ok((outcome, serde_json::from_slice(&answer).unwrap()))
 }
@@ -181,16 +175,82 @@ fn an_object_from_the_etcd_port_loses_nothing_and_stays_writable() {
 }
 
 #[test]
-fn a_pod_is_not_stored_without_the_spec_that_its_node_would_miss() {
-    let stored = json!({"spec": {"nodeName": "n1"}});
-    let refusal = encode(
-        pods(),
-        POD_KEY,
-        &mut json!({"status": {}}),
-        Encoding::Json,
-        stored.to_string().as_bytes(),
+fn an_object_is_not_stored_without_the_spec_that_its_node_would_miss() {
+    let (stored, patch) = (
+        json!({"spec": {"node": "n1"}}),
+        json!({"spec": null, "status": {}}),
     );
-    assert_eq!(refusal.unwrap_err().code, 422);
+    let refusal = write(
+        "PATCH /apis/a.b/v1/namespaces/shop/tasks/web",
+        MERGE,
+        patch,
+        Some(&stored),
+    )
+    .unwrap_err();
+    assert!(
+        refusal.code == 422 && refusal.message.contains("could not be served"),
+        "{refusal:?}"
+    );
+}
+
+#[test]
+fn a_negative_index_counts_from_the_end_of_its_list() {
+    let stored = json!({"spec": {"containers": [{"name": "a"}, {"name": "b"}]}});
+    let operations = json!([
+        {"op": "remove", "path": "/spec/containers/-2"},
+        {"op": "add", "path": "/spec/containers/-1", "value": {"name": "c"}},
+        {"op": "replace", "path": "/spec/containers/-1/name", "value": "d"},
+        {"op": "add", "path": "/spec/nodeSelector", "value": {}},
+        {"op": "copy", "from": "/spec/containers/-2/name", "path": "/spec/nodeSelector/-1"},
+    ]);
+    let spec = &patch_pod("json-patch+json", operations, &stored)
+        .unwrap()
+        .object["spec"];
+    assert_eq!(
+        [&spec["containers"][1]["name"], &spec["nodeSelector"]["-1"]],
+        ["d", "b"]
+    );
+    let beyond = json!([{"op": "remove", "path": "/spec/containers/-3"}]);
+    assert_eq!(
+        patch_pod("json-patch+json", beyond, &stored)
+            .unwrap_err()
+            .code,
+        422
+    );
+}
+
+#[test]
+fn a_deletion_is_answered_with_the_type_that_generated_clients_decode() {
+    for (path, kind) in [
+        (POD, "Pod"),
+        ("/api/v1/nodes/a", "Status"),
+        ("/api/v1/namespaces/a/services/b", "Service"),
+    ] {
+        let (_, answer) = write(
+            &format!("DELETE {path}"),
+            "json",
+            json!({}),
+            Some(&json!({})),
+        )
+        .unwrap();
+        assert_eq!(answer["kind"], kind);
+    }
+}
+
+#[test]
+fn an_endpoint_slices_ports_get_the_pointers_that_kubectl_follows() {
+    let sent = json!({"metadata": {"name": "a"}, "ports": [{"port": 80}]});
+    let (_, slice) = write(
+        "POST /apis/discovery.k8s.io/v1/namespaces/a/endpointslices",
+        "json",
+        sent,
+        None,
+    )
+    .unwrap();
+    assert_eq!(
+        slice["ports"],
+        json!([{"name": "", "protocol": "TCP", "port": 80}])
+    );
 }
 
 #[test]

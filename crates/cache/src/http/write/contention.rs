@@ -7,11 +7,8 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use super::transaction::Version;
-
-/// It holds the version that the last write in the line has made, for the next to start from.
-type Line = Mutex<Option<Version>>;
-pub type Turn = OwnedMutexGuard<Option<Version>>;
+type Line = Mutex<()>;
+pub type Turn = OwnedMutexGuard<()>;
 
 /// A line ends with its last write.
 #[derive(Default)]

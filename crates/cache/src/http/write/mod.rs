@@ -17,9 +17,9 @@ use futures::TryStreamExt;
 use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderValue, Response, Version};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::{BodyExt, Limited};
 use tidemark_clients::verb_and_resource;
-use tidemark_kube::write::{MAX_BODY_BYTES, Write};
+use tidemark_kube::write::{MAX_BODY_BYTES, MAX_BUDGET, Write};
 use tidemark_kube::{Collection, Status};
 use tidemark_net::{Peer, Permit, Queue, QueueLimits};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -47,6 +47,13 @@ const IN_FLIGHT: QueueLimits = QueueLimits {
     standing_wait: Duration::from_secs(10),
     ..QueueLimits::NONE
 };
+/// For the few writes that need a large budget. No one client can fill it.
+const LARGE_BUDGETS: QueueLimits = QueueLimits {
+    seats: MAX_BUDGET + MAX_BUDGET / 4,
+    per_principal: MAX_BUDGET,
+    standing_wait: TIMEOUT,
+    ..QueueLimits::NONE
+};
 /// The memory that any write counts as.
 const BYTES_PER_WRITE: usize = 32 << 10;
 /// An object takes about so many times its length, parsed and in its copies.
@@ -59,6 +66,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// What all writes share.
 pub struct Writes {
     memory: Queue,
+    large_budgets: Queue,
     in_flight: Queue,
     contended: ContendedKeys,
     event_lease: EventLease,
@@ -68,6 +76,7 @@ impl Default for Writes {
     fn default() -> Self {
         Self {
             memory: tidemark_etcd::budget(MEMORY_BYTES),
+            large_budgets: Queue::new(LARGE_BUDGETS, TIMEOUT..TIMEOUT),
             in_flight: Queue::new(IN_FLIGHT, IN_FLIGHT.standing_wait..IN_FLIGHT.standing_wait),
             contended: ContendedKeys::default(),
             event_lease: EventLease::default(),
@@ -272,28 +281,37 @@ impl Request<'_> {
 }
 
 /// Waits in the fair queue for the memory that the write takes, and reads its body.
+/// A client that stops sending holds little, whatever it has announced.
 async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
     let too_large = || Status::too_large(format!("a body may have at most {MAX_BODY_BYTES} bytes"));
     let length = body.size_hint().exact().unwrap_or(MAX_BODY_BYTES as u64);
     if length > MAX_BODY_BYTES as u64 {
         return Err(too_large());
     }
-    let mut memory = wait_in(&call.api.writes.memory, call, memory_for(length as usize)).await?;
-    let body = Limited::new(body, MAX_BODY_BYTES).collect().await;
-    let body = body
-        .map_err(|why| match why.is::<LengthLimitError>() {
-            true => too_large(),
-            false => Status::bad_request(format!("the body broke off: {why}")),
-        })?
-        .to_bytes();
+    let queue = &call.api.writes.memory;
+    let (mut memory, mut pieces) = (
+        wait_in(queue, call, memory_for(0)).await?,
+        body.into_data_stream(),
+    );
+    let broke_off = |why| Status::bad_request(format!("the body broke off: {why}"));
+    let mut body = Vec::new();
+    while let Some(piece) = pieces.try_next().await.map_err(broke_off)? {
+        let received = body.len() + piece.len();
+        if received > MAX_BODY_BYTES {
+            return Err(too_large());
+        } else if (body.len()..received).contains(&BYTES_PER_WRITE) {
+            // It waits once, for all the rest. Bodies that each held a part could block one another.
+            drop(memory);
+            memory = wait_in(queue, call, BYTES_PER_WRITE + length as usize).await?;
+        }
+        body.extend_from_slice(&piece);
+    }
     call.transfer.meter.charge(tidemark_net::Usage {
         received: body.len(),
         ..Default::default()
     });
-    if body.len() as u64 != length {
-        memory.resize(memory_for(body.len()));
-    }
-    Ok((body, memory))
+    memory.resize(memory_for(body.len()));
+    Ok((body.into(), memory))
 }
 
 async fn wait_in(queue: &Queue, call: &Call, seats: usize) -> Result<Permit, Status> {

@@ -13,7 +13,9 @@ use http::{HeaderValue, Response, StatusCode};
 use tidemark_etcd::WriteError;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
-use tidemark_kube::write::{self, Change, Effect, Outcome, Write, WriteVerb};
+use tidemark_kube::write::{
+    Access, Change, Effect, MAX_BUDGET, Outcome, Write, WriteVerb, is_over_budget,
+};
 use tidemark_kv::Error;
 use tidemark_mirror::Mirror;
 use tidemark_mirror::source::Age;
@@ -22,9 +24,9 @@ use tidemark_proto::etcdserverpb::TxnResponse;
 use tonic::Code;
 
 use super::contention::Turn;
-use super::memory_for;
 use super::rights::WriteRights;
 use super::transaction::{Expected, Found, Keys, Version};
+use super::{memory_for, wait_in};
 use crate::http::objects::unix_time;
 use crate::http::{Call, warning};
 use crate::refused_write::is_refused_write;
@@ -32,6 +34,9 @@ use crate::refused_write::is_refused_write;
 /// Work on more bytes than this leaves the threads that deliver events. So large a version is also
 /// read from the store and not from memory, since it would be too costly to compare.
 const SMALL_BYTES: usize = 32 << 10;
+/// What a write takes shows only as it runs, so one that has spent its budget starts over with the
+/// next. The first suffices for nearly all. For the others it waits, and they count as large work.
+const BUDGETS: [usize; 3] = [2 << 20, 32 << 20, MAX_BUDGET];
 /// So many generated names are tried, as in kube-apiserver.
 const MAX_NAMES: usize = 8;
 
@@ -51,24 +56,53 @@ struct Swap<'a> {
     may_have_written: &'a mut bool,
 }
 
-/// A write that is allowed and valid.
-struct Decision {
-    outcome: Outcome,
-    /// What to put, if that is its effect.
-    value: Option<Bytes>,
-}
-
 /// Sets `may_have_written` for as long as a failure would not mean that nothing has changed.
 pub async fn run(
     call: &Call,
-    write: Write,
+    mut write: Write,
     rights: WriteRights,
     (body, memory): (Bytes, &mut Permit),
     may_have_written: &mut bool,
 ) -> Result<Response<Vec<u8>>, Status> {
+    let rights = Arc::new(rights);
+    let budget_above = |least| BUDGETS.into_iter().find(|it| *it > least);
+    write.budget = budget_above(memory_for(body.len())).unwrap_or(MAX_BUDGET);
+    loop {
+        // It holds no smaller budget and no turn while it waits, so writes cannot block each other.
+        let _reserved = match is_large(&write) {
+            true => Some(wait_in(&call.api.writes.large_budgets, call, write.budget).await?),
+            false => None,
+        };
+        let received = (body.clone(), &mut *memory);
+        let attempt = run_within_budget(
+            call,
+            write.clone(),
+            rights.clone(),
+            received,
+            may_have_written,
+        );
+        match (attempt.await, budget_above(write.budget)) {
+            (Err(refusal), Some(larger)) if is_over_budget(&refusal) => write.budget = larger,
+            (outcome, _) => return outcome,
+        }
+    }
+}
+
+fn is_large(write: &Write) -> bool {
+    write.budget > BUDGETS[0]
+}
+
+async fn run_within_budget(
+    call: &Call,
+    write: Write,
+    rights: Arc<WriteRights>,
+    (body, memory): (Bytes, &mut Permit),
+    may_have_written: &mut bool,
+) -> Result<Response<Vec<u8>>, Status> {
     let store = call.api.store.mirror().ok_or_else(Status::unknown_path)?;
-    let body_bytes = body.len();
-    let change = work(call, body_bytes, move || {
+    let (body_bytes, has_large_budget) = (body.len(), is_large(&write));
+    let is_small = move |bytes| bytes <= SMALL_BYTES && !has_large_budget;
+    let change = work(call, is_small(body_bytes), move || {
         write.with_body(&body, rand::random())
     })
     .await?;
@@ -80,7 +114,7 @@ pub async fn run(
             record: Bytes::copy_from_slice(store.definitions().key()),
         },
         change: change.into(),
-        rights: rights.into(),
+        rights,
         version: None,
         is_proven: false,
         has_lost_race: false,
@@ -99,16 +133,18 @@ pub async fn run(
             swap.rights.clone(),
             swap.version.clone(),
         );
-        let decision = work(call, bytes, move || {
+        let decision = work(call, is_small(bytes), move || {
             decide(&change, &rights, version.as_ref())
         })
         .await;
         let write = &swap.change.write;
         let (outcome, revision) = match decision {
-            Ok(Decision { outcome, value })
-                if outcome.effect != Effect::Nothing && !write.is_dry_run =>
-            {
-                match swap.send(value).await? {
+            Ok(mut outcome) if outcome.effect != Effect::Nothing && !write.is_dry_run => {
+                // It keeps its parsed objects while it waits for the store.
+                if !has_large_budget && outcome.spent > memory_for(bytes) {
+                    memory.resize(outcome.spent);
+                }
+                match swap.send(outcome.value.take().map(Bytes::from)).await? {
                     Some(revision) => (outcome, Some(revision)),
                     None => continue,
                 }
@@ -121,7 +157,7 @@ pub async fn run(
                 swap.read().await?;
                 continue;
             }
-            Ok(Decision { outcome, .. }) => (outcome, None),
+            Ok(outcome) => (outcome, None),
             Err(refusal) => {
                 let other = swap.change.with_another_name(rand::random());
                 swap.change = other.filter(|_| names < MAX_NAMES).ok_or(refusal)?.into();
@@ -132,7 +168,7 @@ pub async fn run(
             }
         };
         let change = swap.change;
-        return Ok(work(call, bytes, move || {
+        return Ok(work(call, is_small(bytes), move || {
             answer(&change.write, outcome, revision)
         })
         .await);
@@ -162,7 +198,6 @@ impl Swap<'_> {
     }
 
     async fn read(&mut self) -> Result<(), Status> {
-        self.turn = None;
         let answer = self
             .store
             .txn_for(self.call.transfer.meter.flow, self.keys.read())
@@ -179,10 +214,20 @@ impl Swap<'_> {
                 .writes
                 .contended
                 .line(&self.keys.object, self.has_lost_race)
-            && let Some(latest) = self.turn.insert(line.lock_owned().await).clone()
         {
-            (self.version, self.is_proven) = (Some(latest), false);
-            return Ok(None);
+            self.turn = line.clone().try_lock_owned().ok();
+            if self.turn.is_none() {
+                // Those ahead of it will have replaced its version.
+                self.turn = Some(line.lock_owned().await);
+                return self.read().await.map(|()| None);
+            }
+        }
+        // A restored etcd uses its revisions again, and the cache may not have noticed yet.
+        let compares_value =
+            !self.is_proven && self.version.is_some() && self.store.store_kind().is_etcd();
+        // A value that fits in etcd by itself might not fit beside the one that it replaces.
+        if compares_value && value.as_ref().is_some_and(|it| it.len() > SMALL_BYTES) {
+            return self.read().await.map(|()| None);
         }
         let expires = value.is_some() && self.change.write.collection.holds_events();
         let lease = match expires {
@@ -200,13 +245,10 @@ impl Swap<'_> {
         let lease = lease.map_err(|why| self.refusal(&why))?;
         let expected = Expected {
             object: self.version.as_ref(),
-            // A restored etcd uses its revisions again, and the cache may not have noticed yet.
-            compares_value: !self.is_proven && self.store.store_kind().is_etcd(),
+            compares_value,
             record: self.call.definitions.revision,
         };
-        let request = self
-            .keys
-            .swap(expected, value.clone().map(|it| (it, lease)));
+        let request = self.keys.swap(expected, value.map(|it| (it, lease)));
         *self.may_have_written = true;
         let answer = self
             .store
@@ -221,15 +263,8 @@ impl Swap<'_> {
         );
         match answer {
             Ok(answer) if answer.succeeded => {
-                let revision = Revision(answer.header.unwrap_or_default().revision);
-                if let Some(mut turn) = self.turn.take() {
-                    *turn = value.map(|value| Version {
-                        value,
-                        revision,
-                        lease,
-                    });
-                }
-                return Ok(Some(revision));
+                self.turn = None;
+                return Ok(Some(Revision(answer.header.unwrap_or_default().revision)));
             }
             Ok(answer) => {
                 self.has_lost_race = self.is_proven;
@@ -278,35 +313,12 @@ fn decide(
     change: &Change,
     rights: &WriteRights,
     version: Option<&Version>,
-) -> Result<Decision, Status> {
-    let (
-        Write {
-            collection, verb, ..
-        },
-        key,
-    ) = (&change.write, &change.key());
-    let stored = version.map(|it| write::load(collection, key, &it.value, it.revision));
-    let stored = match verb {
-        // It is refused whatever the key holds, which its caller may have no right to hear.
-        WriteVerb::Create => stored.map(Result::unwrap_or_default),
-        _ => {
-            rights.check_stored(key, stored.as_ref().and_then(|it| it.as_ref().ok()))?;
-            stored.transpose()?
-        }
-    };
-    let mut outcome = change.apply(stored.as_ref(), unix_time())?;
-    let new = Some(&outcome.object).filter(|_| *verb != WriteVerb::Delete);
-    rights.check_new(key, new)?;
-    let (replaced, encoding) = match version {
-        Some(old) => (&old.value[..], write::encoding_of(&old.value)),
-        None => (&[][..], change.encoding()),
-    };
-    let encode = || write::encode(collection, key, &mut outcome.object, encoding, replaced);
-    let value = (outcome.effect == Effect::Put)
-        .then(encode)
-        .transpose()?
-        .map(Bytes::from);
-    Ok(Decision { outcome, value })
+) -> Result<Outcome, Status> {
+    let (key, version) = (&change.key(), version.map(|it| (&*it.value, it.revision)));
+    change.apply_if(version, unix_time(), |access| match access {
+        Access::Stored(object) => rights.check_stored(key, object),
+        Access::New(object) => rights.check_new(key, object),
+    })
 }
 
 fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> Response<Vec<u8>> {
@@ -324,13 +336,13 @@ fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> Respon
     response
 }
 
-/// Does a `step` whose time depends on `bytes`, and charges it to the call.
+/// Does a `step`, on this thread if it `is_small`, and charges it to the call.
 async fn work<T: Send + 'static>(
     call: &Call,
-    bytes: usize,
+    is_small: bool,
     step: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    match bytes <= SMALL_BYTES {
+    match is_small {
         true => call.transfer.meter.timed(step),
         false => call.api.on_other_cores(&call.transfer, step).await,
     }

@@ -107,7 +107,13 @@ impl Http {
             .unwrap()
     }
 
-    async fn try_exchange(&self, method: &str, path: &str, body: Bytes) -> anyhow::Result<Reply> {
+    /// Sends `body` as it is, and reads the whole answer.
+    pub async fn try_exchange(
+        &self,
+        method: &str,
+        path: &str,
+        body: Bytes,
+    ) -> anyhow::Result<Reply> {
         let (head, body) = self.try_send_body(method, path, body).await?.into_parts();
         let body = patiently(path, body.collect()).await?.to_bytes();
         Ok(Reply {

@@ -5,6 +5,7 @@ mod namespaces;
 mod nodes;
 mod put;
 mod writers;
+mod writes;
 
 use crate::harness::*;
 
