@@ -4,7 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
-- [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md) (**open**)
+- [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md)
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
 - [Behind a proxy that deals calls out, a cache confirmed a stray member's write](dealing_proxy_confirms_stray_member.md)
 - [A proxy held writes for a stray etcd, and the cache confirmed them](proxy_delivers_write_to_stray_etcd.md)
@@ -69,34 +69,35 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Revocation at cache deletes guarded object](revocation_at_cache_deletes_guarded_object.md) (**open**)
 - [Foreign key ends guarded lease](foreign_key_ends_guarded_lease.md) (**open**)
 - [Undeclared status is dropped](undeclared_status_is_dropped.md) (**open**)
-- [Prefix delete skips finalizer](prefix_delete_skips_finalizer.md) (**open**)
-- [Patch repairs stored bytes](patch_repairs_stored_bytes.md) (**open**)
-- [Moved item loses newer field](moved_item_loses_newer_field.md) (**open**)
-- [Protobuf write changes bytes](protobuf_write_changes_bytes.md) (**open**)
-- [Status write changes numbers](status_write_changes_numbers.md) (**open**)
-- [Long comparison ends go clients leases](long_comparison_ends_go_clients_leases.md) (**open**)
-- [Sick member keeps cache at frozen one](sick_member_keeps_cache_at_frozen_one.md) (**open**)
-- [Lost connection ends leases](lost_connection_ends_leases.md) (**open**)
-- [Writers check ends leases in comparison](writers_check_ends_leases_in_comparison.md) (**open**)
-- [Missing volume founds empty store](missing_volume_founds_empty_store.md) (**open**)
+- [Prefix delete skips finalizer](prefix_delete_skips_finalizer.md)
+- [Patch repairs stored bytes](patch_repairs_stored_bytes.md)
+- [Moved item loses newer field](moved_item_loses_newer_field.md)
+- [Protobuf write changes bytes](protobuf_write_changes_bytes.md)
+- [Status write changes numbers](status_write_changes_numbers.md)
+- [Long comparison ends go clients leases](long_comparison_ends_go_clients_leases.md)
+- [Sick member keeps cache at frozen one](sick_member_keeps_cache_at_frozen_one.md)
+- [Lost connection ends leases](lost_connection_ends_leases.md)
+- [Writers check ends leases in comparison](writers_check_ends_leases_in_comparison.md)
+- [Missing volume founds empty store](missing_volume_founds_empty_store.md)
 - [Lone store misses deleted segment](lone_store_misses_deleted_segment.md) (**open**)
-- [Move leaves late write behind](move_leaves_late_write_behind.md) (**open**)
+- [Move leaves late write behind](move_leaves_late_write_behind.md)
 - [Lost revision passes precondition](lost_revision_passes_precondition.md) (**open**)
-- [New collections end go clients leases](new_collections_end_go_clients_leases.md) (**open**)
-- [Refused renewal ends unrelated leases](refused_renewal_ends_unrelated_leases.md) (**open**)
+- [New collections end go clients leases](new_collections_end_go_clients_leases.md)
+- [Refused renewal ends unrelated leases](refused_renewal_ends_unrelated_leases.md)
 - [Overrule drops write that member served](overrule_drops_write_that_member_served.md) (**open**)
 - [An import took another spelling of the lone store's address for a new member's](import_accepts_lone_stores_alias.md)
 - [Overrule beside restored majority](overrule_beside_restored_majority.md) (**open**)
 - [Copy of history lacks last write](copy_of_history_lacks_last_write.md) (**open**)
 - [Overrule drops stalled members writes](overrule_drops_stalled_members_writes.md) (**open**)
 - [An exported lease ended before its last confirmed renewal allowed](export_loses_renewal.md)
-- [Delete skips unread finalizers](delete_skips_unread_finalizers.md) (**open**)
-- [Burst of renewals ends others lease](burst_of_renewals_ends_others_lease.md) (**open**)
-- [Renewals wait behind comparison](renewals_wait_behind_comparison.md) (**open**)
-- [Restored disk forks with retired members](restored_disk_forks_with_retired_members.md) (**open**)
+- [Delete skips unread finalizers](delete_skips_unread_finalizers.md)
+- [Burst of renewals ends others lease](burst_of_renewals_ends_others_lease.md)
+- [Renewals wait behind comparison](renewals_wait_behind_comparison.md)
+- [Restored disk forks with retired members](restored_disk_forks_with_retired_members.md)
 - [An import called its copy complete although the lone store had taken another write](import_calls_overtaken_copy_complete.md)
 - [A move missed a change of the collections](move_misses_applied_collections.md)
 - [A nearly full etcd 3.5 confirmed deletions after its import](full_etcd_lifts_imports_fence.md)
+- [Delete skips finalizers of newer object](delete_skips_finalizers_of_newer_object.md)
 
 ## Wrong answer
 
@@ -229,34 +230,34 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The bump of one restore of etcd passed for that of the next](earlier_bump_covers_later_restore.md)
 - [Any writer could change the note on restores and the record of defaults](writer_changes_caches_records.md)
 - [After a change of collections, an edge's slice missed events for good](outdated_read_spoils_slice.md)
-- [Namespaces ignore least revision](namespaces_ignore_least_revision.md) (**open**)
+- [Namespaces ignore least revision](namespaces_ignore_least_revision.md)
 - [Serializable read misses http write](serializable_read_misses_http_write.md) (**open**)
 - [New cache resumes after crd change](new_cache_resumes_after_crd_change.md) (**open**)
 - [Write after crd change spares informer](write_after_crd_change_spares_informer.md) (**open**)
-- [Put keeps string data](put_keeps_string_data.md) (**open**)
-- [Crd octal is read as decimal](crd_octal_is_read_as_decimal.md) (**open**)
-- [Status default is dropped](status_default_is_dropped.md) (**open**)
-- [Contended write too large for etcd](contended_write_too_large_for_etcd.md) (**open**)
-- [Cut off cache denies new kind](cut_off_cache_denies_new_kind.md) (**open**)
-- [Namespace watch resumes inside batch](namespace_watch_resumes_inside_batch.md) (**open**)
-- [Starting cache hides declared kinds](starting_cache_hides_declared_kinds.md) (**open**)
-- [Starting cache forbids heartbeat](starting_cache_forbids_heartbeat.md) (**open**)
-- [Cut off cache denies new field](cut_off_cache_denies_new_field.md) (**open**)
+- [Put keeps string data](put_keeps_string_data.md)
+- [Crd octal is read as decimal](crd_octal_is_read_as_decimal.md)
+- [Status default is dropped](status_default_is_dropped.md)
+- [Contended write too large for etcd](contended_write_too_large_for_etcd.md)
+- [Cut off cache denies new kind](cut_off_cache_denies_new_kind.md)
+- [Namespace watch resumes inside batch](namespace_watch_resumes_inside_batch.md)
+- [Starting cache hides declared kinds](starting_cache_hides_declared_kinds.md)
+- [Starting cache forbids heartbeat](starting_cache_forbids_heartbeat.md)
+- [Cut off cache denies new field](cut_off_cache_denies_new_field.md)
 - [Repeated join revives released lock](repeated_join_revives_released_lock.md) (**open**)
 - [Forwarded read calls served revision future](forwarded_read_calls_served_revision_future.md) (**open**)
 - [Long watch at late apiserver](long_watch_at_late_apiserver.md) (**open**)
 - [Reopened watch at late apiserver](reopened_watch_at_late_apiserver.md) (**open**)
 - [Replay from late apiserver](replay_from_late_apiserver.md) (**open**)
 - [Paused cache refuses by old schema](paused_cache_refuses_by_old_schema.md) (**open**)
-- [Late page under old definition](late_page_under_old_definition.md) (**open**)
-- [Namespaces resume across definition](namespaces_resume_across_definition.md) (**open**)
-- [Apply drops omitted kinds](apply_drops_omitted_kinds.md) (**open**)
-- [Early apply spares old caches clients](early_apply_spares_old_caches_clients.md) (**open**)
-- [Bare apply drops declared kinds](bare_apply_drops_declared_kinds.md) (**open**)
-- [Move from mistyped prefix](move_from_mistyped_prefix.md) (**open**)
-- [Resume across declared namespaces](resume_across_declared_namespaces.md) (**open**)
-- [Downgraded cache resumes across apply](downgraded_cache_resumes_across_apply.md) (**open**)
-- [Lagging cache omits new kind](lagging_cache_omits_new_kind.md) (**open**)
+- [Late page under old definition](late_page_under_old_definition.md)
+- [Namespaces resume across definition](namespaces_resume_across_definition.md)
+- [Apply drops omitted kinds](apply_drops_omitted_kinds.md)
+- [Early apply spares old caches clients](early_apply_spares_old_caches_clients.md)
+- [Bare apply drops declared kinds](bare_apply_drops_declared_kinds.md)
+- [Move from mistyped prefix](move_from_mistyped_prefix.md)
+- [Resume across declared namespaces](resume_across_declared_namespaces.md)
+- [Downgraded cache resumes across apply](downgraded_cache_resumes_across_apply.md)
+- [Lagging cache omits new kind](lagging_cache_omits_new_kind.md)
 - [Upgrade step accepts lost history](upgrade_step_accepts_lost_history.md) (**open**)
 - [Idle entries hide etcd restore](idle_entries_hide_etcd_restore.md) (**open**)
 - [Third restore repeats revisions](third_restore_repeats_revisions.md) (**open**)
@@ -270,17 +271,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an export, a lock had two holders](export_gives_lock_two_holders.md)
 - [The way back from a move lowered the revision](way_back_freezes_kube_apiserver.md)
 - [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md) (**open**)
-- [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md) (**open**)
-- [Early move spares old caches clients](early_move_spares_old_caches_clients.md) (**open**)
+- [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md)
+- [Early move spares old caches clients](early_move_spares_old_caches_clients.md)
 - [Proxy makes client write twice](proxy_makes_client_write_twice.md) (**open**)
 - [Watch from unissued revision skips changes](watch_from_unissued_revision_skips_changes.md) (**open**)
 - [Managed list shows part of revision](managed_list_shows_part_of_revision.md) (**open**)
-- [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md) (**open**)
+- [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md)
 - [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md) (**open**)
 - [Range stream read is rolled back](range_stream_read_is_rolled_back.md) (**open**)
 - [Replay from other etcd](replay_from_other_etcd.md) (**open**)
 - [Restore by slow clock reuses revisions](restore_by_slow_clock_reuses_revisions.md) (**open**)
-- [Dotted key skips validation](dotted_key_skips_validation.md) (**open**)
+- [Dotted key skips validation](dotted_key_skips_validation.md)
+- [Exact namespaces change with definition](exact_namespaces_change_with_definition.md)
 
 ## Security
 
@@ -336,8 +338,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Starting cache renews guarded lease](starting_cache_renews_guarded_lease.md) (**open**)
 - [Paused member lets former writer in](paused_member_lets_former_writer_in.md) (**open**)
 - [Writer deletes marks of waiters](writer_deletes_marks_of_waiters.md) (**open**)
-- [Late page aborts cache](late_page_aborts_cache.md) (**open**)
-- [Second event kind aborts cache](second_event_kind_aborts_cache.md) (**open**)
+- [Late page aborts cache](late_page_aborts_cache.md)
+- [Second event kind aborts cache](second_event_kind_aborts_cache.md)
 - [Unready apiserver keeps dropped authority](unready_apiserver_keeps_dropped_authority.md) (**open**)
 - [Refused cache keeps dropped authority](refused_cache_keeps_dropped_authority.md) (**open**)
 - [Unpublished namesake keeps replaced authority](unpublished_namesake_keeps_replaced_authority.md) (**open**)
@@ -541,7 +543,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Bases of short lived directories fill memory](bases_of_short_lived_directories_fill_memory.md) (**open**)
 - [Kept values outrun the history limit](kept_values_outrun_the_history_limit.md) (**open**)
 - [Late pages keep uncounted indexes](late_pages_keep_uncounted_indexes.md) (**open**)
-- [Edge resets long namespace list](edge_resets_long_namespace_list.md) (**open**)
+- [Edge resets long namespace list](edge_resets_long_namespace_list.md)
 - [Forwarded ranges use up ports](forwarded_ranges_use_up_ports.md) (**open**)
 - [Unread forwarded lists stay](unread_forwarded_lists_stay.md) (**open**)
 - [Many watched kinds starve probes](many_watched_kinds_starve_probes.md) (**open**)
@@ -552,7 +554,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Balancer cuts paused reader](balancer_cuts_paused_reader.md) (**open**)
 - [Unread gets take gigabytes](unread_gets_take_gigabytes.md) (**open**)
 - [Stranger writes to audit log](stranger_writes_to_audit_log.md) (**open**)
-- [Writers in line never win](writers_in_line_never_win.md) (**open**)
+- [Writers in line never win](writers_in_line_never_win.md)
 - [Unread namespace lists take memory](unread_namespace_lists_take_memory.md) (**open**)
 - [Edge resumes at cut off cache](edge_resumes_at_cut_off_cache.md) (**open**)
 - [Lagging member holds up slices](lagging_member_holds_up_slices.md) (**open**)
@@ -572,8 +574,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md) (**open**)
 - [Catching up holds two histories](catching_up_holds_two_histories.md) (**open**)
 - [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md) (**open**)
-- [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md) (**open**)
-- [New owner fails running caches](new_owner_fails_running_caches.md) (**open**)
+- [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
+- [New owner fails running caches](new_owner_fails_running_caches.md)
 - [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
 - [Label redirects without authority](label_redirects_without_authority.md) (**open**)
 - [The container image could not be built](image_lacks_included_file.md)
@@ -583,20 +585,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Vouched object is damaged after upgrade](vouched_object_is_damaged_after_upgrade.md) (**open**)
 - [Old member gets vote and aborts](old_member_gets_vote_and_aborts.md) (**open**)
 - [The import of a lone store made a good object unreadable](import_makes_good_object_unreadable.md)
-- [Burst of renewals fills member](burst_of_renewals_fills_member.md) (**open**)
+- [Burst of renewals fills member](burst_of_renewals_fills_member.md)
 - [Slow first list never ends](slow_first_list_never_ends.md) (**open**)
 - [Unfinished messages fill member](unfinished_messages_fill_member.md) (**open**)
 - [Repeated headers multiply memory](repeated_headers_multiply_memory.md) (**open**)
 - [Unread write answers stop other nodes](unread_write_answers_stop_other_nodes.md) (**open**)
 - [Unread watches keep old events](unread_watches_keep_old_events.md) (**open**)
-- [Removals hold up large writes](removals_hold_up_large_writes.md) (**open**)
-- [Unchanged values take gigabytes](unchanged_values_take_gigabytes.md) (**open**)
-- [Defaults multiply one write](defaults_multiply_one_write.md) (**open**)
-- [Small patches hold up gets](small_patches_hold_up_gets.md) (**open**)
-- [One write takes gigabytes](one_write_takes_gigabytes.md) (**open**)
-- [Empty containers take gigabytes](empty_containers_take_gigabytes.md) (**open**)
+- [Removals hold up large writes](removals_hold_up_large_writes.md)
+- [Unchanged values take gigabytes](unchanged_values_take_gigabytes.md)
+- [Defaults multiply one write](defaults_multiply_one_write.md)
+- [Small patches hold up gets](small_patches_hold_up_gets.md)
+- [One write takes gigabytes](one_write_takes_gigabytes.md)
+- [Empty containers take gigabytes](empty_containers_take_gigabytes.md)
 - [Edge stays at member that hears nothing](edge_stays_at_member_that_hears_nothing.md) (**open**)
 - [Departed watcher keeps its seat](departed_watcher_keeps_its_seat.md) (**open**)
+- [Put stores time that go refuses](put_stores_time_that_go_refuses.md)
+- [Duplicates take gigabytes](duplicates_take_gigabytes.md)
 
 ## Needless "too old"
 
@@ -660,7 +664,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Custom page expires at other cache](custom_page_expires_at_other_cache.md) (**open**)
 - [Resume without watch cache expires](resume_without_watch_cache_expires.md) (**open**)
 - [Unbuilt index expires resume](unbuilt_index_expires_resume.md) (**open**)
-- [Namespace watch expires at restart](namespace_watch_expires_at_restart.md) (**open**)
+- [Namespace watch expires at restart](namespace_watch_expires_at_restart.md)
 - [Failed advance ends holding back](failed_advance_ends_holding_back.md) (**open**)
 - [Quiet resume expires behind new cache](quiet_resume_expires_behind_new_cache.md) (**open**)
 - [Compacted resume expires others at edge](compacted_resume_expires_others_at_edge.md) (**open**)
@@ -767,14 +771,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Certs replaces foreign kubeconfig](certs_replaces_foreign_kubeconfig.md) (**open**)
 - [Status fails for healthy etcd](status_fails_for_healthy_etcd.md) (**open**)
 - [Store refuses event of kube apiserver](store_refuses_event_of_kube_apiserver.md) (**open**)
-- [Deleted pod answer breaks python](deleted_pod_answer_breaks_python.md) (**open**)
-- [Commented block breaks crd](commented_block_breaks_crd.md) (**open**)
-- [Describe service panics](describe_service_panics.md) (**open**)
+- [Deleted pod answer breaks python](deleted_pod_answer_breaks_python.md)
+- [Commented block breaks crd](commented_block_breaks_crd.md)
+- [Describe service panics](describe_service_panics.md)
 - [Crd singular is ignored](crd_singular_is_ignored.md) (**open**)
-- [Patch refuses negative index](patch_refuses_negative_index.md) (**open**)
-- [Embedded metadata is not checked](embedded_metadata_is_not_checked.md) (**open**)
-- [Marking for deletion drops lease](marking_for_deletion_drops_lease.md) (**open**)
-- [Unicode class in pattern](unicode_class_in_pattern.md) (**open**)
+- [Patch refuses negative index](patch_refuses_negative_index.md)
+- [Embedded metadata is not checked](embedded_metadata_is_not_checked.md)
+- [Marking for deletion drops lease](marking_for_deletion_drops_lease.md)
+- [Unicode class in pattern](unicode_class_in_pattern.md)
 - [Too large for etcd is unknown](too_large_for_etcd_is_unknown.md) (**open**)
 - [Observe misses short leadership](observe_misses_short_leadership.md) (**open**)
 - [Watch at lagging member starts early](watch_at_lagging_member_starts_early.md) (**open**)
@@ -790,14 +794,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Colon in name breaks kubeconfig](colon_in_name_breaks_kubeconfig.md) (**open**)
 - [After an export, a leader no longer owned its key](export_disowns_lock_holder.md)
 - [A cache's own lease failed an import](caches_lease_fails_import.md)
-- [Put revives unread object](put_revives_unread_object.md) (**open**)
-- [New schema holds finalizer](new_schema_holds_finalizer.md) (**open**)
-- [Put says written but deletes](put_says_written_but_deletes.md) (**open**)
+- [Put revives unread object](put_revives_unread_object.md)
+- [New schema holds finalizer](new_schema_holds_finalizer.md)
+- [Put says written but deletes](put_says_written_but_deletes.md)
 - [Limited reader reads by scan](limited_reader_reads_by_scan.md) (**open**)
 - [Record text forges log and status](record_text_forges_log_and_status.md) (**open**)
 - [Odd boolean makes an authority](odd_boolean_makes_an_authority.md) (**open**)
 - [Full status blocks deletion](full_status_blocks_deletion.md) (**open**)
-- [Node freezes its object](node_freezes_its_object.md) (**open**)
+- [Node freezes its object](node_freezes_its_object.md)
+- [Commented block breaks kubeconfig](commented_block_breaks_kubeconfig.md)
+- [Dropped field blocks apply](dropped_field_blocks_apply.md)
 
 ## Tests
 
