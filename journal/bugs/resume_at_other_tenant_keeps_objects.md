@@ -8,6 +8,15 @@ Status: open.
 
 **Cause,** with the lines of e512f444. Tenants share revisions, and nothing in a request says whose it is (journal/definitions-in-the-feed.md).
 
-**Fix.** None has been tried.
+**Tried and failed.** An object's `resourceVersion` has to stay its key's revision, so it cannot carry a tenant's number. But a revision could name its tenant by itself, if a cache handed out only those in which a key under its own prefix changed. A prototype listed at the last such revision, and refused a resume from one without an event in its window. It was not kept:
+
+| Run | Result |
+| --- | --- |
+| The script | Still wrong. By reading, a past from before the window comes as a slice, which does not show whose a revision is |
+| A resume at an edge from another tenant's revision | Served, for the same reason |
+| A list at an edge, and a resume at a full cache of the same tenant | A needless 410 |
+| A resume from a bookmark | A needless 410. The prototype left bookmarks alone, since one that stood still would let a quiet tenant's clients fall behind compaction |
+
+**Left to try.** Each tenant's caches could be required to have an authority of their own, so that a client fails the handshake at a wrong one. That would refuse every second tenant without TLS, and the store would have to record the authorities.
 
 **Test.** `bugs/scripts/resume_at_other_tenant_keeps_objects.py`, which is expected to fail.

@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Its watch has no `OpenTransfer` either, and walks all namespaces once a second for each watcher (by reading).
 
-**Fix.** None has been tried.
+**Narrowed.** Namespaces now [take the usual path of a read](namespace_watch_resumes_inside_batch.md). So a list is written out as its client reads, and all lists of one revision share their objects.
 
-**Test.** `bugs/scripts/unread_namespace_lists_take_memory.py`, which is expected to fail.
+**What is left,** by reading. Lists of different revisions each make their own objects, which nothing counts.
+
+**Test.** `bugs/scripts/unread_namespace_lists_take_memory.py` lists at one revision, and passes now.
