@@ -1,6 +1,6 @@
 # Client certificate of cache skips writers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The opposite side of defaults/client_with_host_name_skips_writers. Lease revocations and locks use the same check.
 
-**Fix.** None has been tried.
+**Fix.** A write that names another caller is refused unless its certificate has the group `tidemark:caches`. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/client_certificate_of_cache_skips_writers.py`, which is expected to fail.
+**Cost.** Caches need new certificates before the upgrade.
+
+**Test.** `a_claim_to_speak_for_another_is_refused_without_the_group_of_caches`, and `bugs/scripts/client_certificate_of_cache_skips_writers.py`.

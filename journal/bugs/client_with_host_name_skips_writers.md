@@ -1,6 +1,6 @@
 # Client with host name skips writers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/net/src/fair/identity.rs:61 and crates/net/src/verifier/mod.rs:78 infer a cache from the certificate's shape.
 
-**Fix.** None has been tried.
+**Fix.** A cache is known by the group `tidemark:caches`, and not by its certificate's shape. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/client_with_host_name_skips_writers.py`, which is expected to fail.
+**Cost.** Caches need new certificates before the upgrade.
+
+**Test.** `a_claim_to_speak_for_another_is_refused_without_the_group_of_caches`, and `bugs/scripts/client_with_host_name_skips_writers.py`.

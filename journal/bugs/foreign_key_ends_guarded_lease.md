@@ -1,6 +1,6 @@
 # Foreign key ends guarded lease
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** A writer with secrets puts a secret on any plain writer's lease, whose renewal and revocation are then refused (run once by hand; crates/store/src/service.rs:287). That needs no `writers`.
 
-**Fix.** None has been tried.
+**Fix.** A renewal is refused only if the caller may write none of the lease's keys. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/foreign_key_ends_guarded_lease.py`, which is expected to fail.
+**Cost.** A writer with a key of its own on a lease may renew it, even if it also holds a secret or a guarded object. It still cannot revoke it.
+
+**Test.** `a_foreign_key_on_a_lease_does_not_end_its_renewals`, and `bugs/scripts/foreign_key_ends_guarded_lease.py`.

@@ -1,6 +1,6 @@
 # Mutex txn passes writers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,6 @@ Status: open.
 
 **The same mistake elsewhere.** `authorize_records` is skipped on the same path (a key `tidemark_prefix:X/LEASE` counts as a listing; by reading).
 
-**Fix.** None has been tried.
+**Fix.** Every writing transaction is judged before its shape is looked at. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/mutex_txn_passes_writers.py`, which is expected to fail.
+**Test.** `a_transaction_in_the_shape_of_gos_election_is_judged_like_any_other`, and `bugs/scripts/mutex_txn_passes_writers.py`.

@@ -1,6 +1,6 @@
 # Node takes controllers lease
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/write/rights.rs:89 takes no list for all namespaces.
 
-**Fix.** None has been tried.
+**Fix.** A file with `owner-writes = "all"` for a kind with namespaces must have `owner-namespaces`. In an older record that lacks them, nodes may write in no namespace.
 
-**Test.** `bugs/scripts/node_takes_controllers_lease.py`, which is expected to fail.
+**Cost.** Such a file needs that line, and to be applied, before the upgrade.
+
+**Test.** `a_file_that_lets_nodes_write_everything_must_name_their_namespaces`, and `bugs/scripts/node_takes_controllers_lease.py`.

@@ -1,6 +1,6 @@
 # Paused cache lets former writer in
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/etcd_side.rs:213 judges by the cache's own record, with no proof, and the forwarded write does not depend on it.
 
-**Fix.** None has been tried.
+**Fix.** The write compares the revision of the record that allowed it, and is judged again if that has changed. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/paused_cache_lets_former_writer_in.py`, which is expected to fail.
+**Cost.** A transaction with compares has room for two operations fewer at etcd.
+
+**Test.** `every_write_under_another_prefix_follows_that_prefixs_latest_record`, and `bugs/scripts/paused_cache_lets_former_writer_in.py`.

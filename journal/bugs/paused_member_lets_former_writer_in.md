@@ -1,6 +1,6 @@
 # Paused member lets former writer in
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,6 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, any lagging follower; a lagging cache in front of etcd (etcd_side.rs:213); locks, elections and lease revocations.
 
-**Fix.** None has been tried.
+**Fix.** The write compares the revision of the record that allowed it, and is judged again if that has changed. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/paused_member_lets_former_writer_in.py`, which is expected to fail.
+**Test.** `a_member_that_lags_lets_no_former_writer_in`, and `bugs/scripts/paused_member_lets_former_writer_in.py`.

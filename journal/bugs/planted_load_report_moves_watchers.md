@@ -1,6 +1,6 @@
 # Planted load report moves watchers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. That of `slash_opens_own_keys_to_writers` (crates/kube/src/own_keys.rs:74). crates/mirror/src/peers/keys.rs:100 believes every key in the range. By reading, 64 such keys sort first, and hide all real peers.
 
-**Fix.** None has been tried.
+**Fix.** Every key that begins with `tidemark_` is guarded, as the manual said. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/planted_load_report_moves_watchers.py`, which is expected to fail.
+**Test.** `no_writer_changes_tidemarks_own_keys_in_any_way`, and `bugs/scripts/planted_load_report_moves_watchers.py`.

@@ -1,6 +1,6 @@
 # Revocation at cache deletes guarded object
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/lease.rs:55 looks first and revokes afterwards.
 
-**Fix.** None has been tried.
+**Fix.** etcd has no conditional revocation, so a cache refuses every revocation of a caller to whom any collection is closed. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/revocation_at_cache_deletes_guarded_object.py`, which is expected to fail.
+**Cost.** That caller's leases have to run out.
+
+**Test.** `a_revocation_never_deletes_an_object_that_is_put_on_the_lease_meanwhile`, and `bugs/scripts/revocation_at_cache_deletes_guarded_object.py`.

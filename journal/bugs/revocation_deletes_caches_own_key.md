@@ -1,6 +1,6 @@
 # Revocation deletes caches own key
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -10,6 +10,6 @@ Status: open.
 
 **The same mistake elsewhere.** A renewal keeps a dead cache's holder alive (lease.rs:199).
 
-**Fix.** None has been tried.
+**Fix.** Tidemark's own keys are among those that a revocation protects, except for a waiter's mark, which is on its caller's lease. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/revocation_deletes_caches_own_key.py`, which is expected to fail.
+**Test.** `no_writer_changes_tidemarks_own_keys_in_any_way`, and `bugs/scripts/revocation_deletes_caches_own_key.py`.

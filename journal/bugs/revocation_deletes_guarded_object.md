@@ -1,6 +1,6 @@
 # Revocation deletes guarded object
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The same look in front of etcd, and for renewals (lease.rs:209).
 
-**Fix.** None has been tried.
+**Fix.** The revocation names the keys that are closed to its caller, and each member looks for them as it applies it. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/revocation_deletes_guarded_object.py`, which is expected to fail.
+**Cost.** Format 6. Until all members run 0.7.0, such a writer can revoke no lease.
+
+**Test.** `a_revocation_never_deletes_an_object_that_is_put_on_the_lease_meanwhile`, and `bugs/scripts/revocation_deletes_guarded_object.py`.

@@ -1,6 +1,6 @@
 # Slash opens own keys to writers
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -10,6 +10,6 @@ Status: open.
 
 **The same mistake elsewhere.** crates/mirror/src/peers/keys.rs:100-114 reads every key under `tidemark_load_POOL_`, so in front of etcd a plain writer can plant load reports (the put is accepted; the effect was not run). `tidemark_advance_key` is not guarded at all (run). Lock and Campaign make keys with a slash and never ask `authorize_records`.
 
-**Fix.** None has been tried.
+**Fix.** Every key that begins with `tidemark_` is guarded, as the manual said. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/slash_opens_own_keys_to_writers.py`, which is expected to fail.
+**Test.** `no_writer_changes_tidemarks_own_keys_in_any_way`, and `bugs/scripts/slash_opens_own_keys_to_writers.py`.

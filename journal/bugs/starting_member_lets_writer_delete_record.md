@@ -1,6 +1,6 @@
 # Starting member lets writer delete record
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -10,6 +10,6 @@ Status: open.
 
 **The same mistake elsewhere.** By reading: a member that lags or is set aside and lacks a new record; a cache whose store trusts it as an administrator (no TLS, or etcd) for the records of other prefixes.
 
-**Fix.** None has been tried.
+**Fix.** The first caller's rights travel with the call, and the member that proposes it judges by those. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/starting_member_lets_writer_delete_record.py`, which is expected to fail.
+**Test.** `what_a_member_passes_on_is_judged_by_its_first_caller`, and `bugs/scripts/starting_member_lets_writer_delete_record.py`.

@@ -1,6 +1,6 @@
 # Writer deletes marks of waiters
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. `tidemark_waiting_` is missing from `OUTSIDE_PREFIXES` (crates/kube/src/own_keys.rs:22), as `tidemark_advance_key` is. The fix idea of `slash_opens_own_keys_to_writers` covers it.
 
-**Fix.** None has been tried.
+**Fix.** Every key that begins with `tidemark_` is guarded, as the manual said. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/writer_deletes_marks_of_waiters.py`, which is expected to fail.
+**Test.** `no_writer_changes_tidemarks_own_keys_in_any_way`, and `bugs/scripts/writer_deletes_marks_of_waiters.py`.

@@ -1,6 +1,6 @@
 # Writer deletes other tenants record
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -10,6 +10,6 @@ Status: open.
 
 **The same mistake elsewhere.** Starting_member_lets_writer_delete_record; writes/tenants_cache_ignores_writers.
 
-**Fix.** None has been tried.
+**Fix.** In front of etcd, a cache judges a range by the records of all listed prefixes. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/writer_deletes_other_tenants_record.py`, which is expected to fail.
+**Test.** `every_write_under_another_prefix_follows_that_prefixs_latest_record`, and `bugs/scripts/writer_deletes_other_tenants_record.py`.

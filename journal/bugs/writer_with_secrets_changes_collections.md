@@ -1,6 +1,6 @@
 # Writer with secrets changes collections
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/records.rs:40 calls the creation of any record or listing harmless, and lines 79-81 take the permission for secrets for "a cache's rights". The store obeys the `writers` of every listed prefix, even one inside another (crates/store/src/values/collections.rs:79). `record_text_forges_log_and_status` uses the same opening.
 
-**Fix.** None has been tried.
+**Fix.** Creating a record takes the group `tidemark:caches` or an administrator. The permission for secrets no longer counts. [Judging a right with the act](../judging-with-the-act.md) has the rules, their costs and the ideas that lost.
 
-**Test.** `bugs/scripts/writer_with_secrets_changes_collections.py`, which is expected to fail.
+**Cost.** Caches need new certificates before the upgrade.
+
+**Test.** `no_writer_changes_tidemarks_own_keys_in_any_way`, and `bugs/scripts/writer_with_secrets_changes_collections.py`.

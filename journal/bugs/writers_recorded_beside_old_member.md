@@ -1,6 +1,6 @@
 # Writers recorded beside old member
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. The only check is in the upgraded member that takes the write (crates/store/src/values/mod.rs:79-82). crates/tidemark/src/collections.rs:130 sends it to whichever endpoint answers first.
 
-**Fix.** None has been tried.
+**Fix.** `collections apply` asks its server's release first, and refuses `writers` if that is 0.5.0. Later members refuse for themselves.
 
-**Test.** `bugs/scripts/writers_recorded_beside_old_member.py`, which is expected to fail.
+**Test.** `writers_are_not_recorded_through_a_server_of_0_5`, and `bugs/scripts/writers_recorded_beside_old_member.py`.

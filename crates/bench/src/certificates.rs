@@ -17,7 +17,7 @@ use crate::workload::Keys;
 
 // A certificate's organizations are its roles.
 const STORE: &[&str] = &["tidemark:members"];
-const CACHE: &[&str] = &["tidemark:writers", "tidemark:secrets"];
+const CACHE: &[&str] = &["tidemark:caches"];
 const ADMINISTRATOR: &[&str] = &["system:masters"];
 /// A cache on its own would not let a node read secrets or config maps by name.
 const NODE: &[&str] = &["tidemark:readers", "tidemark:secrets"];

@@ -205,17 +205,9 @@ impl Backend for EtcdSide {
         self.mirror.exchange.board.clone()
     }
 
-    fn collections_with_writers(&self) -> Option<Vec<Arc<Collection>>> {
-        // Our store judges by its own records, which are never older than the cache's.
-        if !self.store_kind().is_etcd() {
-            return Some(Vec::new());
-        }
-        let definitions = self.mirror.definitions().current();
-        let all = definitions.catalog.collections().iter();
-        let with_writers = all.filter(|it| it.write_rights.writers.is_some());
-        definitions
-            .are_known()
-            .then(|| with_writers.cloned().collect())
+    fn unrecorded_collections(&self) -> Vec<Arc<Collection>> {
+        let file = self.mirror.definitions().unrecorded_file();
+        file.map_or_else(Vec::new, |it| it.collections().to_vec())
     }
 
     fn policy(&self) -> Option<&dyn Policy> {

@@ -2,13 +2,12 @@
 //! its own rights to a caller.
 
 use tidemark_history::{KeyRange, Snapshot};
-use tidemark_kv::secrets::SECRETS;
 use tidemark_kv::{Error, directory_of};
-use tidemark_net::{Caller, Priority};
+use tidemark_net::Priority;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, DeleteRangeRequest, PutRequest, TxnRequest};
 
-use crate::records::RecordWrites;
+use crate::rights::OwnKeyWrites;
 
 /// Refuses unless `allowed`.
 pub fn require(allowed: bool) -> Result<(), Error> {
@@ -17,12 +16,6 @@ pub fn require(allowed: bool) -> Result<(), Error> {
     } else {
         Err(Error::PermissionDenied)
     }
-}
-
-/// Refuses a range that could hold a secret, whether or not it does: a count, an error or a
-/// compare's outcome would give one away as surely as its value.
-pub fn keys(caller: &Caller, keys: &KeyRange) -> Result<(), Error> {
-    require(caller.may_read_secrets() || !keys.overlaps(&SECRETS))
 }
 
 /// The most values that an operation returns, if it `asks` for those of its keys.
@@ -45,13 +38,15 @@ pub struct Footprint {
     pub writes: bool,
     /// The most values that its answer can hold.
     pub values_returned: usize,
-    pub records: RecordWrites,
+    pub own_keys: OwnKeyWrites,
+    /// How deep its transactions nest, counting itself.
+    pub depth: usize,
 }
 
 impl Footprint {
     pub fn of(request: &TxnRequest) -> Self {
         let mut footprint = Self::default();
-        footprint.add(request);
+        footprint.add(request, 1);
         footprint
     }
 
@@ -64,6 +59,13 @@ impl Footprint {
     pub fn of_delete(request: &DeleteRangeRequest) -> Self {
         let mut footprint = Self::default();
         footprint.add_delete(request);
+        footprint
+    }
+
+    /// That of a call which may put or delete any of `keys`.
+    pub fn of_change(keys: KeyRange) -> Self {
+        let mut footprint = Self::default();
+        footprint.add_change(keys);
         footprint
     }
 
@@ -100,11 +102,6 @@ impl Footprint {
         }
     }
 
-    pub fn authorize(&self, caller: &Caller) -> Result<(), Error> {
-        require(!self.writes || caller.may_write())?;
-        self.keys.iter().try_for_each(|range| keys(caller, range))
-    }
-
     pub fn written_keys(&self) -> impl Iterator<Item = &KeyRange> {
         self.written.iter().map(|&position| &self.keys[position])
     }
@@ -114,7 +111,7 @@ impl Footprint {
     }
 
     fn add_put(&mut self, put: &PutRequest, conditions: &[Compare]) {
-        self.records.add_put(put, conditions);
+        self.own_keys.add_put(put, conditions);
         self.written.push(self.keys.len());
         self.keys.push(KeyRange::key(&put.key));
         self.returns(put.prev_kv.into());
@@ -122,15 +119,19 @@ impl Footprint {
     }
 
     fn add_delete(&mut self, delete: &DeleteRangeRequest) {
-        let keys = KeyRange::from_etcd(&delete.key, &delete.range_end);
-        self.records.add_delete(&keys);
+        self.add_change(KeyRange::from_etcd(&delete.key, &delete.range_end));
+        self.returns(values_returned(delete.prev_kv, &delete.range_end));
+    }
+
+    fn add_change(&mut self, keys: KeyRange) {
+        self.own_keys.add(&keys);
         self.written.push(self.keys.len());
         self.keys.push(keys);
-        self.returns(values_returned(delete.prev_kv, &delete.range_end));
         self.writes = true;
     }
 
-    fn add(&mut self, request: &TxnRequest) {
+    fn add(&mut self, request: &TxnRequest, depth: usize) {
+        self.depth = self.depth.max(depth);
         let compared = request.compare.iter();
         self.keys
             .extend(compared.map(|compare| KeyRange::from_etcd(&compare.key, &compare.range_end)));
@@ -151,7 +152,7 @@ impl Footprint {
                 }
                 Request::RequestPut(put) => self.add_put(put, conditions),
                 Request::RequestDeleteRange(delete) => self.add_delete(delete),
-                Request::RequestTxn(nested) => self.add(nested),
+                Request::RequestTxn(nested) => self.add(nested, depth + 1),
             }
         }
     }

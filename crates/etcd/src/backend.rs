@@ -9,7 +9,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
 use tidemark_kube::Collection;
-use tidemark_kv::{Error, StoreKind, Timelines, TxnOutcome};
+use tidemark_kv::{Error, Protection, StoreKind, Timelines, TxnOutcome};
 use tidemark_load::Board;
 use tidemark_net::{FlowId, Policy};
 use tidemark_proto::etcdserverpb as pb;
@@ -169,10 +169,9 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
-    /// The collections that name their writers. `None` if nobody behind this server would enforce that,
-    /// and it learns them only by the time that it is [ready to watch](Backend::ready_to_watch).
-    fn collections_with_writers(&self) -> Option<Vec<Arc<Collection>>> {
-        Some(Vec::new())
+    /// Collections whose `writers` hold at this server, although the store's record may not name them.
+    fn unrecorded_collections(&self) -> Vec<Arc<Collection>> {
+        Vec::new()
     }
 
     /// The operator's say in each call.
@@ -215,6 +214,16 @@ pub struct StopDelay {
     pub token: TaskTrackerToken,
 }
 
+/// The keys that make a revocation fail, if the lease holds one when it would take effect.
+pub enum RevocationGuard {
+    /// No key does.
+    None,
+    /// Those under `/registry/secrets/`, which is all that members before 0.7.0 can check.
+    Secrets,
+    /// Those that it covers.
+    Protection(Protection),
+}
+
 /// A member of the store.
 ///
 /// Requests arrive validated and authorized. The front end sets `cluster_id`, `member_id` and
@@ -255,18 +264,20 @@ pub trait Store: Send + Sync + 'static {
         flow: FlowId,
         request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status>;
-    /// With `spares_secrets`, it is refused if the lease holds a secret when it would take effect.
+    /// `None` if the conditions of the `guard` did not hold, so that nothing was done.
     async fn lease_revoke(
         &self,
         request: pb::LeaseRevokeRequest,
-        spares_secrets: bool,
-    ) -> Result<pb::LeaseRevokeResponse, Status>;
-    /// One renewal. An unknown lease is answered with a TTL of 0, not an error. With
-    /// `spares_secrets`, it is refused if the lease holds a secret.
+        guard: RevocationGuard,
+    ) -> Result<Option<pb::LeaseRevokeResponse>, Status>;
+    /// Whether every member has been seen to know [`RevocationGuard::Protection`].
+    fn takes_protections(&self) -> bool;
+    /// A key on the lease `id`, as far as this member has got.
+    fn find_lease_key(&self, id: i64, is_wanted: &dyn Fn(&[u8]) -> bool) -> Option<Bytes>;
+    /// One renewal. An unknown lease is answered with a TTL of 0, not an error.
     async fn lease_keep_alive(
         &self,
         request: pb::LeaseKeepAliveRequest,
-        spares_secrets: bool,
     ) -> Result<pb::LeaseKeepAliveResponse, Status>;
     /// An unknown lease is answered with a TTL of -1, not an error.
     async fn lease_time_to_live(

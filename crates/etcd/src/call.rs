@@ -25,7 +25,6 @@ use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 use crate::grpc::{self, Head, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
-use crate::records::RecordWrites;
 use crate::route::{Route, allowed_runs};
 use crate::tally::Tally;
 use crate::write_error::other_history;
@@ -77,7 +76,7 @@ impl<B: Backend> Call<B> {
             peer.connection.cancel_answer_at(deadline);
         }
         peer.caller.act_for(route.client);
-        route.writer = route.writer.claimed_by(&peer);
+        route.restrict_to(&peer.caller, method.kind == Kind::Write)?;
         let flow = classify(front.backend.policy(), &peer, &head, &method, &tally)?;
         let is_own = |run| run == front.backend.run_id();
         if route.run != 0 && !is_own(route.run) && !allowed_runs(&head.headers).any(is_own) {
@@ -174,30 +173,26 @@ impl<B: Backend> Call<B> {
         Ok(encoded)
     }
 
+    /// Refuses `keys` that could hold a secret, unless the caller may touch those.
+    pub fn check_secrets(&self, keys: &KeyRange) -> Result<(), Error> {
+        self.front.check_secrets(self.route.rights(), keys)
+    }
+
     /// Refuses unless the caller may touch `keys`, and counts the call under their resource.
     pub fn authorize(&self, keys: &KeyRange) -> Result<(), Error> {
-        access::keys(&self.peer.caller, keys)?;
+        self.check_secrets(keys)?;
         self.tally.concerns(&keys.start);
         Ok(())
     }
 
     /// The same for everything that a transaction could do.
     pub fn authorize_all(&self, footprint: &Footprint) -> Result<(), Error> {
-        footprint.authorize(&self.peer.caller)?;
+        access::require(!footprint.writes || self.peer.caller.may_write())?;
+        (footprint.keys.iter()).try_for_each(|keys| self.check_secrets(keys))?;
         if let Some(first) = footprint.keys.first() {
             self.tally.concerns(&first.start);
         }
         Ok(())
-    }
-
-    /// Refuses unless the caller may do this to Tidemark's own keys.
-    pub fn authorize_records(&self, writes: &RecordWrites) -> Result<(), Status> {
-        let state = || {
-            Some(self.front.view())
-                .filter(|it| it.has_state)
-                .map(|it| it.head.clone())
-        };
-        writes.authorize(&self.peer.caller, &self.front.held, state)
     }
 
     /// Who decides this call now.

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use prost::Message;
 use tidemark_history::{KeyRange, Record, Revision};
-use tidemark_kv::query::{header, key_value};
+use tidemark_kv::query::key_value;
 use tidemark_proto::etcdserverpb::Compare;
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::v3electionpb::{
@@ -18,7 +18,6 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{Reply, ResponseWriter};
 use crate::pass_on::{ended, ended_by};
-use crate::records::RecordWrites;
 use crate::upstream::Upstream;
 use crate::waiting_line::{self, Candidate, Changes};
 
@@ -29,7 +28,6 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: CampaignRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
-    call.closed_collections().await?.check(&line)?;
     let candidate = Candidate {
         line,
         lease: request.lease,
@@ -51,37 +49,29 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn proclaim<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ProclaimRequest = call.request().await?;
-    let (leader, still_leads) = authorize_leader(&call, &request.leader).await?;
-    let flow = call.flow;
-    call.delegate(request, async move |store, request| {
-        let put = waiting_line::put(leader.key, request.value, leader.lease);
-        let outcome = waiting_line::run(&*store, flow, [still_leads], [put]).await?;
-        match outcome.succeeded {
-            true => Ok(ProclaimResponse {
-                header: header(outcome.revision),
-            }),
-            false => Err(Status::unknown("election: not leader")),
-        }
+    let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    let put = waiting_line::put(leader.key.clone(), request.value.clone(), leader.lease);
+    let change = (&leader.key[..], Some(still_leads), put);
+    waiting_line::change_key(call, request, change, |header, leads| match leads {
+        true => Ok(ProclaimResponse { header }),
+        false => Err(Status::unknown("election: not leader")),
     })
     .await
 }
 
 pub async fn resign<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ResignRequest = call.request().await?;
-    let (leader, still_leads) = authorize_leader(&call, &request.leader).await?;
-    let flow = call.flow;
-    call.delegate(request, async move |store, _| {
-        let delete = waiting_line::delete(leader.key);
-        let outcome = waiting_line::run(&*store, flow, [still_leads], [delete]).await?;
-        Ok(ResignResponse {
-            header: header(outcome.revision),
-        })
+    let (leader, still_leads) = authorize_leader(&call, &request.leader)?;
+    let delete = waiting_line::delete(leader.key.clone());
+    let change = (&leader.key[..], Some(still_leads), delete);
+    waiting_line::change_key(call, request, change, |header, _| {
+        Ok(ResignResponse { header })
     })
     .await
 }
 
 /// Returns the leader that a request names, and the condition that its key is still the same.
-async fn authorize_leader<B: Backend>(
+fn authorize_leader<B: Backend>(
     call: &Call<B>,
     leader: &Option<LeaderKey>,
 ) -> Result<(LeaderKey, Compare), Status> {
@@ -89,11 +79,6 @@ async fn authorize_leader<B: Backend>(
     let leader = leader
         .clone()
         .ok_or_else(|| Status::unknown(r#""leader" field must be provided"#))?;
-    call.authorize(&KeyRange::key(&leader.key))?;
-    call.authorize_records(&RecordWrites::of_key(&leader.key))?;
-    call.closed_collections()
-        .await?
-        .check(&KeyRange::key(&leader.key))?;
     let created = TargetUnion::CreateRevision(leader.rev);
     let still_leads = waiting_line::compare(leader.key.clone(), CompareTarget::Create, created);
     Ok((leader, still_leads))

@@ -18,6 +18,7 @@ use crate::acknowledged::Acknowledged;
 use crate::backend::{Authority, Backend};
 use crate::grpc::Stalls;
 use crate::metrics::{Kind, Metrics};
+use crate::rights::KnownRules;
 use crate::slices::JoinStorm;
 use crate::upstream::Upstream;
 
@@ -92,6 +93,7 @@ pub struct Front<B> {
     pub range_streams: Queue,
     pub unsent_calls: Queue,
     pub acknowledged: Acknowledged,
+    pub known_rules: KnownRules,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
     last_compaction: Mutex<(HistoryKey, Revision)>,
@@ -133,6 +135,7 @@ impl<B: Backend> Front<B> {
             range_streams: budget(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: budget(UNSENT_BUDGET_BYTES),
             acknowledged: Acknowledged::default(),
+            known_rules: KnownRules::default(),
             last_compaction: Mutex::default(),
         }
     }

@@ -1,22 +1,18 @@
 //! The Lock service, for the clients that have no lock of their own, such as jetcd.
 
 use bytes::Bytes;
-use tidemark_history::KeyRange;
-use tidemark_kv::query::header;
 use tidemark_proto::v3lockpb::{LockRequest, LockResponse, UnlockRequest, UnlockResponse};
 
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::Reply;
-use crate::records::RecordWrites;
 use crate::waiting_line::{self, Candidate};
 
 pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LockRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
     let line = waiting_line::authorize(&call, &request.name)?;
-    call.closed_collections().await?.check(&line)?;
     let candidate = Candidate {
         line,
         lease: request.lease,
@@ -32,19 +28,10 @@ pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
 
 pub async fn unlock<B: Backend>(mut call: Call<B>) -> Reply {
     let request: UnlockRequest = call.request().await?;
-    access::require(call.peer.caller.may_write())?;
-    call.authorize(&KeyRange::key(&request.key))?;
-    call.authorize_records(&RecordWrites::of_key(&request.key))?;
-    call.closed_collections()
-        .await?
-        .check(&KeyRange::key(&request.key))?;
-    let flow = call.flow;
-    call.delegate(request, async move |store, request| {
-        let outcome =
-            waiting_line::run(&*store, flow, [], [waiting_line::delete(request.key)]).await?;
-        Ok(UnlockResponse {
-            header: header(outcome.revision),
-        })
+    let key = request.key.clone();
+    let change = (&key[..], None, waiting_line::delete(key.clone()));
+    waiting_line::change_key(call, request, change, |header, _| {
+        Ok(UnlockResponse { header })
     })
     .await
 }

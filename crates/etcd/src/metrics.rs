@@ -53,6 +53,12 @@ pub struct Method {
 }
 
 impl Method {
+    /// Whether its request can name keys.
+    pub fn names_keys(&self) -> bool {
+        let keyless = ["Lease/", "Cluster/", "Maintenance/", "Health/"];
+        !keyless.iter().any(|service| self.path.contains(service))
+    }
+
     /// Counts a call's arrival, and returns what will count its end.
     pub fn begin(&self) -> Tally {
         self.requests.inc();

@@ -73,6 +73,15 @@ impl<B: Backend> Call<B> {
         request: impl Message,
     ) -> Result<Vec<u8>, Status> {
         let (answer, _target) = self.deliver(upstream, lane, path, request).await?;
+        self.whole_answer(upstream, answer).await
+    }
+
+    /// The one message of an `answer` that has begun.
+    pub async fn whole_answer(
+        &self,
+        upstream: &dyn Upstream,
+        answer: Answer,
+    ) -> Result<Vec<u8>, Status> {
         let framed = only_message(answer, upstream.store_kind()).await?;
         if self.method.kind == Kind::Write {
             (self.front.acknowledged).note(self.front.backend.era(), &framed);
@@ -147,7 +156,7 @@ impl<B: Backend> Call<B> {
     /// Starts a task that copies upstream's answer to `writer`, and holds `claim` until it is done.
     pub async fn pipe_into(
         &self,
-        mut writer: ResponseWriter,
+        writer: ResponseWriter,
         claim: impl Send + 'static,
         upstream: &dyn Upstream,
         request: impl Message + 'static,
@@ -155,6 +164,18 @@ impl<B: Backend> Call<B> {
         let (answer, target) = self
             .deliver(upstream, Lane::Dedicated, self.method.path, request)
             .await?;
+        self.copy_into(writer, (target, claim), upstream, answer);
+        Ok(())
+    }
+
+    /// The same for an `answer` that has begun.
+    pub fn copy_into(
+        &self,
+        mut writer: ResponseWriter,
+        claim: impl Send + 'static,
+        upstream: &dyn Upstream,
+        answer: Answer,
+    ) {
         let (connection, store) = (self.peer.connection.clone(), upstream.store_kind());
         let (front, is_write) = (self.front.clone(), self.method.kind == Kind::Write);
         tokio::spawn(async move {
@@ -180,14 +201,13 @@ impl<B: Backend> Call<B> {
             };
             let outcome = copy.await;
             writer.finish(outcome).await;
-            drop((target, claim));
+            drop(claim);
         });
-        Ok(())
     }
 
     /// Sends `request` until some server takes it, and returns the start of that server's answer.
     /// It sends again only when the last attempt is known to have had no effect.
-    async fn deliver(
+    pub async fn deliver(
         &self,
         upstream: &dyn Upstream,
         lane: Lane<'_>,

@@ -4,12 +4,12 @@ use std::str::FromStr;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use tidemark_kv::Position;
-use tidemark_net::{FlowId, HOPS, write_flow};
+use tidemark_net::{Caller, FlowId, HOPS, write_flow};
 use tokio::time::Instant;
 use tonic::Status;
 
+use crate::rights::{Rights, Writer};
 use crate::upstream::Expected;
-use crate::writers::Writer;
 
 const FROM_MEMBER: &str = "tidemark-from-member";
 const FROM_CACHE: &str = "tidemark-from-cache";
@@ -18,6 +18,7 @@ const POSITION: &str = "tidemark-position";
 const RUN: &str = "tidemark-run";
 const OTHER_RUN: &str = "tidemark-other-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
+const SPARES_RECORDS: &str = "tidemark-spares-records";
 const CLIENT: &str = "tidemark-client";
 const WRITER: &str = "tidemark-writer";
 const HAS_LEADER: &str = "hasleader";
@@ -45,6 +46,8 @@ pub struct Route {
     pub run: u64,
     /// The first caller may not touch secrets, whatever the server that passed this on may do.
     pub spares_secrets: bool,
+    /// Some caller on its way was no administrator, whatever the server that passed this on is.
+    pub spares_records: bool,
     /// Whom the lists of writers are to judge, whichever server has passed this on.
     pub writer: Writer,
     /// Whose share of the server's resources it counts against, if not the caller's own.
@@ -80,6 +83,7 @@ impl Route {
             may_be_stale: false,
             run: position.map_or_else(|| number(headers, RUN), |_| 0),
             spares_secrets: is_set(SPARES_SECRETS),
+            spares_records: is_set(SPARES_RECORDS),
             writer: Writer::from_header(headers.get(WRITER)),
             client: headers
                 .contains_key(CLIENT)
@@ -88,6 +92,32 @@ impl Route {
             hops,
             deadline: None,
         })
+    }
+
+    /// Takes away what `caller`, who has sent this route, may not do.
+    pub fn restrict_to(&mut self, caller: &Caller, may_change_keys: bool) -> Result<(), Status> {
+        self.spares_secrets |= !caller.may_read_secrets();
+        self.spares_records |= !caller.is_admin() && !caller.is_member();
+        self.writer = match self.writer.claimed_by(caller) {
+            Some(writer) => writer,
+            None if !may_change_keys => Writer::named(caller.name()),
+            None => {
+                return Err(Status::permission_denied(format!(
+                    "tidemark: {} writes as a cache, but its certificate lacks the group tidemark:caches: renew that with `tidemark certs --cache`",
+                    caller.name()
+                )));
+            }
+        };
+        Ok(())
+    }
+
+    /// What the call may do.
+    pub fn rights(&self) -> Rights {
+        Rights {
+            writer: self.writer,
+            has_secrets: !self.spares_secrets,
+            is_administrator: !self.spares_records && self.writer.keeps_own_keys(),
+        }
     }
 
     /// This route, for a server that must have what is `expected`.
@@ -136,6 +166,7 @@ impl Route {
             (HAS_LEADER, self.needs_leader),
             (FROM_MEMBER, self.from_member),
             (SPARES_SECRETS, self.spares_secrets),
+            (SPARES_RECORDS, self.spares_records),
         ] {
             if is_set {
                 headers.insert(name, HeaderValue::from_static("true"));

@@ -18,7 +18,8 @@ use crate::front::Front;
 use crate::grpc::{Head, Reply, shortened};
 use crate::metrics::Kind::{self, Health, Other, Write};
 use crate::{
-    admin, election, health, kv, lease, lock, peers, refill, renewals, slices, waiting_line, watch,
+    admin, election, health, kv, lease, lock, peers, refill, renewals, rights, slices,
+    waiting_line, watch,
 };
 
 /// The etcd v3 API and the refill protocol, for `tidemark_net::serve`. Open streams end at
@@ -46,7 +47,7 @@ pub fn routes<B: Backend>(
         front.method(Write, "/etcdserverpb.KV/Compact", kv::compact),
         front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone(), old_starts.clone())),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
-        front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", lease::revoke),
+        front.method(Write, "/etcdserverpb.Lease/LeaseRevoke", rights::revoke),
         front.method(Other, renewals::KEEP_ALIVE, move |call| renewals::keep_alive(call, renewals.clone())),
         front.method(Other, lease::TIME_TO_LIVE, lease::time_to_live),
         front.method(Other, "/etcdserverpb.Lease/LeaseLeases", lease::list),
@@ -143,6 +144,7 @@ impl<B: Backend> Front<B> {
                 let call =
                     Call::admit(front.clone(), method.clone(), tally.clone(), head, request)?;
                 call.check_position().await?;
+                call.learn_rules().await?;
                 let mut reply = pin!(handler(call));
                 poll_fn(|cx| tally.meter().timed(|| reply.as_mut().poll(cx))).await
             };

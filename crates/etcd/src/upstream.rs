@@ -17,7 +17,7 @@ use crate::WriteError;
 use crate::delivery::{DELIVERY_TIMEOUT, Delivery, decode, only_message};
 use crate::route::Route;
 
-const TXN_PATH: &str = "/etcdserverpb.KV/Txn";
+pub const TXN_PATH: &str = "/etcdserverpb.KV/Txn";
 /// How many connections to each server one renewal may try. A balancer can lead each elsewhere.
 pub const RENEWAL_CONNECTIONS: usize = 4;
 

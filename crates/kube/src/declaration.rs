@@ -11,6 +11,7 @@ use crate::catalog::CatalogError;
 use crate::crd;
 use crate::definition::Definition;
 use crate::schema::Schema;
+use crate::write_rights::lacks_owner_namespaces;
 
 /// The collections of one file, sorted by resource. The default collections are implied.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,6 +69,12 @@ impl Declaration {
                 }
             }
             let plural = declared.definition.plural.clone();
+            if lacks_owner_namespaces(&declared.definition.clone().completed()) {
+                let problem =
+                    r#"owner-writes = "all" needs owner-namespaces, such as ["kube-node-lease"]"#
+                        .into();
+                return Err(CatalogError::Invalid { plural, problem });
+            }
             (declared.check_schema())
                 .map_err(|problem| CatalogError::Invalid { plural, problem })?;
         }

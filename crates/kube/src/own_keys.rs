@@ -7,6 +7,8 @@ use percent_encoding::{AsciiSet, CONTROLS, percent_decode, utf8_percent_encode};
 
 /// What the last part of such a key starts with.
 pub const OWN_NAME: &str = "tidemark%";
+/// No client may write a key that starts with this.
+pub const RESERVED: &str = "tidemark_";
 /// Each prefix that has had a record is listed by one empty key that starts with this. It has no
 /// slash, so it lies under no prefix, and outlives the deletion of one.
 pub const LISTINGS: &str = "tidemark_prefix:";
@@ -19,7 +21,7 @@ pub const RESTORE_NOTE: &str = "tidemark_etcd_history";
 /// In front of etcd, each cache reports its load in one key. Its pool and its id follow.
 pub const LOAD_REPORTS: &str = "tidemark_load_";
 /// What the keys start with that have no slash, and so lie under no prefix.
-pub const OUTSIDE_PREFIXES: [&str; 5] = [
+const OUTSIDE_PREFIXES: [&str; 5] = [
     LISTINGS,
     DEFINITIONS_OF_0_5,
     DEFAULTS_OF_0_5,

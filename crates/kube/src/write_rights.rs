@@ -28,6 +28,15 @@ pub struct WriteRights {
     pub owner_namespaces: Option<Vec<String>>,
 }
 
+/// Whether nodes could create objects in every namespace, and so take the name of a controller's lease. No
+/// file may say that. In a record of 0.6.0, it stands for no namespace.
+pub(crate) fn lacks_owner_namespaces(definition: &Definition) -> bool {
+    definition.owner_writes == OwnerWrites::All
+        && definition.owner.is_some()
+        && definition.namespaced != Some(false)
+        && definition.owner_namespaces.is_none()
+}
+
 impl WriteRights {
     /// Refuses a setting that would have no effect.
     pub(crate) fn of(definition: &Definition) -> Result<Self, String> {
@@ -52,7 +61,8 @@ impl WriteRights {
                 return Ok(Self {
                     writers: definition.writers.clone(),
                     owner: definition.owner_writes,
-                    owner_namespaces: definition.owner_namespaces.clone(),
+                    owner_namespaces: (definition.owner_namespaces.clone())
+                        .or(lacks_owner_namespaces(definition).then(Vec::new)),
                 });
             }
         };

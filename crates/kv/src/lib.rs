@@ -11,6 +11,7 @@ mod error;
 mod outcome;
 pub mod packed;
 mod packing;
+mod protection;
 pub mod protobuf;
 pub mod query;
 pub mod replaced;
@@ -25,6 +26,7 @@ pub use cost::Cost;
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
 pub use packing::{Packer, keep_packed};
+pub use protection::Protection;
 pub use store_kind::StoreKind;
 pub use timelines::{Mismatch, Position, Timeline, Timelines};
 

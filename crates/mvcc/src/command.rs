@@ -5,8 +5,9 @@ use std::io;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_history::{BaseId, Revision};
+use tidemark_kv::Protection;
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{LeaseGrantRequest, PutRequest, TxnRequest};
+use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest, PutRequest, TxnRequest};
 
 use crate::LeaseId;
 
@@ -30,6 +31,7 @@ const GUARDED_REVOKE: u8 = 9;
 const READ_ONLY: u8 = 10;
 const PACKED_TXN: u8 = 11;
 const REBASE: u8 = 12;
+const PROTECTED_REVOKE: u8 = 13;
 
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,6 +60,9 @@ pub enum Command {
     Revoke(LeaseId),
     /// The same, unless the lease holds a protected key. Members before version 1 cannot read it.
     GuardedRevoke(GuardedRevoke),
+    /// The same for any set of protected keys. Its outcome is that of a transaction with the protection's
+    /// conditions. Members before version 4 cannot read it.
+    ProtectedRevoke(ProtectedRevoke),
     /// Revokes the leases that a leader saw run out.
     Expire(Expiry),
     /// Jumps to this revision, or to the next if that is higher, and compacts all before it.
@@ -133,6 +138,17 @@ pub struct GuardedRevoke {
     pub protected_prefix: Bytes,
 }
 
+/// The message of [`Command::ProtectedRevoke`].
+#[derive(Clone, PartialEq, Message)]
+pub struct ProtectedRevoke {
+    /// The lease.
+    #[prost(int64, tag = "1")]
+    pub id: LeaseId,
+    /// The keys that it must not delete.
+    #[prost(message, required, tag = "2")]
+    pub protection: Protection,
+}
+
 /// A leader's finding that leases have run out.
 #[derive(Clone, PartialEq, Message)]
 pub struct Expiry {
@@ -173,6 +189,7 @@ impl Command {
             Self::Renew(id) => frame(RENEW, id),
             Self::Revoke(id) => frame(REVOKE, id),
             Self::GuardedRevoke(revoke) => frame(GUARDED_REVOKE, revoke),
+            Self::ProtectedRevoke(revoke) => frame(PROTECTED_REVOKE, revoke),
             Self::Expire(expiry) => frame(EXPIRE, expiry),
             Self::Raise(revision) => frame(RAISE, &revision.0),
             Self::ReadOnly(is_read_only) => frame(READ_ONLY, is_read_only),
@@ -197,6 +214,7 @@ impl Command {
             | Self::Renew(_)
             | Self::Revoke(_)
             | Self::GuardedRevoke(_)
+            | Self::ProtectedRevoke(_)
             | Self::Expire(_) => true,
             Self::Compact(_)
             | Self::Trim(_)
@@ -208,26 +226,10 @@ impl Command {
 
     /// Whether it touches only a few keys, whatever the store holds.
     pub fn is_narrow(&self) -> bool {
-        const FEW: usize = 8;
-        let (Self::Txn(txn) | Self::PackedTxn(txn)) = self else {
-            return matches!(self, Self::Compact(_) | Self::Grant(_) | Self::Renew(_));
-        };
-        let mut operations = txn.success.iter().chain(&txn.failure);
-        txn.compare
-            .len()
-            .max(txn.success.len())
-            .max(txn.failure.len())
-            <= FEW
-            && txn.compare.iter().all(|it| it.range_end.is_empty())
-            && operations.all(|operation| match &operation.request {
-                Some(Request::RequestPut(_)) => true,
-                Some(Request::RequestDeleteRange(delete)) => delete.range_end.is_empty(),
-                // Reading the past undoes every event since.
-                Some(Request::RequestRange(range)) => {
-                    range.range_end.is_empty() && range.revision <= 0
-                }
-                Some(Request::RequestTxn(_)) | None => false,
-            })
+        match self {
+            Self::Txn(txn) | Self::PackedTxn(txn) => is_narrow(txn, true),
+            _ => matches!(self, Self::Compact(_) | Self::Grant(_) | Self::Renew(_)),
+        }
     }
 
     /// Reads a command. The plain values that it puts are copied, as a kept slice would pin the buffer.
@@ -265,12 +267,37 @@ impl Command {
             RENEW => Self::Renew(Message::decode(message)?),
             REVOKE => Self::Revoke(Message::decode(message)?),
             GUARDED_REVOKE => Self::GuardedRevoke(Message::decode(message)?),
+            PROTECTED_REVOKE => Self::ProtectedRevoke(Message::decode(message)?),
             EXPIRE => Self::Expire(Message::decode(message)?),
             RAISE => Self::Raise(Revision(Message::decode(message)?)),
             READ_ONLY => Self::ReadOnly(Message::decode(message)?),
             _ => return Err(unknown()),
         })
     }
+}
+
+/// A write whose caller's rights are limited nests once, and compares the listings of all prefixes.
+fn is_narrow(txn: &TxnRequest, may_nest: bool) -> bool {
+    const FEW: usize = 8;
+    let has_few_keys = |it: &Compare| {
+        let is_listing = |key: &Bytes| key.starts_with(b"tidemark_prefix");
+        it.range_end.is_empty() || is_listing(&it.key) && is_listing(&it.range_end)
+    };
+    let mut operations = txn.success.iter().chain(&txn.failure);
+    txn.compare
+        .len()
+        .max(txn.success.len())
+        .max(txn.failure.len())
+        <= FEW
+        && txn.compare.iter().all(has_few_keys)
+        && operations.all(|operation| match &operation.request {
+            Some(Request::RequestPut(_)) => true,
+            Some(Request::RequestDeleteRange(delete)) => delete.range_end.is_empty(),
+            // Reading the past undoes every event since.
+            Some(Request::RequestRange(range)) => range.range_end.is_empty() && range.revision <= 0,
+            Some(Request::RequestTxn(nested)) => may_nest && is_narrow(nested, false),
+            None => false,
+        })
 }
 
 fn copy_values(request: &mut TxnRequest) {

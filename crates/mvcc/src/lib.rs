@@ -16,7 +16,7 @@ mod snapshot;
 mod txn;
 
 pub use bases::Bases;
-pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp, Rebase, Vouched};
+pub use command::{Command, Expiry, GuardedRevoke, LeaseStamp, ProtectedRevoke, Rebase, Vouched};
 pub use leases::{Lease, LeaseId, Leases};
 pub use machine::{Machine, Outcome, Published, State};
 pub use prepared::{Drift, Prepared};

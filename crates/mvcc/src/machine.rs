@@ -6,10 +6,10 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
-use tidemark_kv::{Error, Packer, Timelines, TxnOutcome};
+use tidemark_kv::{Error, Packer, Timelines, TxnOutcome, query};
 
 use crate::txn::ValueForm;
-use crate::{Bases, Command, Expiry, Lease, LeaseId, Leases, Vouched, snapshot};
+use crate::{Bases, Command, Expiry, Lease, LeaseId, Leases, ProtectedRevoke, Vouched, snapshot};
 
 /// The revision of an empty store.
 const FIRST_REVISION: Revision = Revision(1);
@@ -191,6 +191,7 @@ impl Machine {
                 }
                 self.revoke(revoke.id)?;
             }
+            Command::ProtectedRevoke(revoke) => return self.revoke_unless_protected(revoke),
             Command::Expire(expiry) => self.expire(expiry, term)?,
             Command::Compact(at) => self.compact(at)?,
             Command::Trim(through) => {
@@ -288,6 +289,22 @@ impl Machine {
             self.delete(key, revision);
         }
         Ok(())
+    }
+
+    fn revoke_unless_protected(&mut self, revoke: ProtectedRevoke) -> Result<Outcome, Error> {
+        let ProtectedRevoke { id, protection } = revoke;
+        let succeeded = (protection.conditions.iter()).all(|it| query::compare(self.head(), it));
+        if succeeded {
+            if self.leases.keys(id).any(|key| protection.covers(key)) {
+                return Err(Error::PermissionDenied);
+            }
+            self.revoke(id)?;
+        }
+        Ok(Outcome::Txn(TxnOutcome {
+            succeeded,
+            revision: self.revision(),
+            results: Vec::new(),
+        }))
     }
 
     fn expire(&mut self, expiry: Expiry, term: u64) -> Result<(), Error> {

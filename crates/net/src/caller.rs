@@ -28,16 +28,19 @@ pub enum Role {
     Member,
     /// Sees who uses the caches, and reads no object
     Monitor,
+    /// A cache: a writer with secrets that speaks for its callers, and keeps Tidemark's own keys
+    Cache,
 }
 
 impl Role {
-    const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::Reader,
         Self::Writer,
         Self::Secrets,
         Self::Admin,
         Self::Member,
         Self::Monitor,
+        Self::Cache,
     ];
 
     /// The organization that grants this role.
@@ -49,6 +52,7 @@ impl Role {
             Self::Admin => "system:masters",
             Self::Member => "tidemark:members",
             Self::Monitor => "tidemark:monitors",
+            Self::Cache => "tidemark:caches",
         }
     }
 
@@ -124,10 +128,10 @@ impl Caller {
         })
     }
 
-    /// Has this call count against the allowances of `client`. Only a caller with a cache's rights
+    /// Has this call count against the allowances of `client`. Only a caller that speaks for others
     /// may say so, or anybody could multiply their share. Its rights stay the same.
     pub fn act_for(&mut self, client: Option<u64>) {
-        self.client = client.filter(|_| self.may_read_secrets());
+        self.client = client.filter(|_| self.speaks_for_others());
     }
 
     /// See [`Caller::act_for`].
@@ -168,12 +172,12 @@ impl Caller {
 
     /// May change keys, hold leases and compact.
     pub fn may_write(&self) -> bool {
-        self.has(Role::Writer) || self.is_admin() || self.is_member()
+        self.has(Role::Writer) || self.speaks_for_others()
     }
 
     /// May read secrets too.
     pub fn may_read_secrets(&self) -> bool {
-        (self.has(Role::Secrets) && self.may_read()) || self.is_admin() || self.is_member()
+        (self.has(Role::Secrets) && self.may_read()) || self.speaks_for_others()
     }
 
     /// May see who uses a cache.
@@ -189,6 +193,11 @@ impl Caller {
     /// May take part in Raft.
     pub fn is_member(&self) -> bool {
         self.has(Role::Member)
+    }
+
+    /// May say for whom it makes a call: a cache, a member or an administrator.
+    pub fn speaks_for_others(&self) -> bool {
+        self.has(Role::Cache) || self.is_member() || self.is_admin()
     }
 
     fn has(&self, role: Role) -> bool {
@@ -221,6 +230,7 @@ mod tests {
             [true, false, true, false, false]
         );
         assert_eq!(of(&[Role::Writer]), [true, true, false, false, false]);
+        assert_eq!(of(&[Role::Cache]), [true, true, true, false, false]);
         assert_eq!(of(&[Role::Admin]), [true, true, true, true, false]);
         assert_eq!(of(&[Role::Member]), [true, true, true, false, true]);
     }

@@ -1,5 +1,7 @@
 //! A certificate authority kept in a directory, and the certificates that it issues.
 
+mod groups;
+
 use std::fs;
 use std::io::Write;
 use std::net::IpAddr;
@@ -85,7 +87,13 @@ impl Subject {
         ensure!(name == self.name, "{file} is for {name:?}");
         let mut groups = Vec::from_iter(self.roles.iter().map(|role| role.group()));
         groups.sort();
+        // Before 0.7.0, a cache's certificate differed from a client's only by its hosts.
+        let of_cache = Role::Cache.group();
+        if groups.contains(&of_cache) && !hosts_in(&der)?.is_empty() {
+            old.organizations.push(of_cache.into());
+        }
         old.organizations.sort();
+        old.organizations.dedup();
         ensure!(
             old.organizations == groups,
             "{file} has the groups {:?}, not {groups:?}",
@@ -167,7 +175,7 @@ impl Subject {
     pub fn cache(name: &str, hosts: &[String]) -> Self {
         Self {
             hosts: hosts.to_vec(),
-            ..Self::client(name, &[Role::Writer, Role::Secrets])
+            ..Self::client(name, &[Role::Writer, Role::Secrets, Role::Cache])
         }
     }
 }
@@ -175,7 +183,7 @@ impl Subject {
 /// The authority in `ca.crt` and `ca.key` of one directory. The keys that it makes are ECDSA P-256.
 pub struct Authority {
     directory: PathBuf,
-    issuer: Issuer<'static, KeyPair>,
+    issuer: Issuer<'static, groups::Signer>,
 }
 
 impl Authority {
@@ -244,7 +252,7 @@ impl Authority {
             key.display(),
             cert.display()
         );
-        let issuer = Issuer::from_ca_cert_der(&certificates[0], pair)
+        let issuer = Issuer::from_ca_cert_der(&certificates[0], groups::Signer(pair))
             .with_context(|| format!("cannot sign as the authority in {}", cert.display()))?;
         // rcgen keeps one value of each attribute, and would name an issuer that nobody trusts.
         let trial = parameters("trial", Vec::new(), 1)?.signed_by(&generate_key()?, &issuer)?;
@@ -268,17 +276,8 @@ impl Authority {
     pub fn issue(&self, subject: &Subject) -> anyhow::Result<SecurityArgs> {
         let [cert, key] = subject.files(&self.directory)?;
         let mut params = parameters(&subject.name, subject.hosts.clone(), subject.valid_days)?;
-        // rcgen keeps one value for each attribute, so a second organization goes by its number.
-        let organizations = [
-            DnType::OrganizationName,
-            DnType::CustomDnType(vec![2, 5, 4, 10]),
-        ];
-        ensure!(
-            subject.roles.len() <= organizations.len(),
-            "a certificate takes at most two roles"
-        );
-        for (organization, role) in organizations.into_iter().zip(&subject.roles) {
-            params.distinguished_name.push(organization, role.group());
+        for role in &subject.roles {
+            groups::add(&mut params.distinguished_name, *role);
         }
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
@@ -367,7 +366,7 @@ fn write_pair(
 ) -> anyhow::Result<()> {
     let files = [
         (key, pair.serialize_pem(), 0o600),
-        (cert, certificate.pem(), 0o644),
+        (cert, groups::to_pem(certificate), 0o644),
     ];
     let write = || {
         for (path, contents, mode) in &files {

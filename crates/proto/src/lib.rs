@@ -6,7 +6,7 @@
 
 /// What Tidemark's processes tell each other about their release. A process uses whatever is new in
 /// a protocol only with peers that have named it.
-pub const PROTOCOL: u32 = 3;
+pub const PROTOCOL: u32 = 4;
 /// The protocol of 0.5.0, the earliest release that may run beside this one.
 pub const OLDEST_PROTOCOL: u32 = 2;
 

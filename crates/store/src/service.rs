@@ -13,12 +13,14 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Patience, Phase};
-use tidemark_etcd::{Authority, Backend, Error, Responder, StopDelay, Store, Upstream};
+use tidemark_etcd::{
+    Authority, Backend, Error, Responder, RevocationGuard, StopDelay, Store, Upstream,
+};
 use tidemark_history::{HistoryId, Reader, Revision, View};
 use tidemark_kv::query::header;
 use tidemark_kv::secrets::SECRETS_PREFIX;
 use tidemark_kv::{Timelines, TxnOutcome};
-use tidemark_mvcc::{Command, GuardedRevoke, Outcome};
+use tidemark_mvcc::{Command, GuardedRevoke, Outcome, ProtectedRevoke};
 use tidemark_net::{FlowId, Permit, Priority, parse_url};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
@@ -53,6 +55,8 @@ const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// How long a member passes writes on before its removal, unless it hears that this has failed.
 /// The removal may take as long to commit as any request.
 const TIME_ASIDE: Duration = Duration::from_secs(10);
+/// Members of this version can read [`Command::ProtectedRevoke`].
+const PROTECTIONS_VERSION: u32 = 4;
 
 #[derive(Clone)]
 pub(crate) struct Service(pub Arc<Requests>);
@@ -139,15 +143,6 @@ impl Backend for Service {
 
     async fn barrier(&self) -> Result<(), Status> {
         self.0.member.barrier().await
-    }
-
-    fn collections_with_writers(&self) -> Option<Vec<Arc<tidemark_kube::Collection>>> {
-        Some(
-            self.0
-                .member
-                .gate
-                .collections_with_writers(&self.history().view()),
-        )
     }
 
     fn note_index_begun(&self, view: &View) {
@@ -263,36 +258,42 @@ impl Store for Requests {
     async fn lease_revoke(
         &self,
         request: pb::LeaseRevokeRequest,
-        spares_secrets: bool,
-    ) -> Result<pb::LeaseRevokeResponse, Status> {
+        guard: RevocationGuard,
+    ) -> Result<Option<pb::LeaseRevokeResponse>, Status> {
         let id = request.id;
-        let command = match spares_secrets {
-            true => Command::GuardedRevoke(GuardedRevoke {
+        let command = match guard {
+            RevocationGuard::None => Command::Revoke(id),
+            RevocationGuard::Secrets => Command::GuardedRevoke(GuardedRevoke {
                 id,
                 protected_prefix: SECRETS_PREFIX.into(),
             }),
-            false => Command::Revoke(id),
+            RevocationGuard::Protection(protection) => {
+                Command::ProtectedRevoke(ProtectedRevoke { id, protection })
+            }
         };
-        let outcome = self.propose(command).await??;
-        Ok(pb::LeaseRevokeResponse {
-            header: header(outcome.revision()),
+        Ok(match self.propose(command).await?? {
+            Outcome::Txn(void) if !void.succeeded => None,
+            outcome => Some(pb::LeaseRevokeResponse {
+                header: header(outcome.revision()),
+            }),
         })
+    }
+
+    fn takes_protections(&self) -> bool {
+        self.member.status.borrow().lowest_version >= PROTECTIONS_VERSION
+    }
+
+    fn find_lease_key(&self, id: i64, is_wanted: &dyn Fn(&[u8]) -> bool) -> Option<Bytes> {
+        let state = self.member.published.state();
+        let found = state.leases.keys(id).find(|key| is_wanted(key));
+        found.map(|key| Bytes::copy_from_slice(key))
     }
 
     // Renewals skip admission: refusing them under load would delete their holders' keys.
     async fn lease_keep_alive(
         &self,
         request: pb::LeaseKeepAliveRequest,
-        spares_secrets: bool,
     ) -> Result<pb::LeaseKeepAliveResponse, Status> {
-        // This member's state is recent enough: a secret that it lacks gains one TTL at most.
-        let holds_secret = || {
-            let leases = &self.member.published.state().leases;
-            leases.holds_key_under(request.id, SECRETS_PREFIX.as_ref())
-        };
-        if spares_secrets && holds_secret() {
-            return Err(Error::PermissionDenied.into());
-        }
         let (header, ttl) = match self.propose(Command::Renew(request.id)).await? {
             Ok(outcome) => (header(outcome.revision()), ttl_seconds(&outcome)),
             Err(Error::LeaseNotFound) => (None, 0),

@@ -417,7 +417,7 @@ impl PassedOn {
     /// The flow of a read from an edge of 0.5.0, which names only its client. Only a caller with a
     /// cache's rights may do that, and the kind stays its own.
     pub fn flow(&self, edge: &Peer) -> FlowId {
-        match edge.caller.may_read_secrets() {
+        match edge.caller.speaks_for_others() {
             true => FlowId {
                 principal: self.caller.identity().flow().principal,
                 ..edge.flow()

@@ -13,7 +13,6 @@ use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::{self, Reply};
-use crate::waiting_line;
 
 pub use probe::probe;
 pub use range_stream::range_stream;
@@ -23,18 +22,10 @@ pub use write::{compact, delete_range, put};
 pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let encoded = call.encoded_request().await?;
     validate::encoded_txn(&encoded)?;
-    let mut request: TxnRequest = grpc::decode(encoded)?;
+    let request: TxnRequest = grpc::decode(encoded)?;
     validate::txn(&request)?;
     let footprint = Footprint::of(&request);
-    if let Some(upstream) = call.front.upstream_if_etcd()
-        && waiting_line::write_key_if_taken_over(&mut request)
-    {
-        call.authorize_all(&footprint)?;
-        Box::pin(waiting_line::pass_on_with_added_write(
-            &call, &*upstream, request,
-        ))
-        .await
-    } else if footprint.writes {
+    if footprint.writes {
         write::write(
             &call,
             request,

@@ -8,7 +8,6 @@ use tidemark_kv::{StoreKind, validate};
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
 use tonic::{Code, Status};
 
-use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
@@ -21,7 +20,7 @@ pub async fn probe<B: Backend>(mut call: Call<B>) -> Reply {
     let request: ProbeRequest = call.request().await?;
     validate::key(&request.key)?;
     let keys = KeyRange::from_etcd(&request.key, &request.range_end);
-    access::keys(&call.peer.caller, &keys)?;
+    call.check_secrets(&keys)?;
     let answer = match call.front.upstream_for(&keys) {
         _ if request.is_greeting => ProbeResponse {
             is_cache: call.front.is_cache(),

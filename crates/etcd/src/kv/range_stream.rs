@@ -62,6 +62,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let memory = call.take(&call.front.range_streams, STREAM_BYTES).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    call.check_secrets(&keys)?;
     (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
         drop((view, memory));

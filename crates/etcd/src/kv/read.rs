@@ -60,6 +60,8 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return pass_on_range(&call, &*upstream, request, &keys).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
+    // A member that lagged may have learned of further secrets by now.
+    call.check_secrets(&keys)?;
     (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
         drop(view);
@@ -156,6 +158,7 @@ pub async fn txn<B: Backend>(
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
+    (footprint.keys.iter()).try_for_each(|keys| call.check_secrets(keys))?;
     origin.wait_for_verdict(&*call.front.backend, oldest).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, oldest) {
         drop(view);

@@ -10,6 +10,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     CompactionRequest, DeleteRangeRequest, PutRequest, RequestOp, ResponseHeader, TxnRequest,
 };
+use tonic::Status;
 
 use super::send;
 use crate::access::Footprint;
@@ -17,7 +18,7 @@ use crate::backend::{Authority, Backend};
 use crate::call::{Call, UNMETERED_BYTES};
 use crate::grpc::Reply;
 use crate::old_revisions::Origin;
-use crate::upstream::Upstream;
+use crate::upstream::{Lane, TXN_PATH, Upstream};
 use crate::{access, bulk, waiting_line};
 
 /// An answer of up to this many values is small enough to be held whole.
@@ -70,36 +71,65 @@ fn alone(request: Request) -> TxnRequest {
 ///
 /// The rare paths are boxed. The future of every write is as large as its largest path, and is
 /// copied several times on its way to a task.
-pub async fn write<B: Backend, Q: Message + 'static>(
+pub async fn write<B: Backend, Q: Message + Clone + 'static>(
     call: &Call<B>,
     request: Q,
     footprint: Footprint,
     as_txn: fn(Q) -> TxnRequest,
     layout: Layout,
 ) -> Reply {
-    call.authorize_all(&footprint)?;
-    call.authorize_records(&footprint.records)?;
-    let closed = call.closed_collections().await?;
-    footprint
-        .written_keys()
-        .try_for_each(move |keys| closed.check(keys))?;
+    call.authorize_write(&footprint)?;
     match call.authority()? {
         Authority::Local(store) => {
             let _turn = admit(call, &footprint).await?;
             let mut request = as_txn(request);
             let has_added_write = waiting_line::write_key_if_taken_over(&mut request);
-            let mut outcome = store
-                .txn(call.flow.or_priority(footprint.priority()), request)
-                .await?;
+            let (flow, rights) = (
+                call.flow.or_priority(footprint.priority()),
+                call.route.rights(),
+            );
+            let run = |request| store.txn(flow, request);
+            let mut outcome = (call.front.judged_txn(rights, request, &footprint, run)).await?;
             if has_added_write && !outcome.succeeded {
                 outcome.results.remove(0);
             }
             respond(call, outcome, layout).await
         }
+        Authority::Upstream(etcd) if call.front.upstream_if_etcd().is_some() => {
+            Box::pin(write_at_etcd(call, &*etcd, request, &footprint, as_txn)).await
+        }
         Authority::Upstream(upstream) => {
             Box::pin(pass_on(call, &*upstream, request, &footprint)).await
         }
     }
+}
+
+/// etcd knows no rights of ours, so the cache judges in its place.
+async fn write_at_etcd<B: Backend, Q: Message + Clone + 'static>(
+    call: &Call<B>,
+    etcd: &dyn Upstream,
+    request: Q,
+    footprint: &Footprint,
+    as_txn: fn(Q) -> TxnRequest,
+) -> Reply {
+    let mut txn = as_txn(request.clone());
+    if waiting_line::write_key_if_taken_over(&mut txn) {
+        return waiting_line::pass_on_with_added_write(call, etcd, txn, footprint).await;
+    }
+    if !call.route.rights().depend_on_records(footprint) {
+        return pass_on(call, etcd, request, footprint).await;
+    }
+    let request = (&txn, call.method.path != TXN_PATH);
+    if let Some(_seat) = wait_to_pass_on(call, footprint, txn.encoded_len()).await? {
+        let (answer, _target) =
+            (call.deliver_judged(etcd, Lane::Shared, request, footprint)).await?;
+        return (call.reply_copied(call.whole_answer(etcd, answer).await?)).await;
+    }
+    let slot = call.admit_large_read(0).await?;
+    let (answer, target) = (call.deliver_judged(etcd, Lane::Dedicated, request, footprint)).await?;
+    let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
+    call.copy_into(writer, (target, slot), etcd, answer);
+    Ok(response)
 }
 
 /// Passes on a request of the KV service. An answer of a few values is held whole, which spares the
@@ -110,18 +140,29 @@ pub async fn pass_on<B: Backend>(
     request: impl Message + 'static,
     footprint: &Footprint,
 ) -> Reply {
+    let Some(_seat) = wait_to_pass_on(call, footprint, request.encoded_len()).await? else {
+        return Box::pin(call.pipe(upstream, request)).await;
+    };
+    let answer = call.ask_upstream_framed(upstream, request).await?;
+    call.reply_copied(answer).await
+}
+
+/// Returns the seat of a request whose answer is held whole, and `None` for one whose answer may be huge.
+async fn wait_to_pass_on<B: Backend>(
+    call: &Call<B>,
+    footprint: &Footprint,
+    request_bytes: usize,
+) -> Result<Option<Permit>, Status> {
     if let Some(&oldest) = footprint.past_reads.iter().min() {
         (Origin::of(call).check_passed_on(&*call.front.backend, oldest)).await?;
     }
     let queue = match footprint.values_returned {
         0 => &call.front.passed_on_calls,
         1..=FEW_VALUES => &call.front.reading_writes,
-        _ => return Box::pin(call.pipe(upstream, request)).await,
+        _ => return Ok(None),
     };
     let flow = call.flow.or_priority(footprint.priority());
-    let _seat = call.wait_in(queue, flow, 1, request.encoded_len()).await?;
-    let answer = call.ask_upstream_framed(upstream, request).await?;
-    call.reply_copied(answer).await
+    Ok(Some(call.wait_in(queue, flow, 1, request_bytes).await?))
 }
 
 /// A write whose answer may be large waits for a turn, and holds it until it has been answered.

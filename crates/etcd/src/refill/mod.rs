@@ -19,11 +19,11 @@ use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest, SplitRespon
 use tonic::Status;
 
 use crate::backend::Backend;
+use crate::bulk;
 use crate::call::Call;
 use crate::front::{Front, HistoryKey};
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::slices::JoinStorm;
-use crate::{access, bulk};
 pub use changes::changes;
 use frames::Run;
 pub use frames::{Contents, Frames, SharedFrames, ends_block};
@@ -35,10 +35,14 @@ const MAX_PARTS: u32 = 4096;
 /// `Block.payload`.
 const PAYLOAD: u32 = 5;
 
-fn authorized_keys<B>(call: &Call<B>, key: &[u8], range_end: &[u8]) -> Result<KeyRange, Error> {
+fn authorized_keys<B: Backend>(
+    call: &Call<B>,
+    key: &[u8],
+    range_end: &[u8],
+) -> Result<KeyRange, Error> {
     tidemark_kv::validate::key(key)?;
     let keys = KeyRange::from_etcd(key, range_end);
-    access::keys(&call.peer.caller, &keys)?;
+    call.check_secrets(&keys)?;
     Ok(keys)
 }
 

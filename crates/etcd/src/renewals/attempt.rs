@@ -11,7 +11,6 @@ use super::{KEEP_ALIVE, Outcome};
 use crate::backend::{Backend, Store};
 use crate::call::Call;
 use crate::delivery::{Answer, Delivery, decode, no_server, only_message};
-use crate::lease::require_writable_keys;
 use crate::route::Route;
 use crate::upstream::{Lane, Target, Upstream};
 
@@ -21,8 +20,8 @@ pub async fn renew_locally<B: Backend>(
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
     let renewing = async {
-        require_writable_keys(call, request.id).await?;
-        (store.lease_keep_alive(request, call.route.spares_secrets)).await
+        call.authorize_renewal(store, request.id).await?;
+        store.lease_keep_alive(request).await
     };
     let answer = renewing.await.map(|mut answer| {
         call.front.complete_header(&mut answer.header);

@@ -60,7 +60,6 @@ enum Outcome {
 
 pub async fn keep_alive<B: Backend>(mut call: Call<B>, renewals: Arc<Renewals>) -> Reply {
     access::require(call.peer.caller.may_write())?;
-    call.route.spares_secrets |= !call.peer.caller.may_read_secrets();
     let requests = call.requests();
     let (mut writer, response) = call.begin_response(RENEWAL_BYTES);
     let call = Arc::new(call);

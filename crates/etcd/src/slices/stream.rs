@@ -28,10 +28,11 @@ use tonic::Status;
 use super::Slices;
 use super::older::OlderPasts;
 use crate::backend::Backend;
+use crate::bulk;
 use crate::call::Call;
 use crate::grpc::{RequestReader, ResponseWriter};
 use crate::refill::{self, Frame, Frames};
-use crate::{access, bulk};
+use crate::rights::Rights;
 
 /// A stream with nothing to say says so this often, so that its holder can tell a dead source.
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -60,6 +61,7 @@ type Note<B> = <<B as Backend>::Indexes as Indexes>::Note;
 struct Stream<B: Backend> {
     slices: Arc<Slices<B>>,
     peer: Peer,
+    rights: Rights,
     id: StreamId,
     identity: HistoryId,
     era: u64,
@@ -92,13 +94,13 @@ pub fn start<B: Backend>(
     slices: Arc<Slices<B>>,
     slot: Permit,
 ) -> http::Response<Body> {
-    let (requests, interruption) = (call.requests(), call.interruption());
+    let (requests, interruption) = (call.requests(), call.end_of_watching());
     call.leave_write_path(threads::pool);
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-    let (peer, arrived) = (call.peer, Instant::now());
+    let (peer, rights, arrived) = (call.peer, call.route.rights(), Instant::now());
     threads::pool().spawn(async move {
         let front = slices.front.clone();
-        let mut stream = Stream::open(slices, peer, writer).await;
+        let mut stream = Stream::open(slices, peer, rights, writer).await;
         front.metrics.slice_streams.inc();
         // A message that is cut short is of no use, so the stream ends only between two turns.
         let ending = async {
@@ -117,7 +119,12 @@ pub fn start<B: Backend>(
 }
 
 impl<B: Backend> Stream<B> {
-    async fn open(slices: Arc<Slices<B>>, peer: Peer, writer: ResponseWriter) -> Self {
+    async fn open(
+        slices: Arc<Slices<B>>,
+        peer: Peer,
+        rights: Rights,
+        writer: ResponseWriter,
+    ) -> Self {
         let id = slices.next_stream.fetch_add(1, Ordering::Relaxed);
         let era = slices.front.backend.era();
         let mut source = slices.catch_up().await;
@@ -130,6 +137,7 @@ impl<B: Backend> Stream<B> {
             reach: mailbox.through(),
             slices,
             peer,
+            rights,
             id,
             identity,
             era,
@@ -339,7 +347,7 @@ impl<B: Backend> Stream<B> {
     }
 
     fn check_keys(&self, keys: &KeyRange) -> Result<(), Refusal> {
-        access::keys(&self.peer.caller, keys).or(Err(Refusal::Forbidden))?;
+        (self.slices.front.check_secrets(self.rights, keys)).or(Err(Refusal::Forbidden))?;
         let elsewhere = self.slices.front.upstream_for(keys);
         elsewhere.map_or(Ok(()), |_| Err(Refusal::NotHere))
     }

@@ -25,11 +25,12 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
-use super::{TXN, branch, may_have_been_committed, written_at};
+use super::{branch, may_have_been_committed, puts_key, written_at};
+use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::route::Route;
-use crate::upstream::{Lane, Upstream};
+use crate::upstream::{Lane, TXN_PATH, Upstream};
 
 const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
 /// Enough to outlast the loss of one member, and of the connection to the next.
@@ -43,11 +44,15 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub struct AtEtcd<B> {
     pub call: Arc<Call<B>>,
     pub upstream: Arc<dyn Upstream>,
+    /// That of the whole line.
+    pub footprint: Footprint,
 }
 
 impl<B: Backend> AtEtcd<B> {
     async fn ask(&self, request: TxnRequest) -> Result<TxnResponse, Status> {
-        self.call.ask_upstream(&*self.upstream, TXN, request).await
+        self.call
+            .ask_upstream(&*self.upstream, TXN_PATH, request)
+            .await
     }
 
     /// The position, provided that the call's own key was created at `created`.
@@ -147,7 +152,14 @@ impl<B: Backend> LineStore for AtEtcd<B> {
     }
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        let answer = self.ask(request).await?;
+        let answer = match puts_key(&request) {
+            true => {
+                self.call
+                    .judged_txn_at_etcd(&*self.upstream, &request, &self.footprint)
+                    .await?
+            }
+            false => self.ask(request).await?,
+        };
         Ok(Committed {
             succeeded: answer.succeeded,
             revision: Revision(answer.header.unwrap_or_default().revision),

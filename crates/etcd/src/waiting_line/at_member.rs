@@ -7,28 +7,39 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidemark_history::{HistoryId, KeyRange, Record, Revision};
 use tidemark_kv::{Error, TxnOutcome};
-use tidemark_net::{FlowId, Priority};
+use tidemark_net::FlowId;
 use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
 use tonic::Status;
 
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
-use super::{Changes, just_ahead};
+use super::{Changes, just_ahead, puts_key};
+use crate::access::Footprint;
 use crate::backend::{Backend, StopDelay, Store};
 use crate::front::Front;
+use crate::rights::Rights;
 
 pub struct AtMember<B> {
     front: Arc<Front<B>>,
     store: Arc<dyn Store>,
     delay: StopDelay,
     flow: FlowId,
+    rights: Rights,
+    /// That of the whole line.
+    footprint: Footprint,
 }
 
 impl<B> AtMember<B> {
-    pub fn new(front: Arc<Front<B>>, store: Arc<dyn Store>, flow: FlowId) -> Self {
+    pub fn new(
+        front: Arc<Front<B>>,
+        store: Arc<dyn Store>,
+        (flow, rights): (FlowId, Rights),
+        footprint: Footprint,
+    ) -> Self {
         Self {
             delay: store.delay_stop(),
-            // Locks and elections decide who leads.
-            flow: flow.or_priority(Priority::URGENT),
+            flow,
+            rights,
+            footprint,
             front,
             store,
         }
@@ -46,11 +57,24 @@ impl<B: Backend> LineStore for AtMember<B> {
     }
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        self.store.txn(self.flow, request).await.map(committed)
+        let run = |request| self.store.txn(self.flow, request);
+        let outcome = match puts_key(&request) {
+            true => {
+                self.front
+                    .judged_txn(self.rights, request, &self.footprint, run)
+                    .await
+            }
+            false => run(request).await,
+        };
+        outcome.map(committed)
     }
 
     async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        let outcome = committed(self.store.patient_txn(self.flow, request).await?);
+        let run = |request| self.store.patient_txn(self.flow, request);
+        let joining = self
+            .front
+            .judged_txn(self.rights, request, &self.footprint, run);
+        let outcome = committed(joining.await?);
         let (history, revision) = (self.front.backend.history(), outcome.revision);
         history.wait_until(|view| view.revision() >= revision).await;
         Ok(outcome)

@@ -14,24 +14,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_history::{Indexes, KeyRange, Revision, View};
 use tidemark_kv::secrets::SECRETS;
-use tidemark_net::FlowId;
-use tidemark_net::threads;
+use tidemark_net::{FlowId, Priority, threads};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{branch, delete, holder, run, written_at};
+use super::{branch, delete, holder, transaction, written_at};
 use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 
-const PREFIX: &str = "tidemark_waiting_";
+/// What the name of every mark starts with.
+pub const MARKS: &str = "tidemark_waiting_";
 /// How long a key may be first in line before its call has to delete the mark. A call that is
 /// merely slower goes to the end of the line.
 const TIME_TO_CLAIM: Duration = Duration::from_secs(3);
 
 /// The name of the mark whose value is `key`. Anybody may read a mark, so a secret's key has none.
 pub fn mark_of(key: &[u8]) -> Option<Bytes> {
-    (!SECRETS.contains(key)).then(|| format!("{PREFIX}{:032x}", xxh3_128(key)).into())
+    (!SECRETS.contains(key)).then(|| format!("{MARKS}{:032x}", xxh3_128(key)).into())
 }
 
 struct Mark {
@@ -84,7 +84,7 @@ async fn due_to_go<I: Indexes>(view: &View<I>) -> Vec<Mark> {
 }
 
 fn marks<I: Indexes>(view: &View<I>) -> Vec<Mark> {
-    let positions = view.head.positions(&KeyRange::prefix(PREFIX.as_bytes()));
+    let positions = view.head.positions(&KeyRange::prefix(MARKS.as_bytes()));
     let marks = view.head.records().slice(positions).map(|record| Mark {
         name: Bytes::copy_from_slice(&record.key),
         key: Bytes::copy_from_slice(&record.value.read()),
@@ -97,12 +97,8 @@ async fn evict(store: &dyn Store, mark: Mark) -> Result<(), tonic::Status> {
     let Mark { name, key, written } = mark;
     let key_if_unchanged = branch([written_at(key.clone(), written)], [delete(key)], []);
     let operations = [delete(name.clone()), Request::RequestTxn(key_if_unchanged)];
-    run(
-        store,
-        FlowId::SERVER,
-        [written_at(name, written)],
-        operations,
-    )
-    .await?;
+    let request = transaction([written_at(name, written)], operations)?;
+    let flow = FlowId::SERVER.or_priority(Priority::URGENT);
+    store.txn(flow, request).await?;
     Ok(())
 }

@@ -17,7 +17,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_history::{Cursor, Flow, HistoryId, Indexes, KeyRange, Record, Revision, View};
-use tidemark_kv::{Error, TxnOutcome, validate};
+use tidemark_kv::query::header;
+use tidemark_kv::{Error, validate};
 use tidemark_net::{FlowId, Permit, Priority, threads};
 use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request;
@@ -28,16 +29,17 @@ use tonic::{Code, Status};
 
 use self::at_etcd::AtEtcd;
 use self::at_member::AtMember;
-pub use self::marks::start_sweeping;
+pub use self::marks::{MARKS, start_sweeping};
 pub use self::takeover::{pass_on_with_added_write, write_key_if_taken_over};
 pub use self::waiter::Candidate;
 use self::waiter::acquire;
-use crate::backend::{Backend, Store};
+use crate::access::Footprint;
+use crate::backend::Backend;
 use crate::call::{Call, Headed};
 use crate::front::Front;
 use crate::grpc::Reply;
+use crate::rights::Rights;
 
-const TXN: &str = "/etcdserverpb.KV/Txn";
 /// What a waiting call is charged among the watches, beyond its request.
 const WAITING_BYTES: usize = 4 << 10;
 /// At a cache it also holds a stream upstream. This lets 4,096 wait.
@@ -61,19 +63,22 @@ pub async fn serve<B: Backend, A: Headed>(
     candidate: Candidate,
     answer: impl FnOnce(Place) -> A,
 ) -> Reply {
+    let footprint = Footprint::of_change(candidate.line.clone());
+    call.authorize_write(&footprint)?;
     if let Some(upstream) = call.front.upstream_if_etcd() {
         // The place has to be given up after the deadline too.
         call.route.deadline = None;
         let call = Arc::new(call);
         let store = AtEtcd {
             call: call.clone(),
+            footprint,
             upstream,
         };
         return call.reply(answer(acquire(store, candidate).await?)).await;
     }
-    let (front, flow) = (call.front.clone(), call.flow);
+    let (front, caller) = (call.front.clone(), urgent_caller(&call));
     let waiting = call.ask_until_interrupted(request, async move |store, _| {
-        acquire(AtMember::new(front, store, flow), candidate)
+        acquire(AtMember::new(front, store, caller, footprint), candidate)
             .await
             .map(answer)
     });
@@ -88,6 +93,12 @@ fn may_have_been_committed(failure: &Status) -> bool {
         failure.code(),
         Unavailable | Cancelled | DeadlineExceeded | Unknown | Internal
     ) && !tidemark_net::was_not_taken(failure)
+}
+
+/// A waiter's other writes only undo its own. They are not judged, so that a caller who has lost its
+/// right leaves no key behind.
+fn puts_key(request: &TxnRequest) -> bool {
+    (request.success.iter()).any(|it| matches!(it.request, Some(Request::RequestPut(_))))
 }
 
 /// What follows `NAME/` in the key of a caller with this lease.
@@ -203,19 +214,35 @@ impl<I: Indexes> Changes<I> {
     }
 }
 
-/// Carries out `operations`, if all `conditions` hold.
-pub async fn run(
-    store: &dyn Store,
-    flow: FlowId,
-    conditions: impl IntoIterator<Item = Compare>,
-    operations: impl IntoIterator<Item = Request>,
-) -> Result<TxnOutcome, Status> {
-    store
-        .txn(
-            flow.or_priority(Priority::URGENT),
-            transaction(conditions, operations)?,
-        )
-        .await
+/// Answers an Unlock, a Proclaim or a Resign, which makes one `change` to `key` if the `condition` holds.
+/// `answer` is told whether it did.
+pub async fn change_key<B: Backend, A: Headed>(
+    call: Call<B>,
+    request: impl Message + 'static,
+    (key, condition, change): (&[u8], Option<Compare>, Request),
+    answer: fn(Option<ResponseHeader>, bool) -> Result<A, Status>,
+) -> Reply {
+    let footprint = Footprint::of_change(KeyRange::key(key));
+    call.authorize_write(&footprint)?;
+    let txn = transaction(condition, [change])?;
+    if call.route.rights().depend_on_records(&footprint)
+        && let Some(etcd) = call.front.upstream_if_etcd()
+    {
+        let outcome = call.judged_txn_at_etcd(&*etcd, &txn, &footprint).await?;
+        return call.reply(answer(outcome.header, outcome.succeeded)?).await;
+    }
+    let (front, (flow, rights)) = (call.front.clone(), urgent_caller(&call));
+    call.delegate(request, async move |store, _| {
+        let run = |txn| store.txn(flow, txn);
+        let outcome = front.judged_txn(rights, txn, &footprint, run).await?;
+        answer(header(outcome.revision), outcome.succeeded)
+    })
+    .await
+}
+
+/// Locks and elections decide who leads.
+fn urgent_caller<B>(call: &Call<B>) -> (FlowId, Rights) {
+    (call.flow.or_priority(Priority::URGENT), call.route.rights())
 }
 
 fn transaction(
@@ -247,7 +274,7 @@ fn created_at(key: Bytes, revision: Revision) -> Compare {
     compare(key, CompareTarget::Create, created)
 }
 
-fn written_at(key: Bytes, revision: Revision) -> Compare {
+pub fn written_at(key: Bytes, revision: Revision) -> Compare {
     let written = TargetUnion::ModRevision(revision.0);
     compare(key, CompareTarget::Mod, written)
 }

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use tidemark_history::Revision;
 use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, RequestOp, TxnRequest, TxnResponse};
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest, RequestOp, TxnRequest};
 
-use super::{TXN, created_at, key_suffix};
+use super::{created_at, key_suffix};
+use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::Reply;
@@ -37,9 +38,12 @@ pub async fn pass_on_with_added_write<B: Backend>(
     call: &Call<B>,
     upstream: &dyn Upstream,
     request: TxnRequest,
+    footprint: &Footprint,
 ) -> Reply {
     let _turn = call.take(&call.front.reading_writes, 1).await?;
-    let mut answer: TxnResponse = call.ask_upstream(upstream, TXN, request).await?;
+    let mut answer = call
+        .judged_txn_at_etcd(upstream, &request, footprint)
+        .await?;
     if !answer.succeeded && !answer.responses.is_empty() {
         answer.responses.remove(0);
     }

@@ -16,7 +16,6 @@ use super::relay::{Relay, RelayChannel};
 use super::sharing::Shape;
 use super::source::{Local, Source};
 use super::stream::{NO_WATCH, Watch, WatchStream};
-use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::old_revisions::Origin;
@@ -289,7 +288,7 @@ impl<B: Backend> WatchStream<B> {
     fn objection(&self, request: &WatchCreateRequest, keys: &KeyRange) -> Option<String> {
         Some(if request.start_revision < 0 {
             Error::Compacted.to_string()
-        } else if let Err(denied) = access::keys(&self.call.peer.caller, keys) {
+        } else if let Err(denied) = self.call.check_secrets(keys) {
             format!("rpc error: code = PermissionDenied desc = {denied}")
         } else if keys.is_empty() {
             "mvcc: watcher range is empty".into()

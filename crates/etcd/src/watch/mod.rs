@@ -104,7 +104,8 @@ impl<B: Backend> WatchStream<B> {
         &mut self,
         mut requests: RequestReader,
     ) -> Result<std::convert::Infallible, Status> {
-        let (interruption, backend) = (self.call.interruption(), self.call.front.backend.clone());
+        let (interruption, backend) =
+            (self.call.end_of_watching(), self.call.front.backend.clone());
         let evacuated = backend.evacuated_since(self.arrived);
         // These wait on locks that all streams share. In this set they are polled only when they
         // have been woken, and not twice for every event.

@@ -300,7 +300,7 @@ async fn a_watch_that_a_cache_has_passed_on_may_pause_while_its_client_reads_the
         })),
     };
     for (roles, expected) in [
-        ([Role::Reader, Role::Secrets], tidemark_net::State::Open),
+        ([Role::Reader, Role::Cache], tidemark_net::State::Open),
         ([Role::Reader, Role::Reader], tidemark_net::State::Aborted),
     ] {
         let peer = Peer::detached(Caller::new("cache", roles));

@@ -107,6 +107,13 @@ impl Keeper {
         refusal.or_else(|| self.obstacle())
     }
 
+    /// The collections of the cache's file, unless the store's record is known to say the same.
+    pub fn unrecorded_file(&self) -> Option<&Catalog> {
+        let current = self.current.load();
+        let is_recorded = current.standing == Standing::Recorded && !current.differs_from_file;
+        self.own.file().filter(|_| !is_recorded)
+    }
+
     /// What to tell the operator of a cache whose file is not the store's record.
     pub fn difference(&self) -> Option<String> {
         let prefix = &self.own.prefix;

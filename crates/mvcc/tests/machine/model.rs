@@ -95,6 +95,7 @@ impl Model {
             Command::Trim(_) | Command::BeginTimeline(_) => {}
             Command::Expire(_)
             | Command::GuardedRevoke(_)
+            | Command::ProtectedRevoke(_)
             | Command::ReadOnly(_)
             | Command::PackedTxn(_)
             | Command::Rebase(_) => {

@@ -54,16 +54,7 @@ impl Peer {
     /// is believed, or a client could make itself any number of kinds.
     pub fn passed_on_flow(&self, headers: &HeaderMap) -> Option<FlowId> {
         let text = headers.get(FLOW)?.to_str().ok()?;
-        parse_flow(text).filter(|_| self.speaks_for_others())
-    }
-
-    /// Whether it is a cache, a member or an administrator.
-    pub fn speaks_for_others(&self) -> bool {
-        let is_cache = || {
-            self.caller.may_read_secrets()
-                && self.certificate.as_ref().is_some_and(|it| it.is_servers())
-        };
-        self.caller.is_admin() || self.caller.is_member() || is_cache()
+        parse_flow(text).filter(|_| self.caller.speaks_for_others())
     }
 }
 
@@ -89,7 +80,7 @@ fn parse_flow(text: &str) -> Option<FlowId> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Caller, Chain, Role};
+    use crate::{Caller, Role};
 
     fn flow(name: &str, groups: &[&str]) -> FlowId {
         let groups = &Vec::from_iter(groups.iter().map(|it| it.to_string()));
@@ -129,22 +120,12 @@ mod tests {
             FlowId::new(u64::MAX, 7).or_priority(Priority::URGENT),
         );
         write_flow(&mut headers, named);
-        for (roles, hosts, is_believed) in [
-            (
-                &[Role::Writer, Role::Secrets][..],
-                &["cache.example"][..],
-                true,
-            ),
-            (&[Role::Writer, Role::Secrets], &[], false),
-            (&[Role::Writer], &["webhook.example"], false),
-            (&[Role::Member], &[], true),
+        for (roles, is_believed) in [
+            (&[Role::Writer, Role::Secrets, Role::Cache][..], true),
+            (&[Role::Writer, Role::Secrets], false),
+            (&[Role::Member], true),
         ] {
-            let hosts = Vec::from_iter(hosts.iter().map(|it| it.to_string()));
-            let certificate = rcgen::generate_simple_self_signed(hosts).unwrap().cert;
-            let peer = Peer {
-                certificate: Chain::new(&[certificate.der().clone()]),
-                ..Peer::detached(Caller::new("somebody", roles.iter().copied()))
-            };
+            let peer = Peer::detached(Caller::new("somebody", roles.iter().copied()));
             assert_eq!(peer.passed_on_flow(&headers), is_believed.then_some(named));
         }
         for malformed in ["", "1.1.1", "1000.1.1.1", "1.100000000.1.1", "1.1.x.1"] {

@@ -15,7 +15,7 @@ mod subject;
 mod uri;
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use aws_lc_rs::digest::{Context, SHA256};
 use parking_lot::Mutex;
@@ -46,7 +46,6 @@ pub struct Authorities {
 pub struct Chain {
     certificates: Vec<CertificateDer<'static>>,
     verdicts: Mutex<Vec<Verdict>>,
-    is_servers: OnceLock<bool>,
 }
 
 #[derive(Debug)]
@@ -64,7 +63,6 @@ impl Chain {
             Arc::new(Self {
                 certificates: certificates.to_vec(),
                 verdicts: Mutex::new(Vec::with_capacity(1)),
-                is_servers: OnceLock::new(),
             })
         })
     }
@@ -72,23 +70,6 @@ impl Chain {
     /// The client's own certificate.
     pub fn leaf(&self) -> &CertificateDer<'static> {
         &self.certificates[0]
-    }
-
-    /// Whether that certificate was issued to a server: it names a host, and may be served with.
-    pub(crate) fn is_servers(&self) -> bool {
-        use x509_parser::extensions::GeneralName::{DNSName, IPAddress};
-        let judge = || {
-            let (_, leaf) = x509_parser::parse_x509_certificate(self.leaf()).ok()?;
-            let names = &leaf.subject_alternative_name().ok()??.value.general_names;
-            let uses = leaf.extended_key_usage().ok()?;
-            Some(
-                names
-                    .iter()
-                    .any(|it| matches!(it, DNSName(_) | IPAddress(_)))
-                    && uses.is_none_or(|it| it.value.server_auth || it.value.any),
-            )
-        };
-        *self.is_servers.get_or_init(|| judge() == Some(true))
     }
 
     /// The subject of that certificate.

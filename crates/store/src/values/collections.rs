@@ -73,14 +73,6 @@ impl Prefixes {
 
     /// All that [`Prefixes::collection_of`] can give.
     pub fn collections(&self, view: &View) -> Vec<Arc<Collection>> {
-        self.collections_where(view, |it| it.unknown_key.is_none())
-    }
-
-    pub fn collections_where(
-        &self,
-        view: &View,
-        is_wanted: fn(&Collection) -> bool,
-    ) -> Vec<Arc<Collection>> {
         let mut found = Vec::new();
         for prefix in &self.all {
             prefix.with_catalog(view, |catalog| {
@@ -88,7 +80,7 @@ impl Prefixes {
                     catalog
                         .collections()
                         .iter()
-                        .filter(|it| is_wanted(it))
+                        .filter(|it| it.unknown_key.is_none())
                         .cloned(),
                 );
             });

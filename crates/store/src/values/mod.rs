@@ -9,15 +9,12 @@ mod decision;
 mod outlines;
 mod packing;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_consensus::Patience;
-use tidemark_history::View;
-use tidemark_kube::Collection;
 use tidemark_kv::{BaseChooser, Error, TxnOutcome};
 use tidemark_mvcc::{Command, Outcome};
 use tidemark_proto::etcdserverpb::TxnRequest;
@@ -133,12 +130,6 @@ impl ValueGate {
             }
             (decision, has_caught_up) = (self.decide(member, &request), true);
         }
-    }
-
-    /// Those of all prefixes. The list of writers holds even if a later release has added other keys.
-    pub fn collections_with_writers(&self, view: &View) -> Vec<Arc<Collection>> {
-        let prefixes = self.collections.prefixes(view);
-        prefixes.collections_where(view, |it| it.write_rights.writers.is_some())
     }
 
     /// Names the last value that this member refused, if that was recent.

@@ -13,8 +13,10 @@ use tidemark_kube::{Catalog, CollectionsRecord, Declaration};
 use tidemark_mirror::{NotRecorded, ReadKeys, Stored};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, TxnRequest};
-use tonic::Status;
+use tidemark_proto::tidemark::v1::ProbeRequest;
+use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tonic::transport::Channel;
+use tonic::{Code, Status};
 
 use self::caches_of_0_5::CachesOf05;
 use self::comparison::differences;
@@ -71,7 +73,7 @@ pub struct Prefix {
     cluster: Endpoints,
 }
 
-struct Store(KvClient<Channel>);
+struct Store(Channel);
 
 pub async fn run(command: Collections) -> anyhow::Result<()> {
     let report = match command {
@@ -158,8 +160,11 @@ fn check_writers_are_kept(present: &Catalog, file: &Catalog) -> anyhow::Result<(
 
 impl Store {
     async fn connect(cluster: Endpoints) -> anyhow::Result<Self> {
-        let client = KvClient::new(cluster.locate()?.connect().await?);
-        Ok(Self(client.max_decoding_message_size(usize::MAX)))
+        Ok(Self(cluster.locate()?.connect().await?))
+    }
+
+    fn kv(&self) -> KvClient<Channel> {
+        KvClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
     }
 
     async fn read(&self, prefix: &str, tenant: &str) -> anyhow::Result<Stored> {
@@ -184,6 +189,7 @@ impl Store {
             }
             (None, None) => Catalog::new(prefix, "")?,
         };
+        self.check_writers_would_hold(&catalog).await?;
         let declared = catalog.declared_resources();
         if let Some(kept) = dropped.iter().find(|it| declared.contains(*it)) {
             bail!("--drop names {kept}, which the file declares");
@@ -269,8 +275,28 @@ impl Store {
         }
     }
 
+    /// Members refuse `writers` while one of them runs 0.5.0, but that one itself would take the record.
+    async fn check_writers_would_hold(&self, catalog: &Catalog) -> anyhow::Result<()> {
+        if (catalog.collections().iter()).all(|it| it.write_rights.writers.is_none()) {
+            return Ok(());
+        }
+        let probe = ProbeRequest {
+            key: DEFAULT_PREFIX.into(),
+            ..ProbeRequest::default()
+        };
+        let server = match BarrierClient::new(self.0.clone()).probe(probe).await {
+            Err(etcd) if etcd.code() == Code::Unimplemented => return Ok(()),
+            answer => answer.map_err(explain)?.into_inner(),
+        };
+        ensure!(
+            server.has_timelines || !server.names_history,
+            "the server runs 0.5.0, which would let any writer change a collection that names its writers: finish the upgrade first"
+        );
+        Ok(())
+    }
+
     async fn write(&self, request: TxnRequest) -> anyhow::Result<i64> {
-        let answer = self.0.clone().txn(request).await.map_err(explain)?;
+        let answer = self.kv().txn(request).await.map_err(explain)?;
         let answer = answer.into_inner();
         ensure!(
             answer.succeeded,
@@ -282,6 +308,6 @@ impl Store {
 
 impl ReadKeys for Store {
     async fn range(&self, request: RangeRequest) -> Result<RangeResponse, Status> {
-        Ok(self.0.clone().range(request).await?.into_inner())
+        Ok(self.kv().range(request).await?.into_inner())
     }
 }

@@ -344,10 +344,7 @@ async fn only_a_cache_changes_the_records_that_caches_keep() {
     ];
     let singles = keys.into_iter().flat_map(|key| [put(key), delete(key, "")]);
     let writers = doors(&cluster, &Subject::client("w", &[Role::Writer]));
-    let caches = doors(
-        &cluster,
-        &Subject::client("c", &[Role::Writer, Role::Secrets]),
-    );
+    let caches = doors(&cluster, &Subject::cache("c", &[]));
     for txn in singles.chain(ranges).flat_map(hiding_places) {
         for (writer, cache) in writers.iter().zip(&caches) {
             cache.put(keys[0], "{}").await;
@@ -359,7 +356,7 @@ async fn only_a_cache_changes_the_records_that_caches_keep() {
     }
     for writer in writers {
         assert_denied(writer.try_put(keys[0], "{}").await);
-        let [own, ..] = hiding_places(delete("tidemark_test/", "tidemark_test0"));
+        let [own, ..] = hiding_places(delete("tidemark/", "tidemark0"));
         writer.kv().txn(own).await.unwrap();
     }
 }

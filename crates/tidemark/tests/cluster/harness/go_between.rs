@@ -89,7 +89,12 @@ async fn status_of_etcd(channel: Channel) -> http::Response<Body> {
         Err(failure) => return failure.into_http(),
     };
     status.raft_index = status.header.unwrap().revision as u64 + 3;
-    let message = stream::iter([Ok(status)]);
+    answer_with(status)
+}
+
+/// The answer that consists of `message`.
+pub fn answer_with(message: impl prost::Message + 'static) -> http::Response<Body> {
+    let message = stream::iter([Ok(message)]);
     let encoder = ProstEncoder::new(Default::default());
     let body = EncodeBody::new_server(encoder, message, None, Default::default(), None);
     let response = http::Response::builder().header("content-type", "application/grpc");

@@ -1,6 +1,7 @@
 //! What a platform that lives on Tidemark alone needs besides writes: rights, schemas and namespaces.
 
 mod denied;
+mod judged_writes;
 mod namespaces;
 mod nodes;
 mod put;

@@ -101,7 +101,7 @@ async fn a_node_that_may_write_all_of_its_objects_neither_gives_nor_takes_one() 
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(
         &file,
-        "[[collection]]\nplural = 'pods'\nowner = 'spec.nodeName'\nowner-writes = 'all'",
+        "[[collection]]\nplural = 'pods'\nowner = 'spec.nodeName'\nowner-writes = 'all'\nowner-namespaces = ['default']",
     )
     .unwrap();
     let arguments = ["--collections", file.path().to_str().unwrap()];

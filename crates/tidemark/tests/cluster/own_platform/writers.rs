@@ -106,7 +106,8 @@ async fn only_the_named_writers_change_a_collection_through_any_etcd_port() {
         posing
             .metadata_mut()
             .insert("tidemark-writer", "exempt".parse().unwrap());
-        assert_shut_out(other.kv().put(posing).await);
+        let refusal = other.kv().put(posing).await.unwrap_err();
+        assert_eq!(refusal.code(), Code::PermissionDenied, "{refusal}");
         let failure = vec![RequestOp {
             request: Some(Request::RequestPut(put)),
         }];

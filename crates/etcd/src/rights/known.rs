@@ -1,0 +1,324 @@
+//! Keeps a server's copy of the [`Rules`]. A member reads them from its own state. A cache holds only its
+//! own prefix, so it reads them upstream.
+
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use tidemark_history::{KeyRange, Revision};
+use tidemark_kube::own_keys::record_key;
+use tidemark_kv::Error;
+use tidemark_net::{not_serving, threads};
+use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
+use tidemark_proto::mvccpb::KeyValue;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Status};
+
+use super::own_keys::ALL_LISTINGS;
+use super::rules::{Listed, Prefix, Rules, prefix_names};
+use super::{Conditions, Rights};
+use crate::access::{self, Footprint};
+use crate::backend::{Authority, Backend};
+use crate::call::Call;
+use crate::delivery::DELIVERY_TIMEOUT;
+use crate::front::Front;
+use crate::upstream::{Lane, Upstream};
+
+/// Reads have no conditions, so this is how long they may overlook the secrets of a new prefix.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+/// Each further attempt takes another change of the records, which only an administrator makes.
+const MAX_ATTEMPTS: usize = 8;
+
+/// A way to read keys upstream, linearizably.
+#[async_trait]
+pub trait ReadRange: Sync {
+    async fn read_range(&self, request: RangeRequest) -> Result<RangeResponse, Status>;
+}
+
+#[async_trait]
+impl ReadRange for Arc<dyn Upstream> {
+    async fn read_range(&self, request: RangeRequest) -> Result<RangeResponse, Status> {
+        Ok(self.range(Lane::Shared, request).await?)
+    }
+}
+
+pub struct KnownRules {
+    latest: RwLock<Option<Arc<Rules>>>,
+    /// When the last reading that succeeded began. It is locked during one, so that a burst shares it.
+    read_at: Mutex<Option<Instant>>,
+    new_prefixes: watch::Sender<()>,
+    following: Once,
+}
+
+impl Default for KnownRules {
+    fn default() -> Self {
+        Self {
+            latest: RwLock::default(),
+            read_at: Mutex::default(),
+            new_prefixes: watch::Sender::new(()),
+            following: Once::new(),
+        }
+    }
+}
+
+impl KnownRules {
+    fn get(&self) -> Option<Arc<Rules>> {
+        self.latest.read().clone()
+    }
+
+    fn set(&self, rules: Rules) -> Arc<Rules> {
+        let rules = Arc::new(rules);
+        if let Some(earlier) = self.latest.write().replace(rules.clone()) {
+            let was_known = |it: &Prefix| earlier.prefixes.iter().any(|old| old.name == it.name);
+            if !rules.prefixes.iter().all(was_known) {
+                self.new_prefixes.send_replace(());
+            }
+        }
+        rules
+    }
+}
+
+/// The attempts at one act. The first is judged by the rules at hand, and each further one by fresh rules.
+pub struct Judging<'a, B> {
+    front: &'a Front<B>,
+    reader: Option<&'a dyn ReadRange>,
+    attempts: usize,
+}
+
+impl<'a, B: Backend> Judging<'a, B> {
+    pub fn new(front: &'a Front<B>) -> Self {
+        Self {
+            front,
+            reader: None,
+            attempts: 0,
+        }
+    }
+
+    /// Has a cache read through `reader`, and wait for no other call's reading.
+    pub fn through(self, reader: &'a dyn ReadRange) -> Self {
+        let reader = Some(reader);
+        Self { reader, ..self }
+    }
+
+    /// Passes over the rules at hand.
+    pub fn afresh(self) -> Self {
+        Self {
+            attempts: 1,
+            ..self
+        }
+    }
+
+    /// The verdict for the next attempt. Only fresh rules refuse, as a right may have been given since.
+    pub async fn next<T>(
+        &mut self,
+        judge: impl Fn(&Rules) -> Result<T, Status>,
+    ) -> Result<T, Status> {
+        self.attempts += 1;
+        if self.attempts == 1
+            && let Some(Ok(verdict)) = self.front.rules().map(|it| judge(&it))
+        {
+            return Ok(verdict);
+        }
+        if self.attempts > MAX_ATTEMPTS {
+            return Err(Error::TooManyRequests.into());
+        }
+        let rules = Box::pin(self.front.fresh_rules(self.reader)).await?;
+        judge(&rules)
+    }
+
+    /// The same for a write of `footprint`.
+    pub async fn of_write(
+        &mut self,
+        rights: Rights,
+        footprint: &Footprint,
+    ) -> Result<Conditions, Status> {
+        match rights.depend_on_records(footprint) {
+            true => self.next(|rules| rules.judge(rights, footprint)).await,
+            false => Ok(Conditions(Vec::new())),
+        }
+    }
+}
+
+impl<B: Backend> Call<B> {
+    /// Has the server follow the rules from its first caller with a certificate on, and waits for them if
+    /// this call needs them.
+    pub async fn learn_rules(&self) -> Result<(), Status> {
+        let front = &self.front;
+        if self.route.spares_secrets || !self.peer.caller.is_anonymous() {
+            front.known_rules.following.call_once(|| {
+                let (shutdown, following) = (front.shutdown.clone(), front.clone().follow_rules());
+                threads::pool().spawn(shutdown.run_until_cancelled_owned(following));
+            });
+        }
+        match self.method.names_keys() {
+            true => self.locate_secrets().await,
+            false => Ok(()),
+        }
+    }
+
+    /// Returns once [`Call::check_secrets`] can give a verdict.
+    pub async fn locate_secrets(&self) -> Result<(), Status> {
+        if self.route.spares_secrets && self.front.rules().is_none() {
+            Box::pin(self.front.fresh_rules(None)).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Call::interruption`], for a stream of changes. A new prefix may make secrets of its keys, so
+    /// a caller without the right to those has to ask again.
+    pub fn end_of_watching(&self) -> impl Future<Output = Status> + Send + use<B> {
+        let (interruption, spares_secrets) = (self.interruption(), self.route.spares_secrets);
+        let mut new_prefixes = self.front.known_rules.new_prefixes.subscribe();
+        async move {
+            tokio::select! {
+                biased;
+                status = interruption => status,
+                Ok(()) = new_prefixes.changed(), if spares_secrets => {
+                    Status::unavailable("tidemark: a new prefix has been recorded, so watch again")
+                }
+            }
+        }
+    }
+}
+
+impl<B: Backend> Front<B> {
+    /// Refuses a range that could hold a secret, whether or not it does: a count, an error or a
+    /// compare's outcome would give one away as surely as its value.
+    pub fn check_secrets(&self, rights: Rights, keys: &KeyRange) -> Result<(), Error> {
+        if rights.has_secrets {
+            return Ok(());
+        }
+        let rules = self.rules().ok_or(Error::TooManyRequests)?;
+        access::require(!rules.reach_secrets(keys))
+    }
+
+    /// The rules at hand. A cache has none at first.
+    fn rules(&self) -> Option<Arc<Rules>> {
+        match self.is_cache() {
+            true => self.known_rules.get(),
+            false => Some(self.rules_in_view(false)),
+        }
+    }
+
+    /// Rules that include every change which was confirmed before this call.
+    async fn fresh_rules(&self, reader: Option<&dyn ReadRange>) -> Result<Arc<Rules>, Status> {
+        let rules = match (&self.authority, reader) {
+            (Authority::Local(_), _) => {
+                (self.backend.barrier().await).map(|()| self.rules_in_view(true))
+            }
+            (_, Some(reader)) => self.read_rules(reader).await,
+            (Authority::Upstream(upstream), None) => {
+                let reading = timeout(DELIVERY_TIMEOUT, self.read_rules_once(upstream));
+                reading.await.unwrap_or(Err(Error::Timeout.into()))
+            }
+        };
+        rules.map_err(|why| not_serving(why.message()))
+    }
+
+    fn listed(&self, revisions: Option<impl ExactSizeIterator<Item = Revision>>) -> Listed {
+        Listed {
+            history: (self.view().identity.0, self.backend.era()),
+            count: revisions.as_ref().map_or(0, ExactSizeIterator::len),
+            latest: revisions.map(|all| all.max().unwrap_or(Revision(0))),
+        }
+    }
+
+    /// Unless it `checks_records`, it overlooks a record that was written without its listing.
+    fn rules_in_view(&self, checks_records: bool) -> Arc<Rules> {
+        let (view, earlier) = (self.view(), self.known_rules.get());
+        let listings = view.head.range(&ALL_LISTINGS);
+        let listed = self.listed(Some(listings.clone().map(|it| it.mod_revision)));
+        if let Some(same) = (earlier.as_ref()).filter(|it| it.listed == listed && !checks_records) {
+            return same.clone();
+        }
+        let read = |name: String| {
+            let record = view.head.get(record_key(&name).as_bytes());
+            let record = record.map(|it| (it.value.read(), it.mod_revision));
+            let record = record.as_ref().map(|(value, at)| (&value[..], *at));
+            Prefix::new(name, record, earlier.as_deref())
+        };
+        let names = prefix_names(listings.map(|it| &it.key[..]), &self.held);
+        let prefixes = names.into_iter().map(read).collect();
+        self.known_rules.set(Rules { listed, prefixes })
+    }
+
+    async fn read_rules_once(&self, reader: &dyn ReadRange) -> Result<Arc<Rules>, Status> {
+        let asked_at = Instant::now();
+        let mut read_at = self.known_rules.read_at.lock().await;
+        if let Some(rules) = (self.known_rules.get()).filter(|_| *read_at > Some(asked_at)) {
+            return Ok(rules);
+        }
+        let began = Instant::now();
+        let rules = self.read_rules(reader).await?;
+        *read_at = Some(began);
+        Ok(rules)
+    }
+
+    async fn read_listings(
+        &self,
+        reader: &dyn ReadRange,
+    ) -> Result<(Listed, Vec<KeyValue>), Status> {
+        let listings = self.read_if_allowed(reader, &ALL_LISTINGS).await?;
+        let revisions =
+            (listings.as_ref()).map(|all| all.iter().map(|it| Revision(it.mod_revision)));
+        Ok((self.listed(revisions), listings.unwrap_or_default()))
+    }
+
+    async fn read_rules(&self, reader: &dyn ReadRange) -> Result<Arc<Rules>, Status> {
+        let (listed, listings) = self.read_listings(reader).await?;
+        let names = prefix_names(listings.iter().map(|it| &it.key[..]), &self.held);
+        let keys =
+            Vec::from_iter((names.iter()).map(|it| KeyRange::key(record_key(it).as_bytes())));
+        let records =
+            try_join_all(keys.iter().map(|key| self.read_if_allowed(reader, key))).await?;
+        let earlier = self.known_rules.get();
+        let prefixes = names.into_iter().zip(records).map(|(name, found)| {
+            let Some(found) = found else {
+                return Prefix::hidden(name);
+            };
+            let record = found
+                .first()
+                .map(|it| (&it.value[..], Revision(it.mod_revision)));
+            Prefix::new(name, record, earlier.as_deref())
+        });
+        let prefixes = prefixes.collect();
+        Ok(self.known_rules.set(Rules { listed, prefixes }))
+    }
+
+    async fn follow_rules(self: Arc<Self>) {
+        loop {
+            let known = self.rules().map(|it| it.listed);
+            if let Authority::Upstream(upstream) = &self.authority
+                && let Ok((listed, _)) = self.read_listings(upstream).await
+                && known != Some(listed)
+            {
+                _ = self.fresh_rules(None).await;
+            }
+            sleep(FOLLOW_INTERVAL).await;
+        }
+    }
+
+    /// `None` if etcd confines the cache's user to other keys. It then keeps the cache's callers out too.
+    async fn read_if_allowed(
+        &self,
+        reader: &dyn ReadRange,
+        keys: &KeyRange,
+    ) -> Result<Option<Vec<KeyValue>>, Status> {
+        let (key, end) = keys.to_etcd();
+        let request = RangeRequest {
+            key,
+            range_end: keys.single_key().map_or(end, |_| Default::default()),
+            ..RangeRequest::default()
+        };
+        let answer = reader.read_range(request).await;
+        let is_etcd = self.backend.store_kind().is_etcd();
+        match answer {
+            Ok(answer) => Ok(Some(answer.kvs)),
+            Err(refusal) if is_etcd && refusal.code() == Code::PermissionDenied => Ok(None),
+            Err(failure) => Err(failure),
+        }
+    }
+}
