@@ -43,6 +43,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [writes-over-http](writes-over-http.md) | One compare-and-swap from a copy that may be stale, unknown outcomes, and the cost of a heartbeat |
 | [schemas](schemas.md) | Checking objects by their CRD with a JSON Schema library, what `tidemark put` keeps, and what kubectl needs |
 | [write-permissions](write-permissions.md) | What a node may write, who judges a list of writers, and revoking one certificate |
+| [judging-with-the-act](judging-with-the-act.md) | One check for every change of a key, whose records become conditions of the write |
 | [definitions-in-the-feed](definitions-in-the-feed.md) | One record of collections under the prefix, in place of leases between caches |
 | [wide-reads](wide-reads.md) | What an edge does with a controller |
 | [relay-window](relay-window.md) | How far a full cache may get ahead of an edge's client |
