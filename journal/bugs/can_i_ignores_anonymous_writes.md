@@ -1,6 +1,6 @@
 # Can i ignores anonymous writes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/write/reviews.rs:117-122 asks only `WriteRights::of`, and not `anonymous_writes.refusal` as write/mod.rs:228-238 does.
 
-**Fix.** None has been tried.
+**Fix.** A review of a write first asks whether the port would take one from this caller.
 
-**Test.** `bugs/scripts/can_i_ignores_anonymous_writes.py`, which is expected to fail.
+**Test.** `a_review_says_no_on_a_port_that_takes_no_writes`, and `bugs/scripts/can_i_ignores_anonymous_writes.py`.

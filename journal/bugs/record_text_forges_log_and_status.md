@@ -1,6 +1,6 @@
 # Record text forges log and status
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/definitions/mod.rs:171-175 formats it in; keeper.rs:190 logs it as the message; crates/tidemark/src/status.rs:84 prints every problem as it came.
 
-**Fix.** None has been tried.
+**Fix.** No client can create a record any more: [that takes a cache or an administrator](writer_with_secrets_changes_collections.md). A `moved-to` that one of those writes is still printed as it is.
 
-**Test.** `bugs/scripts/record_text_forges_log_and_status.py`, which is expected to fail.
+**Test.** `no_writer_changes_tidemarks_own_keys_in_any_way`, and `bugs/scripts/record_text_forges_log_and_status.py`.

@@ -1,6 +1,6 @@
 # Stranger writes to audit log
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. `/health` is in `HEALTH_PATHS` (crates/net/src/monitoring.rs:25), so strangers get through, but not in `OWN_PATHS` (crates/cache/src/server.rs:32-39), so it is handled as a client's read, and `count_unserved` audits its 404.
 
-**Fix.** None has been tried.
+**Fix.** No path that is open to a caller with no certificate is counted or audited.
 
-**Test.** `bugs/scripts/stranger_writes_to_audit_log.py`, which is expected to fail.
+**Test.** `no_path_that_needs_no_certificate_is_audited`, and `bugs/scripts/stranger_writes_to_audit_log.py`.

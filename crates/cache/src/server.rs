@@ -29,8 +29,8 @@ use crate::timing::READINESS_TIMEOUT;
 use crate::{Cache, Dialers, HttpApi, Options, Report, Unproven, gateway};
 
 const STATUS_PATH: &str = "/tidemark/status";
-const WEIGHT_PATH: &str = "/weight";
-const OWN_PATHS: [&str; 6] = [
+pub(crate) const WEIGHT_PATH: &str = "/weight";
+pub(crate) const OWN_PATHS: [&str; 6] = [
     "/metrics",
     "/livez",
     "/readyz",

@@ -107,7 +107,9 @@ impl HttpApi {
             flow: peer.flow(),
             is_passed_on: false,
         };
-        let policy = self.policy.get().filter(|_| !is_counted);
+        // These are all that a caller with no certificate can ask, and it must not fill the audit log.
+        let is_health_check = tidemark_net::monitoring::HEALTH_PATHS.contains(&head.uri.path());
+        let policy = (self.policy.get()).filter(|_| !is_counted && !is_health_check);
         match (policy.and_then(|it| it.account(&request)), outcome) {
             (None, _) => {}
             (Some(account), Err(refusal)) => account.answered(refusal.code, Some(&refusal.message)),

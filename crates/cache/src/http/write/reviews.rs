@@ -5,6 +5,7 @@ use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use serde_json::{Value, json};
+use tidemark_clients::TOP_PATH;
 use tidemark_kube::write::{Write, WriteVerb, decode_body};
 use tidemark_kube::{Catalog, Denied, Encoding, Status};
 use tidemark_net::{Caller, Peer};
@@ -16,6 +17,7 @@ use crate::http::definitions::Attempt;
 use crate::http::rights::{Rights, authorize};
 use crate::http::stages::header;
 use crate::http::{HttpApi, response};
+use crate::server::{OWN_PATHS, WEIGHT_PATH};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 const ONLY_ITS_OWN: &str =
@@ -76,7 +78,18 @@ impl HttpApi {
                     return Err(why);
                 }
                 let catalog = &Attempt::first(self).definitions.catalog;
-                let status = match may(&peer.caller, catalog, &spec["resourceAttributes"]) {
+                let of_port = (peer.caller.is_anonymous())
+                    .then(|| self.settings.anonymous_writes.refusal(peer, head));
+                let verdict = match &spec["nonResourceAttributes"] {
+                    Value::Null => may(
+                        &peer.caller,
+                        catalog,
+                        &spec["resourceAttributes"],
+                        of_port.flatten(),
+                    ),
+                    attributes => may_use_path(&peer.caller, attributes),
+                };
+                let status = match verdict {
                     Ok(()) => json!({"allowed": true}),
                     Err(why) => json!({"allowed": false, "reason": why}),
                 };
@@ -89,10 +102,41 @@ impl HttpApi {
     }
 }
 
-/// Says why not, unless `caller` may do it to every object that the attributes name.
-fn may(caller: &Caller, catalog: &Catalog, attributes: &Value) -> Result<(), String> {
+/// Says why not, unless `caller` may use a path that names no objects.
+fn may_use_path(caller: &Caller, attributes: &Value) -> Result<(), String> {
+    let [verb, path] = ["verb", "path"].map(|it| attributes[it].as_str().unwrap_or_default());
+    let is_discovery = matches!(
+        path.split('/').nth(1),
+        Some("api" | "apis" | "openapi" | "version")
+    );
+    if verb != "get" || !(is_discovery || OWN_PATHS.contains(&path) || path == WEIGHT_PATH) {
+        Err("it names nothing that is served".into())
+    } else if path == TOP_PATH && !caller.may_monitor() {
+        Err("it needs an administrator or a monitor".into())
+    } else {
+        Ok(())
+    }
+}
+
+/// Says why not, unless `caller` may do it to every object that the attributes name. `port_refusal` is why
+/// the port takes none of its writes.
+fn may(
+    caller: &Caller,
+    catalog: &Catalog,
+    attributes: &Value,
+    port_refusal: Option<&str>,
+) -> Result<(), String> {
     let [group, plural, subresource, verb] = ["group", "resource", "subresource", "verb"]
         .map(|name| attributes[name].as_str().unwrap_or_default());
+    let is_write = !["get", "list", "watch"].contains(&verb);
+    if let Some(why) = port_refusal.filter(|_| is_write) {
+        return Err(why.into());
+    }
+    // Unless it is declared, the newer API of Events only writes those of the older.
+    let is_alias = is_write
+        && (group, plural) == ("events.k8s.io", "events")
+        && catalog.find(group, "v1", plural).is_none();
+    let group = if is_alias { "" } else { group };
     if caller.is_admin() && [plural, verb].contains(&"*") {
         return Ok(());
     }

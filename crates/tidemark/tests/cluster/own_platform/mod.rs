@@ -5,6 +5,7 @@ mod judged_writes;
 mod namespaces;
 mod nodes;
 mod put;
+mod reviews_and_audits;
 mod writers;
 mod writes;
 
