@@ -60,12 +60,28 @@ Here a short watch only names empty ranges, and is dropped after 32 events.
 | Question | Choice, and why |
 | --- | --- |
 | Reuse the history that is matched against etcd? | No. Nearly all of it waits for the second source. The list, the replay, the records and the window's rule are shared, and the HTTP side has no branch on the mode |
-| Which process is that? | `/metrics/slis` is forbidden, so all processes of one release count as one. The long watch moves freely among them. After 12 dials that find none which resumes it, watchers get 410. So an upgrade costs one relist, at its end |
+| Which process is that? | `/metrics/slis` is forbidden, so all processes of one release count as one. The long watch moves among them, [with a comparison](#each-connection-stands-alone). After 12 dials that find none which resumes it, watchers get 410. So an upgrade costs one relist, at its end |
 | A second change at a published revision | The history ends with 410. kube-apiserver itself gave lists of 2,982, 2,583 and 2,134 objects at the revision that deleted all 3,000, so no API shows that a revision is whole |
 | Resumes from before the cache's start | [The replay](past-from-kube-apiserver.md), and one exact list from before its first change for the replaced versions. The first resume reaches up to 8,192 revisions further, because the rest of a fleet comes later |
 | Gets, and lists of one name | Forwarded with no review. Two reviews cost kube-apiserver more than the read |
 | Counting a forwarded resume | Not done. A cache that writes nothing could not [get its client past](counting-a-resume.md) a revision that fails |
 | How a pod gets the CA | In an annotation, which the token's volume projects. The prototype's config map had to exist in every namespace. A webhook would work before Kubernetes 1.36, but each new pod of a storm would wait for a cache |
+
+## Each connection stands alone
+
+Ten bugs of 0.6.0 came from letting one connection vouch for another. No process has a name in this mode, so three rules replace that trust. The figures below are from before them.
+
+1. **Objects come from a connection that has itself been checked:** its release, its store's revision, and a changed CRD's schema.
+2. **A connection lists before it watches.** The first list is the state. A later one is taken exactly at the position, and must equal the state in names, revisions and bytes. No consistent read passes between the loss of a watch and that comparison.
+3. **A custom kind's revision is published only after its CRD and APIService have been read** at or past it.
+
+| Option | Verdict |
+| --- | --- |
+| List in parallel pages over pooled connections, as before | During a rolling restart the list comes from an old process and the watch from a new one, which never loses it |
+| List and watch at once on one HTTP/2 connection | A watch there was over three times slower in the prototype |
+| Compare in the background | Consistent reads would show a lost history meanwhile |
+| Compare at every end of a watch | kube-apiserver ends a watch that lags, and a list would make it lag more. So a built-in kind goes on without one if the connection is the same |
+| List at once on a new connection | After all kube-apiservers have restarted, twelve lists would each be followed by a refused watch. So a watch of 1 s asks first |
 
 ## Figures
 

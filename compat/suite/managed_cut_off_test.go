@@ -45,9 +45,14 @@ func (b silencedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader *http.Client) *harness.Server {
+func forwarderTo(cluster *harness.Managed) *httputil.ReverseProxy {
 	forwarder := httputil.NewSingleHostReverseProxy(sure(url.Parse(cluster.URL())))
 	forwarder.Transport, forwarder.ErrorLog = sure(rest.TransportFor(cluster.TokenConfig("", ""))), log.New(io.Discard, "", 0)
+	return forwarder
+}
+
+func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader *http.Client) *harness.Server {
+	forwarder := forwarderTo(cluster)
 	forwarder.ModifyResponse = func(response *http.Response) error {
 		if query := response.Request.URL.Query(); query.Has("watch") && query.Get("timeoutSeconds") != "3" {
 			response.Body = silencedBody{response.Body, p, response.Request.Context()}
@@ -62,14 +67,21 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader 
 		}
 		// A short watch that is open across a CRD's change gets such a bookmark, but only by chance.
 		if request.URL.Query().Get("timeoutSeconds") == "3" && p.isCutOff.Load() {
-			_, list := fetch(t, reader, "GET", cluster.URL()+"/api/v1/namespaces", "")
-			_, revision := partsOfList(t, list)
+			// The cache goes on asking after the test's context has ended.
+			list := sure(reader.Get(cluster.URL() + "/api/v1/namespaces"))
+			defer list.Body.Close()
+			_, revision := partsOfList(t, string(sure(io.ReadAll(list.Body))))
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = io.WriteString(w, `{"type":"BOOKMARK","object":{"kind":"Xnut","apiVersion":"example.com/v1","metadata":{"resourceVersion":"`+revision+`"}}}`+"\n")
 			return
 		}
 		forwarder.ServeHTTP(w, request)
 	}))
+	return startCacheBehind(t, cluster, server)
+}
+
+// startCacheBehind starts the server, and a cache that takes it for kube-apiserver.
+func startCacheBehind(t *testing.T, cluster *harness.Managed, server *httptest.Server) *harness.Server {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(server.Close)

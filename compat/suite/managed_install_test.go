@@ -124,6 +124,12 @@ func TestManagedClusterSendsALabelledPodToTheCacheThatItsManifestsRun(t *testing
 		assert.Empty(t, pod.Annotations, name)
 		assert.Equal(t, agent.Spec.Containers[0].Env, pod.Spec.Containers[0].Env, name)
 	}
+	for _, volume := range []string{"own-token", "kube-api-access-own"} {
+		pod := agent.DeepCopy()
+		pod.Spec.Volumes = []corev1.Volume{{Name: volume, VolumeSource: corev1.VolumeSource{Secret: &corev1.SecretVolumeSource{SecretName: "token"}}}}
+		pod.Spec.Containers[0].VolumeMounts = []corev1.VolumeMount{{Name: volume, MountPath: "/var/run/secrets/kubernetes.io/serviceaccount"}}
+		assert.Equal(t, agent.Spec.Containers[0].Env, create(pod, metav1.DryRunAll).Spec.Containers[0].Env, volume)
+	}
 	plain := agent.DeepCopy()
 	plain.Spec.InitContainers, plain.Spec.Containers = nil, []corev1.Container{{Name: "only", Image: "any"}}
 	assert.Len(t, create(plain, metav1.DryRunAll).Spec.Containers[0].Env, 2)

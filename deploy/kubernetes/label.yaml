@@ -27,8 +27,12 @@ spec:
   variables:
     - name: bundle
       expression: object.metadata.?annotations[?"tidemark/ca.crt"].orValue("")
+    # The token's volume as kube-apiserver adds it, whose second source is ca.crt alone. A pod's own can differ.
     - name: volume
-      expression: object.spec.volumes.map(v, v.name.startsWith("kube-api-access-")).indexOf(true)
+      expression: >
+        object.spec.volumes.map(v, v.name.startsWith("kube-api-access-") && (
+          v.?projected.?sources[?1].?configMap.?items.orValue([]).map(i, i.path) == ["ca.crt"] ||
+          v.?projected.?sources[?1].?downwardAPI.?items.orValue([]).map(i, i.path) == ["ca.crt"])).indexOf(true)
   mutations:
     # A pod can mount only its own namespace's config maps, so the CAs travel in an annotation.
     # Each of the two bindings adds one.
@@ -37,27 +41,28 @@ spec:
         expression: >
           variables.bundle.contains(params.data["ca.crt"]) ? Object{} : Object{metadata: Object.metadata{
             annotations: {"tidemark/ca.crt": variables.bundle + params.data["ca.crt"] + "\n"}}}
-    # The second source of the token's volume is ca.crt.
     - patchType: JSONPatch
       jsonPatch:
         expression: >
-          !has(params.data.host) ? [] : [JSONPatch{
+          !has(params.data.host) || variables.volume < 0 ? [] : [JSONPatch{
             op: "replace",
             path: "/spec/volumes/" + string(variables.volume) + "/projected/sources/1",
             value: {"downwardAPI": {"items": [{
               "path": dyn("ca.crt"),
               "fieldRef": dyn({"apiVersion": "v1", "fieldPath": "metadata.annotations['tidemark/ca.crt']"})}]}}}]
-    # A container that names a server of its own keeps it.
+    # A container that names a server of its own keeps it. One without that volume would not trust the caches.
     - patchType: ApplyConfiguration
       applyConfiguration:
         expression: >
-          !has(params.data.host) ? Object{} : Object{spec: Object.spec{
+          !has(params.data.host) || variables.volume < 0 ? Object{} : Object{spec: Object.spec{
             containers: object.spec.containers
+              .filter(c, c.?volumeMounts.orValue([]).exists(m, m.name == object.spec.volumes[variables.volume].name))
               .filter(c, !c.?env.orValue([]).exists(e, e.name.startsWith("KUBERNETES_SERVICE_")))
               .map(c, Object.spec.containers{name: c.name, env: [
                 Object.spec.containers.env{name: "KUBERNETES_SERVICE_HOST", value: params.data.host},
                 Object.spec.containers.env{name: "KUBERNETES_SERVICE_PORT", value: params.data.port}]}),
             initContainers: object.spec.?initContainers.orValue([])
+              .filter(c, c.?volumeMounts.orValue([]).exists(m, m.name == object.spec.volumes[variables.volume].name))
               .filter(c, !c.?env.orValue([]).exists(e, e.name.startsWith("KUBERNETES_SERVICE_")))
               .map(c, Object.spec.initContainers{name: c.name, env: [
                 Object.spec.initContainers.env{name: "KUBERNETES_SERVICE_HOST", value: params.data.host},

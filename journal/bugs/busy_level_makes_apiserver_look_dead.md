@@ -1,6 +1,6 @@
 # Busy level makes apiserver look dead
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. deploy/kubernetes/cache/permissions.yaml:47 puts all the cache's requests in `workload-high`, and both the health check (crates/gateway/src/apiservers/health.rs:32) and each new connection (process.rs:19) wait for `/version`. Flow control exempts only /readyz, /livez and /healthz. rights.yaml:84 names this very danger, and exempts `/version` for the other mode.
 
-**Fix.** None has been tried.
+**Fix.** `permissions.yaml` exempts the cache's `/version` from flow control, as `rights.yaml` does for the other mode.
 
-**Test.** `bugs/scripts/busy_level_makes_apiserver_look_dead.py`, which is expected to fail.
+**Cost.** The manifests have to be applied again.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("a health check waits in no queue"), which was not run without the fix, and `bugs/scripts/busy_level_makes_apiserver_look_dead.py`.

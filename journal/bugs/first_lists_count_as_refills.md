@@ -1,6 +1,6 @@
 # First lists count as refills
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/gateway/reflected/follower.rs:103 counts each kind's list in `refills`, and deploy/alerts.yml:135 fires above 3 in 15 minutes.
 
-**Fix.** None has been tried.
+**Fix.** The counter is the number of runs of the kind that has had the most.
 
-**Test.** `bugs/scripts/first_lists_count_as_refills.py`, which is expected to fail.
+**Cost.** A kind that loops is counted only once it has passed the others.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("first lists are no refills"), which fails on 0.6.0, and `bugs/scripts/first_lists_count_as_refills.py`.

@@ -1,6 +1,6 @@
 # Healed cache reports staleness
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/gateway/reflected/source.rs:87 clears `unproven_since` only at a proof, and follower.rs:146 asks for one only while the kind's revision stands still, which a busy kind's never does.
 
-**Fix.** None has been tried.
+**Fix.** The heartbeat also runs for a busy kind whose last proof has failed.
 
-**Test.** `bugs/scripts/healed_cache_reports_staleness.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("staleness ends without a read"), which fails on 0.6.0, and `bugs/scripts/healed_cache_reports_staleness.py`.

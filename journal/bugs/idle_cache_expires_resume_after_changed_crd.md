@@ -1,6 +1,6 @@
 # Idle cache expires resume after changed crd
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. gateway/src/kinds/mod.rs:309 passes `None`, which stands for the start of the next run (reflector/mod.rs:198). That run waits for the first read (line 89), however much later it comes.
 
-**Fix.** None has been tried.
+**Fix.** The oldest revision to resume from is taken when the new definition has settled, and not at the first read.
 
-**Test.** `bugs/scripts/idle_cache_expires_resume_after_changed_crd.py`, which is expected to fail.
+**Cost.** One probe for each changed kind.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("the first read comes long after a CRD's change"), which fails on 0.6.0, and `bugs/scripts/idle_cache_expires_resume_after_changed_crd.py`.

@@ -1,6 +1,6 @@
 # Label redirects without authority
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Seen once each, with a pod's own volume of that name. If it is a secret, or has one source, the patch fails, `failurePolicy: Ignore` goes on, and the container is redirected without the CA. If ca.crt is its first or third source, the pod is refused with 422.
 
-**Fix.** None has been tried.
+**Fix.** The policy changes only a token volume whose second source is `ca.crt`, and redirects only the containers that mount it.
 
-**Test.** `bugs/scripts/label_redirects_without_authority.py`, which is expected to fail.
+**Cost.** Other containers stay at kube-apiserver.
+
+**Test.** `TestManagedClusterSendsALabelledPodToTheCacheThatItsManifestsRun`, whose new cases were not run without the fix, and `bugs/scripts/label_redirects_without_authority.py`.

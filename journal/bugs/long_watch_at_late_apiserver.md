@@ -1,6 +1,6 @@
 # Long watch at late apiserver
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `reopen` and `replay` (upstream.rs:84) check no schema at all.
 
-**Fix.** None has been tried.
+**Fix.** The schema is checked on the very connection that then lists, watches or replays (`KindUpstream::connect`). A custom kind is also listed and compared whenever its watch has ended, as it does when a late process catches up. See [the rule for connections](../api-only.md#each-connection-stands-alone).
 
-**Test.** `bugs/scripts/long_watch_at_late_apiserver.py`, which is expected to fail.
+**Cost.** One OpenAPI document for each connection of a kind whose CRD has ever changed. A change that no schema shows, such as a new conversion, is found only by the comparison, which replays do not have.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("the first watch meets an old schema"), which fails on 0.6.0, and `bugs/scripts/long_watch_at_late_apiserver.py`.

@@ -1,6 +1,6 @@
 # Long watch stays at lagging apiserver
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. gateway/src/kinds/reflector/feed.rs:110-119 moves the watch only after two silences of 500 ms. Any event resets that, however far behind it is.
 
-**Fix.** None has been tried.
+**Fix.** The watch also moves when a read has failed for lack of changes that another watch has shown. A new watch has at least 10 s to catch up, and longer while moves follow each other.
 
-**Test.** `bugs/scripts/long_watch_stays_at_lagging_apiserver.py`, which is expected to fail.
+**Cost.** If every kube-apiserver lags, the kind is listed again every 10 to 40 s.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("the long watch falls behind"), which fails on 0.6.0, and `bugs/scripts/long_watch_stays_at_lagging_apiserver.py`.

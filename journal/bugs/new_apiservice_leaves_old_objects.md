@@ -1,6 +1,6 @@
 # New apiservice leaves old objects
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. Only a change of CRDs starts a survey (gateway/src/kinds/reflector/survey.rs:47-57), so an APIService waits for the 30 s timer. `stored_revision` is always `None` in this mode, so the check at kinds/routes.rs:263-266 does nothing. Meanwhile probes and short watches are answered by the new server, whose bookmarks "prove" the old objects fresh.
 
-**Fix.** None has been tried.
+**Fix.** A change of any APIService starts a survey. A custom kind's probes and events also list its APIService, and count only while that names no other server. A built-in group relies on the survey alone, since that list would slow every consistent read.
 
-**Test.** `bugs/scripts/new_apiservice_leaves_old_objects.py`, which is expected to fail.
+**Cost.** A cache that may not list APIServices forwards custom kinds. The shipped role allows it.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("an APIService takes the group"), which fails on 0.6.0, and `bugs/scripts/new_apiservice_leaves_old_objects.py`.

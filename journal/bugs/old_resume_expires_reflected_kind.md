@@ -1,6 +1,6 @@
 # Old resume expires reflected kind
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** A lone informer is hit too, if only the margin (line 38) reaches before the compaction. Seen once, by hand.
 
-**Fix.** None has been tried.
+**Fix.** A list that etcd has compacted rules out only the resumes from before its own revision, and is tried again without the margin. A list that fails otherwise rules out nothing.
 
-**Test.** `bugs/scripts/old_resume_expires_reflected_kind.py`, which is expected to fail.
+**Cost.** Each further resume that is too old can cost another replay.
+
+**Test.** `nobody_resumes_from_before_a_definition_or_without_the_replaced_versions`, whose new line was not run without the fix, and `bugs/scripts/old_resume_expires_reflected_kind.py`.

@@ -1,6 +1,6 @@
 # Revoked reader reviewed at cut off apiserver
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The next find.
 
-**Fix.** None has been tried.
+**Fix.** With only the API, a caller's connection is asked for `/readyz` with that caller's token, and the answer counts for 1 s. A review counts only from a ready connection, and nothing is sent on a shared one that is unready. Either makes callers dial anew. While no kube-apiserver passes the cache's own check, nothing is asked.
 
-**Test.** `bugs/scripts/revoked_reader_reviewed_at_cut_off_apiserver.py`, which is expected to fail.
+**Cost.** Up to one more request a second on each connection in use. A caller who may not get `/readyz` has its reads forwarded. A revocation is still missed for as long as a cut-off kube-apiserver passes `/readyz`, and 1 s more.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("the reviews' process loses etcd"), which fails on 0.6.0, and `bugs/scripts/revoked_reader_reviewed_at_cut_off_apiserver.py`.

@@ -1,6 +1,6 @@
 # Slow first list never ends
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the connectors to Kubernetes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/kinds/reflector/upstream.rs:25 and :42 give all pages together 70 s, and each attempt starts over. By reading, kinds/supplier.rs:43 does the same at 120 s.
 
-**Fix.** None has been tried.
+**Fix.** Each page has 70 s, in place of the whole list. Watches still get 429 until the list is complete.
 
-**Test.** `bugs/scripts/slow_first_list_never_ends.py`, which is expected to fail.
+**Cost.** The watch now opens after the list, so a list must not outlast kube-apiserver's memory of the kind's changes.
+
+**Test.** Only `bugs/scripts/slow_first_list_never_ends.py`, since the case takes over 70 s.

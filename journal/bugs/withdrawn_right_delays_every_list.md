@@ -1,6 +1,6 @@
 # Withdrawn right delays every list
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. gateway/src/kinds/reflector/prover.rs:168, :181 retries a probe's 403 like any failure, and the run lasts as long as the long watch, which asks for a year (feed.rs:19).
 
-**Fix.** None has been tried.
+**Fix.** A probe that a ready process forbids ends the run, and the kind is forwarded. A busy kind that nobody reads consistently gets no probe, and so keeps its watch.
 
-**Test.** `bugs/scripts/withdrawn_right_delays_every_list.py`, which is expected to fail.
+**Cost.** The kind's watchers may get 410.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("the cache loses a right"), which fails on 0.6.0, and `bugs/scripts/withdrawn_right_delays_every_list.py`.

@@ -1,6 +1,6 @@
 # Write after crd change spares informer
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, a cache that starts after the change takes the CRD's own revision for `defined_at` (kinds/mod.rs:283, :309), so it serves such a resume however busy etcd is.
 
-**Fix.** None has been tried.
+**Fix.** A custom kind's list, changes and bookmarks wait in `reflector/definition.rs` until a consistent list has shown that its CRD was unchanged at their revision. So no client holds the old form at or after the CRD's write, and every cache refuses a resume from before it.
 
-**Test.** `bugs/scripts/write_after_crd_change_spares_informer.py`, which is expected to fail.
+**Cost.** A custom kind's events wait for a list of one CRD and of one APIService, which all waiting events share. By reading, that is up to about 0.2 s. It was not measured. A deleted kind now gets 2 s for its last deletions, not 1 s.
+
+**Test.** `TestManagedClusterTrustsNoConnectionForAnother` ("no change passes that of its CRD"), which fails on 0.6.0, and `bugs/scripts/write_after_crd_change_spares_informer.py`.

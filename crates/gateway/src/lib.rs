@@ -47,7 +47,7 @@ pub use memory::{
 pub use options::{Authorizer, Options};
 pub use passed_watch::passed_on_in_each_framing;
 pub use past::{Replay, replay};
-pub use reflection::{NotProven, Reflection, Upstream};
+pub use reflection::{News, NotProven, Reflection, Upstream};
 pub use showing::{
     Archive, Change, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition,
     Supply, Unfetched, Version, WatchCache,

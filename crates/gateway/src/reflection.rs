@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::showing::{List, Replayed, WatchCache};
+use crate::showing::{List, Replayed, Unfetched, WatchCache};
 
 /// All that such a cache needs to keep one history of a kind.
 pub struct Reflection {
@@ -14,17 +14,27 @@ pub struct Reflection {
     pub defined_at: i64,
     /// The 34 of the kube-apiserver 1.34 that all the objects come from.
     pub minor_release: Option<u32>,
-    /// Every later change, in order. A [`Replayed::Through`] may repeat an earlier revision.
-    pub news: mpsc::Receiver<Replayed>,
+    /// Those objects, and then every later change, in order.
+    pub news: mpsc::Receiver<News>,
     /// For what the news does not bring.
     pub upstream: Arc<dyn Upstream>,
+}
+
+/// The next thing that is known about a kind.
+#[derive(Debug)]
+pub enum News {
+    /// The objects after all earlier news, as shown by the process that brings the next. The cache
+    /// answers once it has taken the first list, or has found a later one equal to its state.
+    Listed(List, oneshot::Sender<()>),
+    /// A [`Replayed::Through`] may repeat an earlier revision. One before the first list is sent again.
+    Watched(Replayed),
 }
 
 /// kube-apiserver's answers about one kind.
 #[async_trait::async_trait]
 pub trait Upstream: WatchCache {
     /// The objects exactly at `revision`, unless several attempts fail.
-    async fn list_at(&self, revision: i64) -> Option<List>;
+    async fn list_at(&self, revision: i64) -> Result<List, Unfetched>;
 
     /// A revision that the news has reached, at or above that of every write which was acknowledged
     /// before this call. `None` if there is no proof of one within a few seconds.

@@ -52,3 +52,17 @@ spec:
         - {apiGroups: ["*"], resources: ["*"], verbs: ["*"], clusterScope: true, namespaces: ["*"]}
       nonResourceRules:
         - {nonResourceURLs: ["*"], verbs: ["*"]}
+---
+# Each health check and each new connection asks for this. If other callers' load could hold it up,
+# the cache would take a busy kube-apiserver for a dead one.
+apiVersion: flowcontrol.apiserver.k8s.io/v1
+kind: FlowSchema
+metadata: {name: tidemark-cache-version}
+spec:
+  matchingPrecedence: 999
+  priorityLevelConfiguration: {name: exempt}
+  rules:
+    - subjects:
+        - {kind: ServiceAccount, serviceAccount: {name: tidemark, namespace: tidemark}}
+      nonResourceRules:
+        - {nonResourceURLs: [/version], verbs: [get]}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::{bail, ensure};
 use axum::body::Body;
 use http::header::{AUTHORIZATION, HOST};
 use http::request::Parts;
@@ -55,7 +56,7 @@ impl ApiServers {
         is_known: bool,
         query: Query<'_>,
     ) -> anyhow::Result<Answer> {
-        let (mut head, body) = own_message(&query)?.into_parts();
+        let (mut head, _) = own_message(&query)?.into_parts();
         if let Credential::Bearer(token) = caller {
             let mut bearer = HeaderValue::try_from(format!("Bearer {token}"))?;
             bearer.set_sensitive(true);
@@ -69,7 +70,23 @@ impl ApiServers {
             needs_http1: false,
             is_repeatable: true,
         };
-        read_whole(async { Ok(request.send(self, body).await?) }).await
+        let asking = async {
+            for _ in 0..=EXTRA_ATTEMPTS {
+                let sent = request.send(self, own_message(&query)?.into_body()).await?;
+                // A process that has lost etcd goes on allowing what has been revoked since.
+                if let (Some(connection), Some(token)) =
+                    (&sent.1, request.head.headers.get(AUTHORIZATION))
+                    && sent.0.status().is_success()
+                    && self.checks_each_connection()
+                    && self.is_ready_at(connection, token).await != Some(true)
+                {
+                    continue;
+                }
+                return Ok(sent);
+            }
+            bail!("no kube-apiserver that answered is known to be ready")
+        };
+        read_whole(asking).await
     }
 }
 
@@ -128,6 +145,12 @@ impl AsCaller<'_> {
                 Some(lane) => Some(server.connection(lane).await?),
                 None => None,
             };
+            if let (Some(shared), Some(token)) = (&shared, self.head.headers.get(AUTHORIZATION))
+                && servers.checks_each_connection()
+            {
+                let is_ready = servers.is_ready_at(shared, token).await;
+                ensure!(is_ready != Some(false), "its /readyz fails");
+            }
             let mut unshared = match self.needs_http1 {
                 true => Some(server.unshared_connection(shared.as_deref()).await?),
                 false => None,

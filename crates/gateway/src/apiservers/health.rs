@@ -1,16 +1,21 @@
-//! Checks one kube-apiserver.
+//! Checks one kube-apiserver, and the process at the end of one connection.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use http::StatusCode;
-use http::header::STRICT_TRANSPORT_SECURITY;
+use http::header::{AUTHORIZATION, STRICT_TRANSPORT_SECURITY};
+use http::uri::PathAndQuery;
+use http::{HeaderValue, StatusCode, Uri};
 use serde_json::Value;
 use tokio::time::{Instant, timeout};
 
-use super::{JSON, Lane, Query, Server, ServerReport};
+use super::server::{exchange, own_message};
+use super::{ApiServers, Connection, JSON, Lane, Query, Server, ServerReport};
 
+const READYZ: Query = Query::get("/readyz", "*/*");
+/// How long the readiness of a connection's process counts.
+const READINESS_LIFETIME: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// As long as it takes for a lost ping to end an HTTP/2 connection.
 const MAX_SILENCE: Duration = Duration::from_secs(15);
@@ -26,12 +31,63 @@ pub enum Reach {
     Up,
 }
 
+/// What `/readyz` last said on one connection. Behind a balancer, each can lead to another process.
+pub(super) struct Readiness {
+    uri: Uri,
+    /// Whoever asks holds the lock, and the others share its answer.
+    latest: tokio::sync::Mutex<Option<(Instant, bool)>>,
+}
+
+impl Readiness {
+    pub fn new(server: &Server) -> Self {
+        Self {
+            uri: server.uri(PathAndQuery::from_static(READYZ.path)),
+            latest: None.into(),
+        }
+    }
+}
+
+impl ApiServers {
+    /// Whether callers' connections need a check of their own. While no server is ready, no better
+    /// connection could be had, and memory has nothing that an unready server lacks.
+    pub(super) fn checks_each_connection(&self) -> bool {
+        self.is_api_only() && !self.by_version().is_empty()
+    }
+
+    /// Whether the process at the end of a caller's `connection` is ready. If it is not, the callers'
+    /// next requests dial anew. `None` if it will not tell this caller.
+    ///
+    /// It asks with the caller's token, since kube-apiserver closes a connection after an anonymous request.
+    pub(super) async fn is_ready_at(
+        &self,
+        connection: &Connection,
+        token: &HeaderValue,
+    ) -> Option<bool> {
+        let mut latest = connection.readiness.latest.lock().await;
+        if let Some((_, is_ready)) = latest.filter(|it| it.0.elapsed() < READINESS_LIFETIME) {
+            return Some(is_ready);
+        }
+        let mut request = own_message(&READYZ).ok()?;
+        *request.uri_mut() = connection.readiness.uri.clone();
+        request.headers_mut().insert(AUTHORIZATION, token.clone());
+        let asking = Box::pin(exchange(&connection.sender, request));
+        let is_ready = match timeout(CHECK_TIMEOUT, asking).await {
+            Ok(Ok(answer)) if answer.status.is_client_error() => return None,
+            Ok(Ok(answer)) => answer.status.is_success(),
+            _ => false,
+        };
+        if !is_ready {
+            self.all().for_each(Server::retire_callers_connections);
+        }
+        *latest = Some((Instant::now(), is_ready));
+        Some(is_ready)
+    }
+}
+
 pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
     let asking = async {
-        let (version, readiness) = tokio::try_join!(
-            server.ask(Query::get("/version", JSON)),
-            server.ask(Query::get("/readyz", "*/*"))
-        )?;
+        let (version, readiness) =
+            tokio::try_join!(server.ask(Query::get("/version", JSON)), server.ask(READYZ))?;
         let transport_security = version.headers.get(STRICT_TRANSPORT_SECURITY).cloned();
         server
             .transport_security

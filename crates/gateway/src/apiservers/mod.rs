@@ -44,7 +44,7 @@ pub use self::health::Reach;
 pub use self::named_authorities::{NamedAuthorities, Subjects};
 pub use self::pinned::Pinned;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
-pub use self::spread::{SPREAD, Spread};
+pub use self::spread::{Link, SPREAD, Spread};
 use crate::Options;
 use crate::kinds::Wire;
 use crate::refusal::Refusal;

@@ -33,6 +33,7 @@ use super::credentials::{Credentials, Lane};
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::IdentityHeaders;
 use super::handshake::start_http2;
+use super::health::Readiness;
 use super::named_authorities::{NamedAuthorities, SubjectRecorder, Subjects};
 use super::process::Process;
 use super::unknown_headers::UnknownHeaders;
@@ -96,6 +97,7 @@ pub struct Connection {
     pub(super) unknown_headers: UnknownHeaders,
     /// On our own lane, the process at the other end.
     pub process: Option<Process>,
+    pub(super) readiness: Readiness,
     /// How many requests were given up on it before their answer began.
     abandoned: AtomicUsize,
     /// How many streams it may carry. The server can ask for fewer than we would use.
@@ -426,6 +428,7 @@ impl Server {
             unknown_headers: UnknownHeaders::default(),
             sender,
             process,
+            readiness: Readiness::new(self),
             max_streams,
             abandoned: AtomicUsize::new(0),
             identity_headers,

@@ -37,7 +37,7 @@ pub struct Link {
 }
 
 impl Link {
-    fn server(&self) -> &Server {
+    pub fn server(&self) -> &Server {
         &self.servers.servers[self.position]
     }
 

@@ -12,7 +12,7 @@ use serde_json::{Map, Value};
 
 use super::location::Failure;
 use crate::Kind;
-use crate::apiservers::{JSON, Pinned, Query};
+use crate::apiservers::{Answer, Dedicated, JSON, Pinned, Query, Server};
 
 const EMBEDDED: &str = "x-kubernetes-embedded-resource";
 /// The keywords that decide what a read makes of a stored object, apart from those that nest.
@@ -34,18 +34,36 @@ impl Shape {
 
     /// The shape that `source` publishes for `kind`. One that has just started has none yet.
     pub async fn published(source: &Pinned, kind: &Kind) -> Result<Option<Self>, Failure> {
-        let path = format!("/openapi/v3/apis/{}/{}", kind.group, kind.version);
-        let answer = source.ask(Query::get(&path, JSON)).await?;
+        let answer = source.ask(Query::get(&document_path(kind), JSON)).await?;
+        Self::in_document(&answer, source.server(), kind)
+    }
+
+    /// The same for the process at the end of `connection`.
+    pub async fn published_on(
+        connection: &mut Dedicated<'_>,
+        kind: &Kind,
+    ) -> Result<Option<Self>, Failure> {
+        let answer = connection
+            .ask(Query::get(&document_path(kind), JSON))
+            .await?;
+        Self::in_document(&answer, connection.server, kind)
+    }
+
+    fn in_document(answer: &Answer, server: &Server, kind: &Kind) -> Result<Option<Self>, Failure> {
         if answer.status == StatusCode::NOT_FOUND {
             return Ok(None);
         }
-        Failure::unless_ok(answer.status, "get of /openapi/v3", source.server())?;
+        Failure::unless_ok(answer.status, "get of /openapi/v3", server)?;
         let name = Vec::from_iter(kind.group.rsplit('.').chain([&*kind.version, &*kind.kind]));
         let mut document = serde_json::Deserializer::from_slice(&answer.body);
         let schema = Member(&["components", "schemas", &name.join(".")]).deserialize(&mut document);
         let schema = schema.map_err(|why| Failure::Refused(why.into()))?;
         Ok(schema.as_ref().map(Self::of))
     }
+}
+
+fn document_path(kind: &Kind) -> String {
+    format!("/openapi/v3/apis/{}/{}", kind.group, kind.version)
 }
 
 /// Reads the member at this path and skips all others, which may be large or nested too deeply to read.

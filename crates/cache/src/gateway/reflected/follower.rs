@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use tidemark_gateway::{Ending, Reflection};
+use rayon::prelude::*;
+use tidemark_gateway::{Ending, List, News, Reflection, Replayed};
 use tidemark_history::Revision;
 use tidemark_mirror::source::Age;
 use tidemark_mirror::{Settings, Snapshot};
@@ -19,6 +20,7 @@ use super::past::{Past, look_back};
 use super::source::Reflected;
 use super::writer::Writer;
 use crate::gateway::ages::Ages;
+use crate::gateway::shown::Admitter;
 
 const TICK: Duration = Duration::from_millis(250);
 const NEWS_AT_ONCE: usize = 512;
@@ -54,18 +56,8 @@ async fn write(
     settings: &Settings,
 ) -> Result<Infallible, Ending> {
     let (admitter, metrics) = (writer.admitter.clone(), &kind.metrics);
-    let (resource, began) = (admitter.collection().resource(), Instant::now());
-    let listing = async {
-        let (list, admitter) = (upstream.list_at(start).await?, admitter.clone());
-        Some(
-            run_pooled(async move { admitter.list(list, &Snapshot::from_sorted(Revision(0), [])) })
-                .await,
-        )
-    };
-    let (mut listing, mut looking_back) = (
-        Box::pin(listing.fuse()),
-        Fuse::<AbortOnDropHandle<Past>>::terminated(),
-    );
+    let began = Instant::now();
+    let mut looking_back = Fuse::<AbortOnDropHandle<Past>>::terminated();
     let (mut batch, mut ages, mut ticks) = (Vec::new(), Ages::default(), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let give_up_below = |revision: Revision| kind.lowest.send_modify(|it| *it = revision.max(*it));
@@ -96,20 +88,22 @@ async fn write(
             }
         }
         tokio::select! {
-            listed = &mut listing => {
-                writer.begin(listed.ok_or(Ending::Broken)?);
-                let objects = writer.history.draft().head.records().len();
-                tracing::info!(resource, objects, took = ?began.elapsed(), "listed a kind");
-                metrics.refills.inc();
-                give_up_below(Revision(0));
-            }
-            1.. = news.recv_many(&mut batch, NEWS_AT_ONCE), if is_listed => {
-                writer.apply(batch.drain(..))?;
-                let view = writer.history.draft();
-                for event in view.events(head, view.revision()) {
-                    metrics.events.inc();
-                    metrics.replaced_bytes.inc_by(event.bytes() as u64);
+            1.. = news.recv_many(&mut batch, NEWS_AT_ONCE) => {
+                let mut watched = Vec::new();
+                for news in batch.drain(..) {
+                    match news {
+                        News::Watched(news) => watched.push(news),
+                        News::Listed(list, accepted) => {
+                            apply(kind, &mut writer, std::mem::take(&mut watched))?;
+                            match writer.history.draft().has_state {
+                                true => compare(kind, writer.admitter.clone(), list).await?,
+                                false => begin(kind, &mut writer, list, began).await,
+                            }
+                            _ = accepted.send(());
+                        }
+                    }
                 }
+                apply(kind, &mut writer, watched)?;
             }
             past = &mut looking_back, if is_listed => {
                 let Past { floor, events, lowest } = past.expect("a look back does not panic");
@@ -135,6 +129,47 @@ async fn write(
     }
 }
 
+async fn begin(kind: &Reflected, writer: &mut Writer, list: List, began: Instant) {
+    let (admitter, nothing) = (
+        writer.admitter.clone(),
+        Snapshot::from_sorted(Revision(0), []),
+    );
+    writer.begin(run_pooled(async move { admitter.list(list, &nothing) }).await);
+    let resource = writer.admitter.collection().resource();
+    let objects = writer.history.draft().head.records().len();
+    tracing::info!(resource, objects, took = ?began.elapsed(), "listed a kind");
+    // Resumes wait for this.
+    kind.lowest.send_modify(|_| {});
+}
+
+/// Fails unless `list` has exactly the objects of the latest state.
+async fn compare(kind: &Reflected, admitter: Admitter, list: List) -> Result<(), Ending> {
+    let view = kind.history.view();
+    let comparing = run_pooled(async move {
+        list.items.len() == view.head.records().len()
+            && list.items.par_iter().all(|version| {
+                let listed = admitter.unshared(version);
+                view.head.get(&listed.key).is_some_and(|held| {
+                    held.mod_revision == listed.mod_revision && admitter.are_alike(held, &listed)
+                })
+            })
+    });
+    comparing.await.then_some(()).ok_or(Ending::Redefined)
+}
+
+fn apply(kind: &Reflected, writer: &mut Writer, news: Vec<Replayed>) -> Result<(), Ending> {
+    let head = writer.history.draft().revision();
+    if writer.history.draft().has_state {
+        writer.apply(news)?;
+        let view = writer.history.draft();
+        for event in view.events(head, view.revision()) {
+            kind.metrics.events.inc();
+            kind.metrics.replaced_bytes.inc_by(event.bytes() as u64);
+        }
+    }
+    Ok(())
+}
+
 async fn beat(kind: &Reflected) -> Infallible {
     let mut last_moved = (Revision(0), Instant::now());
     loop {
@@ -143,7 +178,9 @@ async fn beat(kind: &Reflected) -> Infallible {
             0 => HEARTBEAT_WITHOUT_WATCHERS,
             _ => HEARTBEAT,
         };
-        if kind.history.view().revision() == last_moved.0 {
+        // Only a proof ends the staleness that a failed one has begun.
+        let is_unproven = kind.unproven_since.lock().is_some();
+        if is_unproven || kind.history.view().revision() == last_moved.0 {
             if last_moved.1.elapsed() < patience {
                 continue;
             }

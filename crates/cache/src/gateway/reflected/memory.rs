@@ -31,7 +31,7 @@ use crate::gateway::shown::Admitter;
 use crate::http::Store;
 
 /// How long the last deletions of a kind that is gone have to reach its watchers.
-const LAST_DELETIONS: std::time::Duration = std::time::Duration::from_secs(1);
+const LAST_DELETIONS: std::time::Duration = std::time::Duration::from_secs(2);
 const NO_STORE: &str = "the cache has no --upstream";
 
 pub struct ApiOnlyMemory {
@@ -109,6 +109,7 @@ impl Memory for ApiOnlyMemory {
         );
         let reflected = Reflected::new(&writer, upstream, defined_at, kinds.metrics.clone());
         kinds.kinds.write().insert(name.clone(), reflected.clone());
+        kinds.count_run(name.clone());
         let entered = scopeguard::guard(reflected.clone(), move |reflected| {
             kinds.kinds.write().remove(&name);
             reflected.ended.cancel();

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_gateway::{Upstream, replay};
+use tidemark_gateway::{Unfetched, Upstream, replay};
 use tidemark_history::Revision;
 use tidemark_mirror::{Event, Index};
 use tidemark_net::threads::run_pooled;
@@ -36,7 +36,7 @@ pub async fn look_back(
     // Others of the fleet come later and from a little further back. By then kube-apiserver may have
     // forgotten their changes, and each step back would cost it another list.
     let further = lowest.max(wanted - MARGIN_REVISIONS.min(known - wanted));
-    let found = replay(upstream.clone(), further, known, max_bytes).await;
+    let mut found = replay(upstream.clone(), further, known, max_bytes).await;
     let mut lowest = match found.floor > wanted {
         true => (wanted + 1).max(found.floor - (known - further) / PRECISION),
         false => lowest,
@@ -44,11 +44,22 @@ pub async fn look_back(
     let (replayed_from, mut floor, mut events) = (found.floor, found.floor, Vec::new());
     if let Some(last) = found.changes.last().map(|it| it.version.revision) {
         // As late as possible, since etcd may have compacted the floor itself.
-        let list = upstream
-            .list_at(found.changes[0].version.revision - 1)
-            .await;
+        let mut first = found.changes[0].version.revision;
+        let mut list = upstream.list_at(first - 1).await;
+        // Only the margin may have been compacted.
+        if matches!(list, Err(Unfetched::Compacted)) && (first..last).contains(&wanted) {
+            found.changes.retain(|it| it.version.revision > wanted);
+            (floor, first) = (wanted, found.changes[0].version.revision);
+            list = upstream.list_at(first - 1).await;
+        }
+        // A list that fails rules out at most the resumes that need it.
+        let lowest_without_events = match list {
+            Ok(_) => last,
+            Err(Unfetched::Compacted) => first,
+            Err(_) => lowest,
+        };
         let linking = run_pooled(async move {
-            let (list, (unlinked, _)) = (list?, Unlinked::new(&admitter, found.changes));
+            let (list, (unlinked, _)) = (list.ok()?, Unlinked::new(&admitter, found.changes));
             let changed = std::collections::HashSet::<_>::from_iter(unlinked.keys());
             let replaced = list
                 .items
@@ -59,7 +70,7 @@ pub async fn look_back(
         });
         match linking.await {
             Some(linked) => events = linked,
-            None => (floor, lowest) = (last, last),
+            None => (floor, lowest) = (last, lowest_without_events),
         }
     }
     tracing::info!(resource, wanted, known, replayed_from, floor, events = events.len(), took = ?began.elapsed(), "fetched older events");

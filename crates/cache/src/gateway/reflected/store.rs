@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_gateway::KindName;
 use tidemark_history::Revision;
 use tidemark_kube::Catalog;
@@ -22,6 +22,8 @@ pub struct ReflectedKinds {
     pub(super) kinds: RwLock<BTreeMap<KindName, Arc<Reflected>>>,
     pub(super) metrics: Arc<Metrics>,
     definitions: Keeper,
+    /// How many histories each kind has begun.
+    runs: Mutex<BTreeMap<KindName, u64>>,
 }
 
 impl ReflectedKinds {
@@ -30,7 +32,18 @@ impl ReflectedKinds {
         Self {
             kinds: RwLock::default(),
             metrics: Arc::default(),
+            runs: Mutex::default(),
             definitions: Keeper::without_store(settings, catalog.into()),
+        }
+    }
+
+    /// The refills are those of the kind that has had the most, so that one cause counts once for all kinds.
+    pub(super) fn count_run(&self, kind: KindName) {
+        let mut runs = self.runs.lock();
+        let runs = runs.entry(kind).or_default();
+        *runs += 1;
+        if *runs > self.metrics.refills.get() {
+            self.metrics.refills.inc();
         }
     }
 

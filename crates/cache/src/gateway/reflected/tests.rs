@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tidemark_gateway::{Change, Ending, List, Reflection, Replayed, Upstream, Version, WatchCache};
+use tidemark_gateway::{
+    Change, Ending, List, News, Reflection, Replayed, Unfetched, Upstream, Version, WatchCache,
+};
 use tidemark_history::Revision;
 use tidemark_kube::{Definition, Read, Request};
 use tidemark_mirror::source::{Age, Past, Refusal, Source};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use super::follower::follow;
@@ -46,6 +48,13 @@ fn written(name: i64, revision: i64) -> Replayed {
     })
 }
 
+fn list(revision: i64) -> List {
+    let items = (revision / 10 - 2..=revision / 10)
+        .map(|nth| version(nth % 3, nth * 10))
+        .collect();
+    List { revision, items }
+}
+
 impl WatchCache for Model {
     fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
         let refusal = (after < self.remembers_from).then_some(Replayed::TooOld);
@@ -62,12 +71,11 @@ impl WatchCache for Model {
 
 #[async_trait::async_trait]
 impl Upstream for Model {
-    async fn list_at(&self, revision: i64) -> Option<List> {
+    async fn list_at(&self, revision: i64) -> Result<List, Unfetched> {
         self.lists.fetch_add(1, Relaxed);
-        let items = (revision / 10 - 2..=revision / 10)
-            .map(|nth| version(nth % 3, nth * 10))
-            .collect();
-        (revision >= self.compacted_below).then_some(List { revision, items })
+        (revision >= self.compacted_below)
+            .then(|| list(revision))
+            .ok_or(Unfetched::Compacted)
     }
 
     async fn pass_barrier(&self) -> Option<i64> {
@@ -79,7 +87,7 @@ struct Followed {
     kind: Arc<Reflected>,
     model: Arc<Model>,
     read: Read,
-    news: mpsc::Sender<Replayed>,
+    news: mpsc::Sender<News>,
     ending: JoinHandle<Ending>,
 }
 
@@ -96,6 +104,7 @@ impl Followed {
             Arc::new(model),
             mpsc::channel(8),
         );
+        (sender.try_send(News::Listed(list(START), oneshot::channel().0))).unwrap();
         let kind = Reflected::new(
             &writer,
             Some(model.clone()),
@@ -147,7 +156,7 @@ async fn a_fleet_that_resumes_one_by_one_costs_one_more_list() {
     for from in [800, 790, 805, 720] {
         assert_eq!(followed.resume(from).await, all_after(from));
     }
-    assert_eq!(followed.model.lists.load(Relaxed), 2);
+    assert_eq!(followed.model.lists.load(Relaxed), 1);
 }
 
 #[tokio::test]
@@ -180,6 +189,7 @@ async fn nobody_resumes_from_before_a_definition_or_without_the_replaced_version
         0,
     );
     assert_eq!(compacted.resume(900).await, None);
+    assert_eq!(compacted.resume(960).await, all_after(960));
 }
 
 #[tokio::test]
@@ -200,10 +210,10 @@ async fn a_second_change_of_a_published_revision_ends_every_watch() {
         ending,
         ..
     } = Followed::new(Model::default(), 0);
-    news.send(written(0, 1010)).await.unwrap();
+    news.send(News::Watched(written(0, 1010))).await.unwrap();
     let view = kind.history.wait_until(|it| it.revision().0 == 1010).await;
     let mut watch = kind.follow(&view, &read, view.revision());
-    news.send(written(1, 1010)).await.unwrap();
+    news.send(News::Watched(written(1, 1010))).await.unwrap();
     assert_eq!(ending.await.unwrap(), Ending::Broken);
     assert!(
         watch

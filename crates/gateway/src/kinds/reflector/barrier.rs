@@ -30,7 +30,11 @@ pub struct Barrier {
     /// The latest position from which a server has refused to watch.
     refused: Option<i64>,
     is_stranded: bool,
+    lags: bool,
     has_gone_back: bool,
+    /// The long watch has lost its server. The next may have another history or other defaults,
+    /// under the same revisions.
+    is_suspended: bool,
 }
 
 /// The number of the first probe that can let a read pass.
@@ -42,7 +46,7 @@ pub struct Ticket(u64);
 pub struct Probe {
     /// It can let reads pass whose tickets are no later than this.
     pub serves: Ticket,
-    position: i64,
+    pub position: i64,
 }
 
 impl Barrier {
@@ -57,7 +61,9 @@ impl Barrier {
             latest_change: position,
             refused: None,
             is_stranded: false,
+            lags: false,
             has_gone_back: false,
+            is_suspended: false,
         }
     }
 
@@ -70,7 +76,7 @@ impl Barrier {
     }
 
     pub fn has_passed(&self, ticket: Ticket) -> bool {
-        ticket.0 <= self.reached && !self.has_gone_back
+        ticket.0 <= self.reached && !self.has_gone_back && !self.is_suspended
     }
 
     /// Whether a read has arrived since the latest probe was sent.
@@ -90,7 +96,17 @@ impl Barrier {
 
     /// Changes whenever a read may have passed, or needs another probe.
     pub fn summary(&self) -> impl PartialEq + use<> {
-        (self.wanted, self.reached, self.has_gone_back)
+        (
+            self.wanted,
+            self.reached,
+            self.has_gone_back,
+            self.is_suspended,
+        )
+    }
+
+    /// No read passes while it is suspended.
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_suspended = is_suspended;
     }
 
     pub fn arrive(&mut self) -> Ticket {
@@ -107,14 +123,15 @@ impl Barrier {
         }
     }
 
-    /// Takes only what an answer says of the history, and lets no read pass.
-    pub fn check_history(&mut self, probe: Probe, revision: i64) {
-        self.has_gone_back |= revision < probe.position;
+    /// Takes only what an answer says of the history, and lets no read pass. `position` is from before
+    /// the request left.
+    pub fn check_history(&mut self, position: i64, revision: i64) {
+        self.has_gone_back |= revision < position;
     }
 
     /// A custom kind must be known to have kept its definition until the probe was sent.
     pub fn take_answer(&mut self, probe: Probe, revision: i64) {
-        self.check_history(probe, revision);
+        self.check_history(probe.position, revision);
         remember(&mut self.answers, (probe.serves.0, revision));
         self.settle();
     }
@@ -145,9 +162,15 @@ impl Barrier {
     /// will ever show that the long one is behind.
     pub fn note_failed_read(&mut self) {
         self.is_stranded = self.refused == Some(self.position);
+        self.lags = self.is_behind() && !self.answers.is_empty();
     }
 
-    /// Whether that has happened since the last call.
+    /// Whether a read has failed since the last call, for lack of changes that another watch has shown.
+    pub fn take_lag(&mut self) -> bool {
+        std::mem::take(&mut self.lags)
+    }
+
+    /// Whether a read has failed at a position that servers refuse, since the last call.
     pub fn take_stranding(&mut self) -> bool {
         std::mem::take(&mut self.is_stranded)
     }

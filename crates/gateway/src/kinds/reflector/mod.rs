@@ -1,10 +1,11 @@
 //! Supplies one kind to a cache that has only the Kubernetes API, for as long as the kind is in use.
 //!
-//! A run begins at a probe's revision. The [`feed`] brings the changes after it, the cache lists the kind
-//! exactly there, and the [`prover`] shows reads that nothing is missing. When the feed cannot go on, the
-//! run's watchers get 410 and another run begins.
+//! A run begins at a probe's revision. The [`feed`] brings the objects there and the changes after it, and
+//! the [`prover`] shows reads that nothing is missing. A custom kind's news waits for its [`definition`].
+//! When the feed cannot go on, the run's watchers get 410 and another run begins.
 
 mod barrier;
+mod definition;
 mod feed;
 mod prover;
 mod requests;
@@ -14,16 +15,16 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use futures::future::join_all;
+use anyhow::Context;
+use futures::future::{OptionFuture, join_all};
 use http::header::WARNING;
-use hyper::body::Incoming;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::prover::Prover;
+use self::definition::Definition;
+use self::prover::{Prover, Stop};
+use self::requests::{check_schema, dial_and_probe, revision_of};
 pub use self::requests::{current_revision, probe_path};
-use self::requests::{dial_and_probe, revision_of};
 pub use self::survey::{ApiOnly, definitions};
 use self::upstream::KindUpstream;
 use super::Shared;
@@ -32,8 +33,7 @@ use super::location::{Conduct, Failure, refused_fields};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::supplier::Supplier;
-use super::wire::Wire;
-use crate::apiservers::{JSON, Pinned, Query, SPREAD};
+use crate::apiservers::{ApiServers, Dedicated, JSON, Pinned, Query, SPREAD};
 use crate::{Ending, Kind, Reflection};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -44,15 +44,15 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const HOLD: Duration = Duration::from_secs(3);
 const WARMING_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// The changes that may wait for the first list. The long watch is not read beyond them.
+/// The changes that may wait for the cache. The long watch is not read beyond them.
 const MAX_UNREAD_NEWS: usize = 100_000;
 
 pub struct Reflector {
     shared: Arc<Shared>,
     api_only: Arc<ApiOnly>,
     kind: Kind,
-    /// Only a custom kind has one. See [`crate::StoredDefinition::unchanged_through`].
-    unchanged_through: Option<watch::Receiver<i64>>,
+    /// Only a custom kind has one.
+    definition: Option<Arc<Definition>>,
     /// Only if its definition has had another before, by which a kube-apiserver may still go.
     changed_shape: Option<Arc<Shape>>,
     /// No watch resumes from before this revision. `None` stands for the start of the next run.
@@ -60,10 +60,10 @@ pub struct Reflector {
 }
 
 /// Where a run begins.
-struct Start {
+struct Start<'a> {
     revision: i64,
     release: Pinned,
-    watch: Wire<Incoming>,
+    connection: Dedicated<'a>,
     conduct: Conduct,
 }
 
@@ -73,10 +73,12 @@ impl Reflector {
         api_only: Arc<ApiOnly>,
         defined_at: Option<i64>,
     ) -> Self {
+        let definition = (supplier.definition)
+            .map(|it| Definition::new(&supplier.kind, api_only.clone(), it.unchanged_through));
         Self {
             shared: supplier.shared,
             kind: supplier.kind,
-            unchanged_through: supplier.definition.map(|it| it.unchanged_through),
+            definition: definition.map(Arc::new),
             changed_shape: supplier.changed_shape,
             api_only,
             defined_at,
@@ -85,12 +87,17 @@ impl Reflector {
 
     /// Waits for the kind's first read, and then keeps its way true for good.
     pub async fn run(mut self) {
-        let routes = self.shared.routes.clone();
+        let (routes, servers) = (self.shared.routes.clone(), self.shared.servers.clone());
+        // The first read may come long after the change, from a client that has listed at another cache.
+        if self.definition.is_some() && self.defined_at.is_none() {
+            let now = timeout(WARMING_TIMEOUT, current_revision(&servers, &definitions())).await;
+            self.defined_at = now.ok().and_then(Result::ok);
+        }
         routes.wait_for_use(&self.kind).await;
         let (mut pause, mut release) = (FIRST_PAUSE, None::<Pinned>);
         loop {
             let began = Instant::now();
-            let reason = match self.begin().await {
+            let reason = match self.begin(&servers).await {
                 Ok(start) => {
                     let earlier = release.replace(start.release.clone());
                     if earlier.is_some_and(|it| !it.is_same_release(&start.release)) {
@@ -112,10 +119,10 @@ impl Reflector {
     }
 
     /// Fails if the kind has to be passed on.
-    async fn begin(&self) -> Result<Start, Reason> {
+    async fn begin<'a>(&self, servers: &'a Arc<ApiServers>) -> Result<Start<'a>, Reason> {
         let (mut held_since, mut is_reported) = (Instant::now(), false);
         loop {
-            let why = match self.try_to_begin().await {
+            let why = match self.try_to_begin(servers).await {
                 Ok(start) => return Ok(start),
                 Err(Failure::Found(Reason::Unlistable(_))) => return Err(Reason::NotPermitted),
                 Err(Failure::Found(reason)) => return Err(reason),
@@ -136,25 +143,26 @@ impl Reflector {
         }
     }
 
-    async fn try_to_begin(&self) -> Result<Start, Failure> {
-        let (servers, kind) = (&self.shared.servers, &self.kind);
-        if self.unchanged_through.is_some() {
+    async fn try_to_begin<'a>(&self, servers: &'a Arc<ApiServers>) -> Result<Start<'a>, Failure> {
+        let kind = &self.kind;
+        if self.definition.is_some() {
             _ = timeout(WARMING_TIMEOUT, self.warm_watch_caches()).await;
         }
-        let (connection, probe) = dial_and_probe(servers.next(), kind).await?;
+        let (mut connection, probe) = dial_and_probe(servers.next(), kind).await?;
         let revision = revision_of(&probe)
             .map_err(|why| Failure::Found(Reason::Unsupported(why.to_string())))?;
         let release = Pinned::like(servers, &connection);
-        let watch = feed::open(connection, kind, revision).await?;
+        check_schema(&mut connection, kind, self.changed_shape.as_deref()).await?;
         let checking = async {
-            if let Some(shape) = &self.changed_shape
-                && Shape::published(&release, kind).await?.as_ref() != Some(shape)
-            {
-                return Err(Failure::Refused(anyhow!(
-                    "its OpenAPI document does not show the CRD's present schema"
-                )));
+            // Without these rights, a list would be in vain.
+            let (server, path) = (release.server(), kind.watch_path(revision, 1));
+            let (watch, _) = server.open_stream(Query::get(&path, kind.accept())).await?;
+            Failure::unless_ok(watch.status(), "watch", server)?;
+            if let Some(definition) = &self.definition {
+                let reading = definition.read(server, |it| server.ask(it)).await?;
+                definition.confirm(reading).await?;
             }
-            refused_fields(kind, release.server()).await
+            refused_fields(kind, server).await
         };
         let conduct = Conduct {
             refused_fields: (timeout(CHECK_TIMEOUT, checking).await)
@@ -166,7 +174,7 @@ impl Reflector {
         Ok(Start {
             revision,
             release,
-            watch,
+            connection,
             conduct,
         })
     }
@@ -191,9 +199,9 @@ impl Reflector {
         Start {
             revision,
             release,
-            watch,
+            connection,
             conduct,
-        }: Start,
+        }: Start<'_>,
     ) -> Reason {
         let defined_at = *self.defined_at.get_or_insert(revision);
         let (
@@ -205,7 +213,11 @@ impl Reflector {
             },
             kind,
         ) = (&*self.shared, &self.kind);
-        let (sender, news) = mpsc::channel(MAX_UNREAD_NEWS);
+        let (mut sender, news) = mpsc::channel(MAX_UNREAD_NEWS);
+        let releasing = self.definition.as_ref().map(|definition| {
+            let (holding, held) = mpsc::channel(MAX_UNREAD_NEWS);
+            definition.release(servers, held, std::mem::replace(&mut sender, holding))
+        });
         let upstream = Arc::new(KindUpstream {
             archive: KindArchive {
                 oldest_accepted: Arc::default(),
@@ -213,12 +225,13 @@ impl Reflector {
                 servers: servers.clone(),
                 source: Arc::new(Some(Arc::new(release.clone())).into()),
             },
-            prover: Prover::new(
+            changed_shape: self.changed_shape.clone(),
+            prover: Arc::new(Prover::new(
                 kind.clone(),
                 self.api_only.clone(),
-                self.unchanged_through.clone(),
+                self.definition.clone(),
                 revision,
-            ),
+            )),
             news: sender,
             oldest_accepted: Arc::default(),
             release,
@@ -234,23 +247,26 @@ impl Reflector {
         };
         let reflecting = memory.reflect(kind, reflection);
         routes.set(kind, Reason::Shown);
-        let is_defined_alike =
-            |revision| (self.api_only).confirm(self.unchanged_through.clone(), revision);
-        let (why, has_gone_back) = tokio::select! {
+        let (why, is_past_void) = tokio::select! {
             biased;
-            () = upstream.prover.run() => ("its revisions have gone back, as after a restore of etcd", true),
-            why = upstream.feed(watch, is_defined_alike) => (why, false),
+            stop = upstream.prover.run() => match stop {
+                Stop::StoreHasGoneBack => ("its revisions have gone back, as after a restore of etcd", true),
+                Stop::NotPermitted => return Reason::NotPermitted,
+            },
             ending = reflecting => match ending {
                 Ending::Unsupported(why) => return Reason::Unsupported(why),
-                _ => ("its list has failed, or one revision has changed several of its objects", false),
+                Ending::Redefined => ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
+                _ => ("one revision has changed several of its objects", false),
             },
+            Some(never) = OptionFuture::from(releasing) => match never {},
+            why = upstream.feed(connection) => (why, false),
         };
         tracing::warn!(
             resource = kind.resource(),
             why,
             "a kind's history cannot go on; listing it again"
         );
-        self.defined_at.take_if(|_| has_gone_back);
+        self.defined_at.take_if(|_| is_past_void);
         Reason::Checking
     }
 }

@@ -6,28 +6,30 @@
 //! each of a few connections carries both probes and short watches.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{select_all, try_join};
+use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::barrier::{Barrier, Ticket};
+use super::definition::{Definition, Reading};
 use super::requests::{SHORT_WATCH_LIMIT, probe_path, revision_of, short_watch_path};
-use super::survey::{ApiOnly, definition_path, last_change_of};
+use super::survey::ApiOnly;
 use crate::Kind;
-use crate::apiservers::{JSON, Query, SPREAD};
-use crate::kinds::definitions::METADATA;
+use crate::apiservers::{JSON, Link, Query, SPREAD};
+use crate::kinds::location::Failure;
+use crate::kinds::reason::Reason;
 use crate::kinds::wire::Wire;
 use crate::showing::Replayed;
 
 /// The least time between two probes on one connection. Each costs kube-apiserver about 1 ms.
-const PROBE_GAP: Duration = Duration::from_millis(20);
+pub const PROBE_GAP: Duration = Duration::from_millis(20);
 /// A connection whose probe takes longer is replaced, since its process may be frozen.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read that has waited this long is taken to need a bookmark.
 const SLOW: Duration = Duration::from_millis(50);
 /// No read waits at the barrier for longer.
@@ -37,15 +39,22 @@ pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
 const STEADY: Duration = Duration::from_secs(3);
 /// Below the timer's shortest period, so that each of its beats finds a watch that is due.
 const WATCH_GAP: Duration = Duration::from_millis(900);
+const WARMING_GAP: Duration = Duration::from_secs(1);
 /// A kind with this many changes is behind and not quiet, and the watch would only add to the load.
 const MAX_CHANGES: usize = 32;
 
 pub struct Prover {
     kind: Kind,
     api_only: Arc<ApiOnly>,
-    /// Only a custom kind has one. See [`crate::StoredDefinition::unchanged_through`].
-    unchanged_through: Option<watch::Receiver<i64>>,
+    /// Only a custom kind has one.
+    definition: Option<Arc<Definition>>,
     state: watch::Sender<State>,
+}
+
+/// Why no read can pass any more.
+pub enum Stop {
+    StoreHasGoneBack,
+    NotPermitted,
 }
 
 struct State {
@@ -57,7 +66,7 @@ impl Prover {
     pub fn new(
         kind: Kind,
         api_only: Arc<ApiOnly>,
-        unchanged_through: Option<watch::Receiver<i64>>,
+        definition: Option<Arc<Definition>>,
         position: i64,
     ) -> Self {
         let state = watch::Sender::new(State {
@@ -67,9 +76,13 @@ impl Prover {
         Self {
             kind,
             api_only,
-            unchanged_through,
+            definition,
             state,
         }
+    }
+
+    pub fn is_for_custom_kind(&self) -> bool {
+        self.definition.is_some()
     }
 
     /// Reads or changes the barrier, and wakes those who wait if that concerns them.
@@ -96,17 +109,21 @@ impl Prover {
         Some(self.with_barrier(|it| it.position()))
     }
 
-    /// Serves the waiting reads, until the store turns out to have gone back.
-    pub async fn run(&self) {
+    /// Serves the waiting reads.
+    pub async fn run(&self) -> Stop {
         let on_connection = |slot| {
-            Box::pin(
-                async move { tokio::join!(self.keep_probing(slot), self.keep_watching(slot)).0 },
-            )
+            Box::pin(async move {
+                tokio::select! {
+                    () = self.keep_probing(slot) => {}
+                    never = self.keep_watching(slot) => match never {},
+                    never = self.keep_warm(slot), if self.is_for_custom_kind() => match never {},
+                }
+            })
         };
         tokio::select! {
-            () = self.wait_for(|it| it.barrier.has_gone_back()) => {}
+            () = self.wait_for(|it| it.barrier.has_gone_back()) => Stop::StoreHasGoneBack,
             never = self.notice_slow_reads() => match never {},
-            (never, ..) = select_all((0..SPREAD).map(on_connection)) => match never {},
+            _ = select_all((0..SPREAD).map(on_connection)) => Stop::NotPermitted,
         }
     }
 
@@ -140,9 +157,9 @@ impl Prover {
         }
     }
 
-    async fn keep_probing(&self, slot: usize) -> Infallible {
-        let definition_path = definition_path(&self.kind);
-        let (path, mut served) = (probe_path(&self.kind), Ticket::default());
+    /// Returns once the cache may no longer list the kind.
+    async fn keep_probing(&self, slot: usize) {
+        let mut served = Ticket::default();
         loop {
             let is_due = |it: &State| {
                 it.barrier.needs_probe()
@@ -152,49 +169,74 @@ impl Prover {
             let pause = sleep(PROBE_GAP);
             if let Some(link) = self.api_only.spread.get(slot) {
                 let probe = self.with_barrier(Barrier::send_probe);
-                // The watches that would show a CRD's change may all be at a server that is cut off.
-                let definition = async {
-                    match &self.unchanged_through {
-                        Some(_) => {
-                            (link.ask(Query::get(&definition_path, METADATA)).await).map(Some)
-                        }
-                        None => Ok(None),
-                    }
-                };
-                let asking = try_join(link.ask(Query::get(&path, JSON)), definition);
-                match timeout(PROBE_TIMEOUT, asking).await {
-                    Ok(Ok((answer, definition))) => {
-                        let taking = async {
-                            let revision = revision_of(&answer).ok()?;
-                            self.with_barrier(|it| it.check_history(probe, revision));
-                            if let Some(definition) = definition {
-                                self.confirm_definition(
-                                    last_change_of(&definition).unwrap_or(revision),
-                                )
-                                .await?;
-                            }
+                match timeout(PROBE_TIMEOUT, self.probe(&link)).await {
+                    Ok(Ok((revision, reading))) => {
+                        self.with_barrier(|it| it.check_history(probe.position, revision));
+                        if let Some((definition, reading)) = self.definition.as_ref().zip(reading)
+                            && definition.confirm(reading).await.is_err()
+                        {
+                            sleep(super::RETRY).await;
+                        } else {
                             self.with_barrier(|it| it.take_answer(probe, revision));
-                            Some(())
-                        };
-                        match taking.await {
-                            Some(()) => served = probe.serves,
-                            None => sleep(super::RETRY).await,
+                            served = probe.serves;
                         }
                     }
-                    _ => self.api_only.spread.discard(slot, &link),
+                    Err(_) | Ok(Err(Failure::Unanswered(_))) => {
+                        self.api_only.spread.discard(slot, &link)
+                    }
+                    Ok(Err(Failure::Found(Reason::Unlistable(_))))
+                        if timeout(PROBE_TIMEOUT, self.is_forbidden(&link)).await == Ok(true) =>
+                    {
+                        return;
+                    }
+                    Ok(Err(_)) => sleep(super::RETRY).await,
                 }
             }
             pause.await;
         }
     }
 
-    /// `None` unless the CRD's write at `revision` has left the definition as it was.
-    async fn confirm_definition(&self, revision: i64) -> Option<()> {
-        if *self.unchanged_through.as_ref()?.borrow() >= revision {
-            return Some(());
+    async fn probe(&self, link: &Link) -> Result<(i64, Option<Reading>), Failure> {
+        let revision = async {
+            let answer = link.ask(Query::get(&probe_path(&self.kind), JSON)).await?;
+            Failure::unless_ok(answer.status, "list", link.server())?;
+            revision_of(&answer).map_err(Failure::Refused)
+        };
+        let reading = async {
+            match &self.definition {
+                Some(definition) => {
+                    (definition.read(link.server(), |it| link.ask(it)).await).map(Some)
+                }
+                None => Ok(None),
+            }
+        };
+        tokio::try_join!(revision, reading)
+    }
+
+    /// A starting server refuses what it will soon allow, so only a refusal after `/readyz` counts.
+    async fn is_forbidden(&self, link: &Link) -> bool {
+        (link.ask(Query::get("/readyz", "*/*")).await).is_ok_and(|it| it.status.is_success())
+            && matches!(
+                self.probe(link).await,
+                Err(Failure::Found(Reason::Unlistable(_)))
+            )
+    }
+
+    /// A process that has restarted begins a custom kind's watch cache at its first request. That must be
+    /// before the long watch has to move there.
+    async fn keep_warm(&self, slot: usize) -> Infallible {
+        let (path, mut warmed) = (probe_path(&self.kind), Weak::new());
+        loop {
+            if let Some(link) = self.api_only.spread.get(slot)
+                && warmed.as_ptr() != Arc::as_ptr(&link)
+                && let Ok(Ok(answer)) =
+                    timeout(PROBE_TIMEOUT, link.ask(Query::get(&path, JSON))).await
+                && answer.status.is_success()
+            {
+                warmed = Arc::downgrade(&link);
+            }
+            sleep(WARMING_GAP).await;
         }
-        let survey = (self.api_only).confirm(self.unchanged_through.clone(), revision);
-        timeout(PROBE_TIMEOUT, survey).await.ok()
     }
 
     async fn keep_watching(&self, slot: usize) -> Infallible {

@@ -6,9 +6,11 @@ use anyhow::{Context, anyhow};
 use serde_json::Value;
 use tokio::time::timeout;
 
+use super::CHECK_TIMEOUT;
 use crate::Kind;
 use crate::apiservers::{Answer, ApiServers, Dedicated, JSON, Query, Server};
 use crate::kinds::location::Failure;
+use crate::kinds::schema::Shape;
 use crate::kinds::string;
 
 /// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
@@ -47,6 +49,11 @@ pub async fn dial_and_probe<'a>(
 ) -> Result<(Dedicated<'a>, Answer), Failure> {
     let dialed = timeout(DIAL_TIMEOUT, Dedicated::to(server)).await;
     let mut connection = dialed.context("it does not answer")??;
+    let answer = probe(&mut connection, kind).await?;
+    Ok((connection, answer))
+}
+
+pub async fn probe(connection: &mut Dedicated<'_>, kind: &Kind) -> Result<Answer, Failure> {
     let probing = async {
         let answer = connection.ask(Query::get(&probe_path(kind), JSON)).await?;
         // Behind a balancer, the process that has passed our health check may be another.
@@ -55,8 +62,24 @@ pub async fn dial_and_probe<'a>(
         {
             return Err(Failure::Refused(anyhow!("it is not ready")));
         }
-        Failure::unless_ok(answer.status, "list", server).map(|()| answer)
+        Failure::unless_ok(answer.status, "list", connection.server).map(|()| answer)
     };
-    let answer = timeout(PROBE_TIMEOUT, probing).await;
-    Ok((connection, answer.context("it does not answer")??))
+    (timeout(PROBE_TIMEOUT, probing).await).context("it does not answer")?
+}
+
+/// Fails while the process at the end of `connection` may go by an earlier schema than `shape`.
+pub async fn check_schema(
+    connection: &mut Dedicated<'_>,
+    kind: &Kind,
+    shape: Option<&Shape>,
+) -> Result<(), Failure> {
+    if shape.is_some() {
+        let published = timeout(CHECK_TIMEOUT, Shape::published_on(connection, kind)).await;
+        if published.context("it does not answer")??.as_ref() != shape {
+            return Err(Failure::Refused(anyhow!(
+                "its OpenAPI document does not show the CRD's present schema"
+            )));
+        }
+    }
+    Ok(())
 }

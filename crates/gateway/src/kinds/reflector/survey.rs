@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use http::StatusCode;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::RETRY;
+use super::definition::SERVICES_PATH;
 use super::requests::{probe_path, revision_of};
 use crate::Kind;
-use crate::apiservers::{Answer, ApiServers, JSON, Query, Spread};
+use crate::apiservers::{ApiServers, JSON, Query, Spread};
 use crate::kinds::reason::Reason;
 
 pub struct ApiOnly {
     pub(super) spread: Arc<Spread>,
     caches_secrets: bool,
-    wants_survey: Notify,
+    pub(super) wants_survey: Notify,
 }
 
 impl ApiOnly {
@@ -43,53 +44,22 @@ impl ApiOnly {
         }
     }
 
-    /// Returns once a CRD may have changed after `surveyed`.
+    /// Returns once a CRD or an APIService may have changed after `surveyed`.
     pub async fn survey_is_due(&self, servers: &ApiServers, surveyed: i64) {
+        let (path, revision) = (definitions().list_path(None), surveyed.to_string());
         let change = async {
-            let (path, revision) = (definitions().list_path(None), surveyed.to_string());
-            // The pause keeps a watch that fails at once from causing one survey after another.
-            _ = tokio::join!(servers.next_change(&path, &revision), sleep(RETRY));
+            tokio::select! {
+                _ = servers.next_change(&path, &revision) => {}
+                // The cache may have no right to watch these.
+                Ok(()) = servers.next_change(SERVICES_PATH, &revision) => {}
+            }
         };
         tokio::select! {
             () = self.wants_survey.notified() => {}
-            () = change, if surveyed > 1 => {}
+            // The pause keeps a watch that fails at once from causing one survey after another.
+            _ = async { tokio::join!(change, sleep(RETRY)) }, if surveyed > 1 => {}
         }
     }
-
-    /// Waits for a survey to find a custom kind's definition unchanged up to `revision`.
-    pub(super) async fn confirm(
-        &self,
-        unchanged_through: Option<watch::Receiver<i64>>,
-        revision: i64,
-    ) {
-        if let Some(mut unchanged_through) = unchanged_through {
-            self.wants_survey.notify_one();
-            if unchanged_through
-                .wait_for(|it| *it >= revision)
-                .await
-                .is_err()
-            {
-                std::future::pending().await
-            }
-        }
-    }
-}
-
-/// A consistent list of `kind`'s CRD alone.
-pub(super) fn definition_path(kind: &Kind) -> String {
-    let Kind { plural, group, .. } = kind;
-    format!(
-        "/apis/apiextensions.k8s.io/v1/customresourcedefinitions?fieldSelector=metadata.name%3D{plural}.{group}"
-    )
-}
-
-/// The revision of the CRD in such a list.
-pub(super) fn last_change_of(answer: &Answer) -> Option<i64> {
-    let list: serde_json::Value = serde_json::from_slice(&answer.body).ok()?;
-    list["items"][0]["metadata"]["resourceVersion"]
-        .as_str()?
-        .parse()
-        .ok()
 }
 
 /// The kind of the CRDs.

@@ -2,58 +2,84 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::RETRY;
 use super::prover::Prover;
-use super::requests::{SHORT_WATCH_LIMIT, dial_and_probe, short_watch_path};
-use crate::apiservers::{Pinned, Query, SPREAD};
+use super::requests::{
+    SHORT_WATCH_LIMIT, check_schema, dial_and_probe, probe, revision_of, short_watch_path,
+};
+use crate::apiservers::{Dedicated, Pinned, Query, SPREAD};
 use crate::kinds::archive::KindArchive;
-use crate::kinds::listing::list;
+use crate::kinds::listing::list_on;
+use crate::kinds::location::Failure;
+use crate::kinds::schema::Shape;
 use crate::kinds::wire::Wire;
-use crate::reflection::Upstream;
-use crate::showing::{List, Replayed, WatchCache};
+use crate::reflection::{News, Upstream};
+use crate::showing::{List, Replayed, Unfetched, WatchCache};
 
 /// Each may reach another process. One that has just started remembers less than the others.
 const ATTEMPTS: usize = 3;
-/// kube-apiserver itself gives up on a page after a minute.
-const LIST_TIMEOUT: Duration = Duration::from_secs(70);
 
+#[derive(Clone)]
 pub struct KindUpstream {
     pub archive: KindArchive,
     /// All the kind's objects come from this release, or they could differ in their defaults.
     pub release: Pinned,
-    pub prover: Prover,
+    /// Only if its definition has had another before, by which a kube-apiserver may still go.
+    pub changed_shape: Option<Arc<Shape>>,
+    pub prover: Arc<Prover>,
     /// The lowest revision that the refusals of the latest replay named.
     pub oldest_accepted: Arc<AtomicI64>,
-    pub news: mpsc::Sender<Replayed>,
+    pub news: mpsc::Sender<News>,
+}
+
+impl KindUpstream {
+    /// A connection from which the kind's objects may be taken: `kept`, or else a new one. Each can lead to
+    /// another process, so each is checked. `None` if it leads to another release or an earlier history.
+    pub async fn connect<'a>(
+        &'a self,
+        kept: Option<Dedicated<'a>>,
+    ) -> Result<Option<Dedicated<'a>>, Failure> {
+        let (kind, prover) = (&self.archive.kind, &self.prover);
+        let position = prover.with_barrier(|it| it.position());
+        let (mut connection, answer) = match kept {
+            Some(mut kept) => probe(&mut kept, kind).await.map(|answer| (kept, answer))?,
+            None => dial_and_probe(self.archive.servers.next(), kind).await?,
+        };
+        let revision = revision_of(&answer)?;
+        prover.with_barrier(|it| it.check_history(position, revision));
+        if !self.release.is_reached_by(&connection) || prover.with_barrier(|it| it.has_gone_back())
+        {
+            return Ok(None);
+        }
+        check_schema(&mut connection, kind, self.changed_shape.as_deref()).await?;
+        Ok(Some(connection))
+    }
 }
 
 #[async_trait::async_trait]
 impl Upstream for KindUpstream {
-    async fn list_at(&self, revision: i64) -> Option<List> {
+    async fn list_at(&self, revision: i64) -> Result<List, Unfetched> {
         for _ in 0..ATTEMPTS {
-            match timeout(
-                LIST_TIMEOUT,
-                list(&self.archive.kind, &self.release, Some(revision)),
-            )
-            .await
+            if let Ok(Some(mut connection)) = self.connect(None).await
+                && let Ok(list) = list_on(&mut connection, &self.archive.kind, revision).await
             {
-                Ok(Ok(list)) if list.revision == revision => return Some(list),
-                _ => sleep(RETRY).await,
+                return list.ok_or(Unfetched::Compacted);
             }
+            sleep(RETRY).await;
         }
-        None
+        Err(Unfetched::Failed)
     }
 
     async fn pass_barrier(&self) -> Option<i64> {
         let position = self.prover.pass().await?;
-        self.news.send(Replayed::Through(position)).await.ok()?;
+        let news = News::Watched(Replayed::Through(position));
+        self.news.send(news).await.ok()?;
         Some(position)
     }
 }
@@ -75,14 +101,12 @@ impl WatchCache for KindUpstream {
 
     /// The probe brings the watch cache up to the store.
     fn replay(&self, after: i64, _reached: Option<i64>) -> BoxStream<'static, Replayed> {
-        let (KindArchive { kind, servers, .. }, release) =
-            (self.archive.clone(), self.release.clone());
-        let oldest_accepted = self.oldest_accepted.clone();
+        let upstream = self.clone();
         let replay = async_stream::stream! {
-            let (path, mut refusals) = (short_watch_path(&kind, after), Vec::new());
+            let kind = &upstream.archive.kind;
+            let (path, mut refusals) = (short_watch_path(kind, after), Vec::new());
             for _ in 0..ATTEMPTS {
-                let dialed = dial_and_probe(servers.next(), &kind).await.ok();
-                let Some((mut connection, _)) = dialed.filter(|it| release.is_reached_by(&it.0)) else {
+                let Ok(Some(mut connection)) = upstream.connect(None).await else {
                     continue;
                 };
                 let deadline = Instant::now() + SHORT_WATCH_LIMIT;
@@ -102,7 +126,7 @@ impl WatchCache for KindUpstream {
                 return;
             }
             if let Some(lowest) = refusals.into_iter().min() {
-                oldest_accepted.store(lowest, Relaxed);
+                upstream.oldest_accepted.store(lowest, Relaxed);
                 yield Replayed::TooOld;
             }
         };
