@@ -1,6 +1,7 @@
 //! The front end over a scripted backend and a paused clock, for what takes minutes or needs an
 //! exact order of events.
 
+mod no_records;
 mod outcomes;
 mod reads;
 mod slices;
@@ -113,8 +114,11 @@ impl Upstream for NeverAsked {
     fn store_kind(&self) -> StoreKind {
         StoreKind::Tidemark
     }
-    fn target(&self, _: tidemark_etcd::Lane<'_>) -> Option<tidemark_etcd::Target> {
-        Some(self.dedicated_channel().into())
+    fn target(&self, lane: tidemark_etcd::Lane<'_>) -> Option<tidemark_etcd::Target> {
+        Some(match lane {
+            tidemark_etcd::Lane::Shared => no_records::channel().into(),
+            _ => self.dedicated_channel().into(),
+        })
     }
     fn dedicated_channel(&self) -> Channel {
         panic!("a read fell through")
