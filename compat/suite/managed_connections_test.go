@@ -337,6 +337,18 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 			assert.Contains(t, next(), `"code":410`)
 		})
 
+		run("a replay finds no connection", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			const path = "/api/v1/namespaces/default/limitranges"
+			_, list := fetch(t, client, "GET", cluster.URL()+path, "")
+			_, revision := partsOfList(t, list)
+			write(t, "POST", path, `{"metadata":{"name":"missed"}}`)
+			reader.fromMemory(path)
+			proxy.leadTo(oddProcess{refusesConnections: true})
+			statusOf(client, reader.url+path+"?watch=true&resourceVersion="+revision)
+			proxy.leadTo(oddProcess{})
+			assert.Contains(t, reader.watch(path+"?", revision)(), `"missed"`)
+		})
+
 		run("a restarted process is asked for a custom kind", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, _ := define(t, "hook")
 			reader.fromMemory(path + "?resourceVersion=0")

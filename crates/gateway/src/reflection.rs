@@ -36,6 +36,9 @@ pub trait Upstream: WatchCache {
     /// The objects exactly at `revision`, unless several attempts fail.
     async fn list_at(&self, revision: i64) -> Result<List, Unfetched>;
 
+    /// How many replays have failed without an answer. Those say nothing of what kube-apiserver remembers.
+    fn unanswered_replays(&self) -> u64;
+
     /// A revision that the news has reached, at or above that of every write which was acknowledged
     /// before this call. `None` if there is no proof of one within a few seconds.
     async fn pass_barrier(&self) -> Option<i64>;

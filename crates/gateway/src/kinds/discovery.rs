@@ -13,7 +13,7 @@ use crate::apiservers::{ApiServers, JSON, Query};
 
 /// Where APIServices lie in the store. We look there only to learn of changes without delay.
 pub const SERVICES_PREFIX: &str = "apiregistration.k8s.io/apiservices/";
-const SERVICES_PATH: &str = "/apis/apiregistration.k8s.io/v1/apiservices";
+pub const SERVICES_PATH: &str = "/apis/apiregistration.k8s.io/v1/apiservices";
 const AGGREGATED: &str = "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList";
 
 /// The name of the APIService that decides who serves a version of a group.

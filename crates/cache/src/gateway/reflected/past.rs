@@ -36,8 +36,9 @@ pub async fn look_back(
     // Others of the fleet come later and from a little further back. By then kube-apiserver may have
     // forgotten their changes, and each step back would cost it another list.
     let further = lowest.max(wanted - MARGIN_REVISIONS.min(known - wanted));
+    let unanswered = upstream.unanswered_replays();
     let mut found = replay(upstream.clone(), further, known, max_bytes).await;
-    let mut lowest = match found.floor > wanted {
+    let mut lowest = match found.floor > wanted && upstream.unanswered_replays() == unanswered {
         true => (wanted + 1).max(found.floor - (known - further) / PRECISION),
         false => lowest,
     };

@@ -78,6 +78,10 @@ impl Upstream for Model {
             .ok_or(Unfetched::Compacted)
     }
 
+    fn unanswered_replays(&self) -> u64 {
+        0
+    }
+
     async fn pass_barrier(&self) -> Option<i64> {
         None
     }

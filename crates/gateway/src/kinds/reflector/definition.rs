@@ -20,12 +20,11 @@ use super::requests::revision_of;
 use super::survey::{ApiOnly, definitions};
 use crate::apiservers::{Answer, ApiServers, JSON, Query, Server};
 use crate::kinds::definitions::METADATA;
-use crate::kinds::discovery::service_name;
+use crate::kinds::discovery::{SERVICES_PATH, service_name};
 use crate::kinds::location::Failure;
 use crate::kinds::string;
 use crate::{Kind, News, Replayed};
 
-pub const SERVICES_PATH: &str = "/apis/apiregistration.k8s.io/v1/apiservices";
 /// No survey confirms a CRD that has been deleted meanwhile, so it is read again after this time.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(300);
 

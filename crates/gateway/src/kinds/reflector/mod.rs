@@ -233,6 +233,7 @@ impl Reflector {
                 revision,
             )),
             news: sender,
+            unanswered_replays: Arc::default(),
             oldest_accepted: Arc::default(),
             release,
         });

@@ -14,7 +14,7 @@ use crate::kinds::schema::Shape;
 use crate::kinds::string;
 
 /// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
-const SHORT_WATCH_SECONDS: u64 = 3;
+pub const SHORT_WATCH_SECONDS: u64 = 3;
 /// A frozen server would never end it.
 pub const SHORT_WATCH_LIMIT: Duration = Duration::from_secs(SHORT_WATCH_SECONDS + 1);
 /// A balancer may lead to a frozen process, and the next dial to another.

@@ -7,10 +7,10 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::RETRY;
-use super::definition::SERVICES_PATH;
 use super::requests::{probe_path, revision_of};
 use crate::Kind;
 use crate::apiservers::{ApiServers, JSON, Query, Spread};
+use crate::kinds::discovery::SERVICES_PATH;
 use crate::kinds::reason::Reason;
 
 pub struct ApiOnly {

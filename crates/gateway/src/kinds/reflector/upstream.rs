@@ -1,7 +1,7 @@
 //! What the cache may ask about a reflected kind: its objects, its past, and a proof of freshness.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::RETRY;
 use super::prover::Prover;
 use super::requests::{
-    SHORT_WATCH_LIMIT, check_schema, dial_and_probe, probe, revision_of, short_watch_path,
+    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, probe, revision_of,
+    short_watch_path,
 };
 use crate::apiservers::{Dedicated, Pinned, Query, SPREAD};
 use crate::kinds::archive::KindArchive;
@@ -35,6 +36,7 @@ pub struct KindUpstream {
     pub prover: Arc<Prover>,
     /// The lowest revision that the refusals of the latest replay named.
     pub oldest_accepted: Arc<AtomicI64>,
+    pub unanswered_replays: Arc<AtomicU64>,
     pub news: mpsc::Sender<News>,
 }
 
@@ -76,6 +78,10 @@ impl Upstream for KindUpstream {
         Err(Unfetched::Failed)
     }
 
+    fn unanswered_replays(&self) -> u64 {
+        self.unanswered_replays.load(Relaxed)
+    }
+
     async fn pass_barrier(&self) -> Option<i64> {
         let position = self.prover.pass().await?;
         let news = News::Watched(Replayed::Through(position));
@@ -109,7 +115,8 @@ impl WatchCache for KindUpstream {
                 let Ok(Some(mut connection)) = upstream.connect(None).await else {
                     continue;
                 };
-                let deadline = Instant::now() + SHORT_WATCH_LIMIT;
+                let began = Instant::now();
+                let deadline = began + SHORT_WATCH_LIMIT;
                 let mut wire = match timeout_at(deadline, connection.open(Query::get(&path, kind.accept()))).await {
                     Ok(Ok(response)) if response.status().is_success() => Wire::new(response),
                     _ => continue,
@@ -117,6 +124,10 @@ impl WatchCache for KindUpstream {
                 let mut next = timeout_at(deadline, wire.replayed()).await;
                 if let Ok(Some(Replayed::TooOld)) = next {
                     refusals.push(wire.oldest_accepted);
+                    continue;
+                }
+                // Only a kind without a watch cache shows nothing until its watch times out.
+                if next.is_err() || matches!(next, Ok(None)) && began.elapsed().as_secs() < SHORT_WATCH_SECONDS {
                     continue;
                 }
                 while let Ok(Some(replayed)) = next {
@@ -128,6 +139,8 @@ impl WatchCache for KindUpstream {
             if let Some(lowest) = refusals.into_iter().min() {
                 upstream.oldest_accepted.store(lowest, Relaxed);
                 yield Replayed::TooOld;
+            } else {
+                upstream.unanswered_replays.fetch_add(1, Relaxed);
             }
         };
         replay.boxed()
