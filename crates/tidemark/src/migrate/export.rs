@@ -10,7 +10,8 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    CompactionRequest, LeaseGrantRequest, LeaseRevokeRequest, PutRequest, RequestOp, TxnRequest,
+    CompactionRequest, DeleteRangeRequest, LeaseGrantRequest, LeaseRevokeRequest, PutRequest,
+    RequestOp, TxnRequest,
 };
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::revision_from_clock;
@@ -19,12 +20,13 @@ use tonic::Code;
 use super::fence::FenceArgs;
 use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Leases, Remote};
 use super::verify::Verifier;
+use super::versions::VersionArgs;
 use crate::endpoints::{Endpoints, explain};
 
 /// etcd's default `--max-txn-ops`.
-const TXN_KEYS: usize = 128;
+pub const TXN_KEYS: usize = 128;
 /// Well below etcd's default `--max-request-bytes`. A larger value goes alone.
-const TXN_BYTES: usize = 1 << 20;
+pub const TXN_BYTES: usize = 1 << 20;
 /// Room for what the store issues while the operator prepares the etcd.
 const REVISION_MARGIN: i64 = 1_000_000_000;
 
@@ -36,6 +38,8 @@ pub struct Export {
     cluster: Endpoints,
     #[command(flatten)]
     fence: FenceArgs,
+    #[command(flatten)]
+    versions: VersionArgs,
 }
 
 pub async fn export(options: Export) -> anyhow::Result<()> {
@@ -53,13 +57,17 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
     let has_frozen_leases = store.has_frozen_leases().await?;
     let leases = store.live_leases(store.lease_ids().await?).await?;
     ensure_no_locks(&leases)?;
+    options.versions.prepare(&store, source, &etcd).await?;
     grant(&etcd, &leases).await?;
     copy(&store, source, &etcd).await?;
 
     let copied = etcd.extent().await?;
     let live = etcd.lease_ids().await?;
-    let is_same =
-        |one: &KeyValue, other: &KeyValue| one.value == other.value && one.lease == other.lease;
+    let is_same = |one: &KeyValue, other: &KeyValue| {
+        one.value == other.value
+            && one.lease == other.lease
+            && (one.version == other.version || !options.versions.keeps(one))
+    };
     let mut verifier = Verifier::new(&store, &leases, has_frozen_leases);
     let read_back = etcd.pairs(copied, "reading back");
     let compared = verifier.compare(read_back, is_same).await?;
@@ -190,7 +198,14 @@ async fn put_all(etcd: &Remote, mut batch: Vec<KeyValue>) -> anyhow::Result<()> 
             let leases: HashSet<_> = batch.iter().map(|pair| pair.lease).collect();
             for lease in leases.into_iter().filter(|&lease| lease != 0) {
                 if etcd.live_lease(lease).await?.is_none() {
-                    batch.retain(|pair| pair.lease != lease);
+                    // Each may be there already, without a value or a lease, for its version's sake.
+                    for KeyValue { key, .. } in batch.extract_if(.., |pair| pair.lease == lease) {
+                        let request = DeleteRangeRequest {
+                            key,
+                            ..Default::default()
+                        };
+                        etcd.kv().delete_range(request).await.map_err(explain)?;
+                    }
                 }
             }
         }
@@ -202,7 +217,7 @@ async fn put_all(etcd: &Remote, mut batch: Vec<KeyValue>) -> anyhow::Result<()> 
     Ok(())
 }
 
-fn put(pair: &KeyValue) -> RequestOp {
+pub fn put(pair: &KeyValue) -> RequestOp {
     RequestOp {
         request: Some(Request::RequestPut(PutRequest {
             key: pair.key.clone(),

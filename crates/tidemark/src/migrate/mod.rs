@@ -12,6 +12,7 @@ mod import;
 mod lone_store;
 mod remote;
 mod verify;
+mod versions;
 
 pub use accept::{AcceptRestore, accept_restore};
 pub use export::{Export, export};

@@ -187,12 +187,22 @@ impl Remote {
 
     /// Every key of `extent`. Logs how far `activity` has got as they are taken.
     pub fn pairs(&self, extent: Extent, activity: &'static str) -> Pairs<'_> {
+        self.read_all(extent, activity, false)
+    }
+
+    /// The same without the values.
+    pub fn keys(&self, extent: Extent, activity: &'static str) -> Pairs<'_> {
+        self.read_all(extent, activity, true)
+    }
+
+    fn read_all(&self, extent: Extent, activity: &'static str, keys_only: bool) -> Pairs<'_> {
         let pages = stream::try_unfold(Some(EVERYTHING), move |start| async move {
             let Some(key) = start else { return Ok(None) };
             let request = RangeRequest {
                 key,
                 revision: extent.revision,
                 limit: PAGE_KEYS,
+                keys_only,
                 ..Default::default()
             };
             let page = self.range(request).await?;

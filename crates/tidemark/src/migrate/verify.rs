@@ -49,7 +49,7 @@ impl<'a> Verifier<'a> {
     pub async fn compare(
         &mut self,
         copy: Pairs<'_>,
-        is_same: fn(&KeyValue, &KeyValue) -> bool,
+        is_same: impl Fn(&KeyValue, &KeyValue) -> bool,
     ) -> anyhow::Result<i64> {
         let extent = self.source.extent().await?;
         let is_data = |pair: &KeyValue| ready(is_data(pair));
@@ -168,7 +168,7 @@ impl<'a> Verifier<'a> {
     }
 }
 
-fn is_data(pair: &KeyValue) -> bool {
+pub fn is_data(pair: &KeyValue) -> bool {
     !is_kept_by_caches(&pair.key)
 }
 

@@ -34,6 +34,8 @@ const EXPIRE: Write = |etcd, _| {
 const COPY: usize = 2;
 const BEFORE_COMPARISON: usize = 3;
 const COMPARISON: usize = 4;
+/// An export makes one more before its copy.
+const VERSIONS: usize = 1;
 
 /// A way to `source`, which gets one key with a lease of `ttl`. Just before Range number `moment`,
 /// `write` is done to the store of `written`.
@@ -98,7 +100,7 @@ async fn an_import_fails_unless_it_was_only_the_expiry_of_a_lease() {
 async fn an_export_fails() {
     let source = stores(1, &["--first-revision=1"]).await;
     let target = stores(1, &[]).await;
-    let url = written_at(COMPARISON, &source, 1000, PUT, &source).await;
+    let url = written_at(VERSIONS + COMPARISON, &source, 1000, PUT, &source).await;
     let etcd = &target.stores[0].url;
     let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
     assert!(output.failure().contains("/late changed"));
@@ -108,7 +110,7 @@ async fn an_export_fails() {
 async fn an_export_fails_if_a_lease_ends_only_in_the_copy() {
     let source = stores(1, &["--first-revision=1"]).await;
     let target = stores(1, &[]).await;
-    let url = written_at(COPY, &source, 1000, REVOKE, &target).await;
+    let url = written_at(VERSIONS + COPY, &source, 1000, REVOKE, &target).await;
     let etcd = &target.stores[0].url;
     let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
     assert!(output.failure().contains("/late changed"));
@@ -118,7 +120,7 @@ async fn an_export_fails_if_a_lease_ends_only_in_the_copy() {
 async fn an_export_fails_if_a_lease_ends_in_the_copy_during_the_comparison() {
     let source = stores(1, &["--first-revision=1"]).await;
     let target = stores(1, &[]).await;
-    let url = written_at(COMPARISON, &source, 1000, REVOKE, &target).await;
+    let url = written_at(VERSIONS + COMPARISON, &source, 1000, REVOKE, &target).await;
     let etcd = &target.stores[0].url;
     let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
     assert!(output.failure().contains("/late changed"));
@@ -279,7 +281,9 @@ async fn export_read_only(ttl: i64, write: Write, is_disarmed: bool) -> Output {
     alarm(&etcd, AlarmAction::Activate).await;
     let ranges = Arc::new(AtomicUsize::new(0));
     let url = go_between(&source, move |request| {
-        if !request.uri().path().ends_with("/Range") || ranges.fetch_add(1, SeqCst) != COMPARISON {
+        if !request.uri().path().ends_with("/Range")
+            || ranges.fetch_add(1, SeqCst) != VERSIONS + COMPARISON
+        {
             return Continue(request);
         }
         let (etcd, copy) = (etcd.clone(), copy.clone());
@@ -404,7 +408,7 @@ async fn the_caches_own_writes_fail_no_move() {
     };
     let source = stores(1, &["--first-revision=1"]).await;
     let target = stores(1, &[]).await;
-    let url = written_at(COMPARISON, &source, 1000, RECORD, &source).await;
+    let url = written_at(VERSIONS + COMPARISON, &source, 1000, RECORD, &source).await;
     let etcd = &target.stores[0].url;
     tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd])
         .await

@@ -4,8 +4,8 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
 use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
 use tower::ServiceExt;
 
@@ -167,4 +167,45 @@ async fn an_object_without_a_spec_is_still_served_after_the_import_of_its_lone_s
     store.restart().await;
     cache.restart().await;
     assert_eq!(cache.http().names("/api/v1/pods").await, ["free"]);
+}
+
+#[tokio::test]
+async fn an_export_keeps_every_version() {
+    let (source, target) = source_and_target().await;
+    for key in ["/a", "/b", "/c", "/b", "/c", "/b"] {
+        source.stores[0].etcd().put(key, key).await;
+    }
+    export(&source.stores[0].url, &target).await.success();
+    let (copied, _) = target.stores[0].etcd().list("/").await;
+    assert_eq!(
+        Vec::from_iter(copied.iter().map(|it| it.version)),
+        [1, 3, 2]
+    );
+}
+
+#[tokio::test]
+async fn an_export_resets_versions_that_are_too_high_only_where_it_is_told_to() {
+    let (source, target) = source_and_target().await;
+    let (store, etcd) = (&source.stores[0], &target.stores[0]);
+    let client = store.etcd();
+    let write = async |_| {
+        let keys = (0..127)
+            .map(|nth| format!("/busy/{nth}"))
+            .chain(["/a".into()]);
+        client.put_all(keys.map(|key| (key, String::new()))).await;
+    };
+    stream::iter(0..8000).for_each_concurrent(64, write).await;
+    let said = export(&store.url, &target).await.failure();
+    assert!(said.contains("--reset-versions"), "{said}");
+    let flags = [
+        "export",
+        "--endpoints",
+        &store.url,
+        "--etcd-servers",
+        &etcd.url,
+        "--reset-versions=/busy/",
+    ];
+    tidemark(flags).await.success();
+    let (copied, _) = etcd.etcd().list("/").await;
+    assert_eq!((copied[0].version, copied[1].version), (8000, 1));
 }
