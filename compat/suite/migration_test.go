@@ -240,7 +240,7 @@ func TestImportFailsWhileEtcdTakesWritesButNotWhileLeasesEnd(t *testing.T) {
 	report, err = during(func(int) error {
 		// A running cache answers the end of a lease with this write.
 		_, err := client.Put(t.Context(), "tidemark_advance_key", "")
-		if errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrCorrupt) {
+		if errors.Is(err, rpctypes.ErrCorrupt) {
 			return nil // The import has reached its last steps.
 		}
 		return err

@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/migrate/fence.rs:139 raises only CORRUPT. In 3.5, the alarm that was raised last decides which writes are refused, and the quota is checked before that.
 
-**Fix.** The fence raises `NOSPACE` and then `CORRUPT`, on every etcd, so that no later alarm can take the place of the second. It asks for no version, since members can differ.
+**Fix.** An import refuses an etcd whose `NOSPACE` alarm is raised. It first shows etcd the largest puts, in a branch that never runs, so that etcd raises that alarm now if a forgotten client could later.
 
-**Test.** `TestAFullEtcdStaysReadOnlyAfterItsImport`, on etcd 3.4, 3.5 and 3.7.
+**Test.** `TestAnEtcdIsImportedOnlyWithRoomToStayReadOnly`, on etcd 3.4, 3.5 and 3.7.
 
-**Cost.** `etcdctl alarm list` shows two alarms. `alarm disarm` lowers both.
+**Cost.** An etcd within 2 MiB of its quota needs room before its import, and is left with the alarm. A raised `--max-request-bytes` is not known to the command, so a put of over 2 MiB can still do it to an etcd that close to its quota.
 
-**What failed.** Nothing.
+**What failed.** Raising `NOSPACE` before `CORRUPT` on every etcd. [Lowering it lifted the fence](cleared_space_alarm_lifts_fence.md).

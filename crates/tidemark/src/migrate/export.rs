@@ -52,7 +52,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
         target.keys
     );
     ensure_above(target, source.revision)?;
-    options.fence.check_right(&store).await?;
+    options.fence.check_source(&store).await?;
 
     let has_frozen_leases = store.has_frozen_leases().await?;
     let leases = store.live_leases(store.lease_ids().await?).await?;

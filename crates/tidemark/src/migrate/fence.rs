@@ -2,18 +2,17 @@
 //!
 //! It uses etcd's `CORRUPT` alarm, which our store has too. That alarm is replicated, outlives a
 //! restart and leaves reads alone. Unlike `NOSPACE`, it also stops deletes and the ends of leases.
-//!
-//! Before 3.6, etcd obeys only the alarm that came last, and a refused put can raise `NOSPACE`. So
-//! that one is raised first, and then cannot come later.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidemark_proto::etcdserverpb::alarm_request::AlarmAction;
-use tidemark_proto::etcdserverpb::{AlarmRequest, AlarmType};
+use tidemark_proto::etcdserverpb::{AlarmRequest, AlarmType, TxnRequest};
+use tidemark_proto::mvccpb::KeyValue;
 use tokio::time::sleep;
 use tonic::{Code, Status};
 
+use super::export::put;
 use super::remote::Remote;
 use crate::config::REQUEST;
 use crate::endpoints::explain;
@@ -21,6 +20,11 @@ use crate::endpoints::explain;
 const UNDO: &str = "`etcdctl alarm disarm`";
 const CANNOT_RAISE: &str =
     "cannot make the source refuse writes (--keep-source-writable does without that)";
+const FULL: &str = "the etcd is at its quota, and could not be kept from taking writes: raise its \
+                    --quota-backend-bytes or defragment it, run `etcdctl alarm disarm`, and import again";
+/// By default, the largest that every member of an etcd weighs against its quota, and the largest that
+/// the one which receives it does.
+const LARGEST_PUTS: [usize; 2] = [(1536 << 10) - 256, (2 << 20) - 256];
 /// Long enough for an election, or for a member to restart.
 const TIME_TO_LOWER: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -37,9 +41,9 @@ pub struct FenceArgs {
 }
 
 impl FenceArgs {
-    /// Fails if the caller may not change the source's alarms, which [`Self::finish`] would find
-    /// out only after the copy.
-    pub async fn check_right(&self, source: &Remote) -> anyhow::Result<()> {
+    /// Fails if the caller may not change the source's alarms, or if the fence might not hold.
+    /// [`Self::finish`] would find that out only after the copy.
+    pub async fn check_source(&self, source: &Remote) -> anyhow::Result<()> {
         if self.keep_source_writable {
             return Ok(());
         }
@@ -49,7 +53,8 @@ impl FenceArgs {
             ..AlarmRequest::default()
         };
         let answer = source.maintenance().alarm(request).await;
-        answer.map(drop).map_err(explain).context(CANNOT_RAISE)
+        answer.map_err(explain).context(CANNOT_RAISE)?;
+        ensure_room(source).await
     }
 
     /// Runs the last steps of a move while `source` refuses writes. It goes on refusing them if
@@ -66,13 +71,10 @@ impl FenceArgs {
         if !before.is_raised {
             tracing::warn!("the source takes no more writes; {UNDO} undoes that");
         }
-        let raising = match before.is_raised {
-            true => Ok(()),
-            false => set(source, AlarmAction::Activate).await,
-        };
+        let raising = alarm(source, AlarmAction::Activate).await;
         let is_confirmed = raising.is_ok();
         let error = match raising {
-            Ok(()) => match run_fenced(source, last_steps).await {
+            Ok(_) => match run_fenced(source, last_steps).await {
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => error,
             },
@@ -98,11 +100,33 @@ impl FenceArgs {
     }
 }
 
+/// Before 3.6, etcd forgets `CORRUPT` when `NOSPACE` is raised or lowered, and even a refused put can
+/// raise that. So etcd is shown such puts now, in a branch that never runs, and must have room for them.
+async fn ensure_room(source: &Remote) -> anyhow::Result<()> {
+    for bytes in LARGEST_PUTS {
+        let (key, value) = ("room".into(), vec![0; bytes].into());
+        let request = TxnRequest {
+            failure: vec![put(&KeyValue {
+                key,
+                value,
+                ..Default::default()
+            })],
+            ..Default::default()
+        };
+        // It may be refused for its size. The alarm is the answer.
+        _ = source.kv().txn(request).await;
+    }
+    ensure!(!read(source).await?.is_full, FULL);
+    Ok(())
+}
+
 async fn run_fenced<T>(
     source: &Remote,
     steps: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
-    ensure!(read(source).await?.is_raised, "the source ignores alarms");
+    let alarm = read(source).await?;
+    ensure!(alarm.is_raised, "the source ignores alarms");
+    ensure!(!alarm.is_full, FULL);
     steps.await
 }
 
@@ -119,7 +143,8 @@ async fn lower(source: &Remote, cluster_id: u64) -> anyhow::Result<()> {
         let source = source.reconnect().await?;
         let is_same = read(&source).await?.cluster_id == cluster_id;
         ensure!(is_same, "another cluster answers at its addresses");
-        set(&source, AlarmAction::Deactivate).await.map_err(explain)
+        let lowering = alarm(&source, AlarmAction::Deactivate).await;
+        lowering.map(drop).map_err(explain)
     };
     loop {
         match attempt().await {
@@ -132,34 +157,32 @@ async fn lower(source: &Remote, cluster_id: u64) -> anyhow::Result<()> {
 struct Alarm {
     cluster_id: u64,
     is_raised: bool,
+    /// Whether `NOSPACE` is raised.
+    is_full: bool,
 }
 
 async fn read(source: &Remote) -> anyhow::Result<Alarm> {
-    let listed = alarm(source, AlarmAction::Get, AlarmType::Corrupt).await;
-    listed
-        .map_err(explain)
-        .context("cannot read the source's alarms")
+    let listed = alarm(source, AlarmAction::Get).await.map_err(explain);
+    listed.context("cannot read the source's alarms")
 }
 
-async fn set(source: &Remote, action: AlarmAction) -> Result<(), Status> {
-    match alarm(source, action, AlarmType::Nospace).await {
-        // Our store has no such alarm.
-        Err(status) if status.code() != Code::Unimplemented => Err(status),
-        _ => alarm(source, action, AlarmType::Corrupt).await.map(drop),
-    }
-}
-
-async fn alarm(source: &Remote, action: AlarmAction, alarm: AlarmType) -> Result<Alarm, Status> {
+async fn alarm(source: &Remote, action: AlarmAction) -> Result<Alarm, Status> {
     // No member is at fault, so it names none.
-    let (member_id, alarm) = (0, alarm.into());
+    let (member_id, alarm) = (0, AlarmType::Corrupt.into());
     let request = AlarmRequest {
         action: action.into(),
         member_id,
-        alarm,
+        // Without a type, all are listed.
+        alarm: if action == AlarmAction::Get {
+            AlarmType::None.into()
+        } else {
+            alarm
+        },
     };
     let answer = source.maintenance().alarm(request).await?.into_inner();
-    let mut listed = answer.alarms.into_iter();
+    let mut listed = answer.alarms.iter();
     Ok(Alarm {
+        is_full: listed.clone().any(|it| it.alarm() == AlarmType::Nospace),
         cluster_id: answer.header.unwrap_or_default().cluster_id,
         is_raised: listed.any(|it| (it.member_id, it.alarm) == (member_id, alarm)),
     })

@@ -38,7 +38,7 @@ pub struct Import {
 pub async fn import(options: Import) -> anyhow::Result<()> {
     let founding = options.founder.begin().await?;
     let (source, fence) = (options.etcd.connect().await?, options.fence);
-    fence.check_right(&source).await?;
+    fence.check_source(&source).await?;
     let lone_store = LoneStore::at(&source).await?;
     if let Some(lone_store) = &lone_store
         && founding.urls().len() > 1

@@ -96,7 +96,7 @@ async fn the_authority_is_replaced_with_no_restart() {
         .issue(&Subject::client("old", &[Role::Admin]))
         .unwrap();
     let mut watch = cache.http().stream("/api/v1/pods").await;
-    let (_, listed) = watch.initial_state().await;
+    watch.initial_state().await;
     // A follower asks the leader about a lease, on a connection that it keeps.
     let id = cluster.stores[0].etcd().grant(3600).await;
     let ask_about_lease = async || {
@@ -137,6 +137,8 @@ async fn the_authority_is_replaced_with_no_restart() {
     })
     .await;
     assert!(cache.is_ready().await);
+    let listed = kept.put_pod("earlier", "n1").await;
+    assert_eq!(name_of(&watch.next_change().await["object"]), "earlier");
 
     for file in fs::read_dir(&new_directory).unwrap() {
         install(file.unwrap().file_name().to_str().unwrap());

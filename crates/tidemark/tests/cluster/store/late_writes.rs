@@ -172,8 +172,8 @@ async fn a_write_just_before_the_fence_fails_the_move_and_leaves_the_source_writ
         let (target, etcd) = (stores(1, &[]).await, source.stores[0].etcd());
         let alarms = Arc::new(AtomicUsize::new(0));
         let url = go_between(&source, move |request| {
-            // The first call comes before the copy, and the second begins the fence.
-            if !request.uri().path().ends_with("/Alarm") || alarms.fetch_add(1, SeqCst) != 1 {
+            // Two calls come before the copy, and the third begins the fence.
+            if !request.uri().path().ends_with("/Alarm") || alarms.fetch_add(1, SeqCst) != 2 {
                 return Continue(request);
             }
             let etcd = etcd.clone();
@@ -324,7 +324,7 @@ async fn a_lease_that_nobody_could_renew_may_run_out_in_the_copy_of_a_read_only_
 }
 
 /// Imports through a go-between that loses the answers to the Alarm calls with these numbers, and the
-/// requests with those. The calls check the right, read the alarm, raise both, and read it again.
+/// requests with those. The calls check the right and the room, read the alarm, raise it, and read it again.
 async fn import_losing(
     source: &Cluster,
     answers: &'static [usize],

@@ -13,8 +13,8 @@ use super::late_writes::alarm;
 use super::*;
 
 const LEASE: i64 = 0xab;
-/// The first Alarm call checks the right, before the copy. The second begins the fence.
-const BEFORE_FENCE: (&str, usize) = ("/Alarm", 1);
+/// Two Alarm calls come before the copy.
+const BEFORE_FENCE: (&str, usize) = ("/Alarm", 2);
 
 /// A way to `source`, to which `act` is done just before the call with that name and number.
 async fn acting_before(
