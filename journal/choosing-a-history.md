@@ -74,6 +74,8 @@ disk until it is refilled. If most voters come over, the kept history may lack w
 
 ## What no rule can do
 
+([A later rule](orders.md) makes both runs wait for the operator, and so supersedes the first paragraph.)
+
 **While every disk of N is missing, O's members may serve O.** Compare two runs. In both, members 2 and 3 of three are down, and all three then start, 1 with an empty directory. In the first, 1 was
 overruled meanwhile and confirmed a write, and its volume is not mounted. In the second, 1 has simply lost its disk. Every running process has the same disk, flags and messages in both runs.
 The second is one lost disk of three, after which the store must serve. So it serves in the first too. When the disk returns, O pauses and nothing has been set aside.

@@ -2,6 +2,7 @@
 
 **Result.** No member of a cluster ever has the disk or the flags of a lone store. `tidemark import` moves a lone store into a cluster, and `tidemark restore` makes a lone store of a cluster.
 That closes [the last way to lose writes without an overrule](bugs/former_sole_voter_serves_alone.md), except [for stores that had grown before](bugs/first_flags_revive_grown_store.md), and a lone store's restart no longer waits 2.8 s. It supersedes the unprovable case in [recovery.md](recovery.md#changing-members).
+[An order to found](orders.md) has since replaced the wait to be dialled, and closed the cases that are left open below.
 
 ## The problem
 

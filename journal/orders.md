@@ -13,9 +13,12 @@ Each proof assumed that the lawful start must serve by itself. But flags and dis
 An *order* is an administrator's open call to one process. It is never saved, and it ends with the call. The command sends it once, so it never passes to a later process.
 
 1. **Empty members found a store only while one of them holds the order to found.** Until then they write nothing, and send no report. As before, every member on the command line must answer, with the same list and no history.
-2. **An only voter leads only if it holds that order,** or has itself just been overruled. It must still hear all whom it had to hear before.
+2. **An only voter leads only if it holds the order to found from its disk,** or has itself just been overruled. It must still hear all whom it had to hear before.
 3. **A lone store is exempt from rule 2 once its disk is marked** as one of which no cluster can have come. Founding and restoring write that mark, and so did serving under 0.6.0.
 4. **An empty voter joins by itself only if a majority of the voters is running without it,** each trusting its disk. Otherwise it writes nothing and sends no report, until it holds the order that says that its disk is lost.
+
+The three orders differ, and a member refuses one that does not fit its disk. So an operator who expects data never founds an empty store. An order to a store that runs fails too, so that it does not end up in a script that runs at every start.
+A founding that is cut short is finished by a second order, since rule 4 applies only once there is a history.
 
 ## The argument
 

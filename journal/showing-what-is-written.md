@@ -1,6 +1,6 @@
 # A member confirms and shows only what it has synced
 
-**Result.** The state machine gets a committed entry only once the member's own log holds it durably. A member whose disk falls an election timeout behind the others' stops serving until it has caught up.
+**Result.** The state machine gets a committed entry only once the member's own log holds it durably. A member whose disk stalls for an election timeout, while the others go on, stops serving until it has caught up.
 
 ## The problem
 
@@ -11,7 +11,7 @@ A reserve put off its writes for up to 60 ms, and a member with a stalled disk s
 
 1. All work for the state machine passes through one queue, in order. An entry leaves it only when it is synced here, and whatever is behind it waits: replies, read barriers, snapshots and digests.
 2. A reserve syncs at once, since its readers now wait for that.
-3. If the head of the queue has waited for an election timeout, the member catches up as after a start. Meanwhile it is not ready, refuses reads, passes writes on, and hands over its leadership.
+3. If entries wait and no sync ends for an election timeout, the member stops serving until it has caught up. It keeps its trust and its vote, and hands over its leadership. It refuses reads, refuses writes in the words that make etcd's client try its next endpoint, and ends its watches. It passes only renewals on. Writes that were under way end as unknown after a second election timeout.
 
 ## The argument
 
@@ -19,6 +19,8 @@ Clients see only the published state, and replies leave only after publication. 
 
 Raft is untouched. Votes, acknowledgements, the commit index and changes of members happen when they did before, and to them the queue looks like a slow state machine. So the proof of [recovery](recovery.md) stands.
 A read barrier goes through the queue behind the entries that it must see, so reads are late and never stale.
+
+A fetched snapshot is durable before it is queued. A renewal's answer comes from its own place in the log, and an expiry names the renewal that it saw, so a late state ends no lease.
 
 Rule 3 counts only entries that a majority has synced without this member. So a lone store, or a cluster whose disks are all slow, never stops serving for it.
 

@@ -25,6 +25,7 @@ import (
 const etcdPort, proxyPort, httpPort, httpProxyPort = ":7700", ":7701", ":7720", ":7721"
 
 type node struct {
+	wasWiped            bool
 	name, ip, data, log string
 	argv                []string
 	url                 string // Where it says whether it is ready.
@@ -108,15 +109,15 @@ func (c *cluster) start(ctx context.Context, binary string, s Scenario) {
 	c.found(s)
 }
 
-// found gives a new store its one order.
+// found gives a new store its one order. Releases before 0.7.0 need none.
 func (c *cluster) found(s Scenario) {
-	if !s.OnEtcd {
-		must(c.stores[0].found().Run())
+	if !s.OnEtcd && s.From == "" {
+		must(c.stores[0].order("found").Run())
 	}
 }
 
-func (n *node) found() *exec.Cmd {
-	command := exec.Command(n.argv[0], "found", "--endpoints", n.url)
+func (n *node) order(words ...string) *exec.Cmd {
+	command := exec.Command(n.argv[0], append(words, "--endpoints", n.url)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }
@@ -174,6 +175,7 @@ func (n *node) start() {
 	command.Env = append(command.Environ(), "TIDEMARK_ANONYMOUS_WRITES=local")
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	_, err = os.Stat(filepath.Join(n.data, "member"))
 	must(command.Start())
 	exited := make(chan struct{})
 	n.process, n.exited = command.Process, exited
@@ -181,6 +183,15 @@ func (n *node) start() {
 		_ = command.Wait() // Most are killed.
 		close(exited)
 	}()
+	if n.wasWiped && err != nil {
+		// The operator says that the disk is lost. A member that needs no such word refuses it.
+		order := n.order("member", "disk-lost")
+		must(order.Start())
+		go func() {
+			<-exited
+			_, _ = order.Process.Kill(), order.Wait()
+		}()
+	}
 }
 
 func (n *node) running() bool {

@@ -133,6 +133,7 @@ func moveLeader(l *lane) {
 
 func (l *lane) wipe(n *node) {
 	l.Println("wipe", n)
+	n.wasWiped = true
 	must(os.RemoveAll(n.data))
 }
 

@@ -19,7 +19,7 @@ func strayMember(l *lane) {
 	l.Println("replace", n, "with a stray")
 	end(syscall.SIGKILL, n)
 	stray.start()
-	order := stray.found()
+	order := stray.order("found")
 	must(order.Start())
 	// One that the others reach before it has founded a cluster takes itself for the member of its default name, and exits for its flags.
 	if l.IntN(4) > 0 && !l.outwait(stray) {

@@ -100,6 +100,7 @@ def check(rig):
         interrupted_overrule(rig, 1)
     shutil.rmtree(rig.dir / "m3")
     spawn(rig, 3)
+    rig.founder.order(processes[3], "member", "disk-lost")
     final = until(lambda: listed(2), 15, 0.3)
     show(rig)
     return [] if final == ["first", "second"] else [f"one disk of three was lost, all members run, and 15 s later the store lists {final}"]

@@ -35,6 +35,7 @@ def check(rig):
     if not CONTROL:
         for port in former:
             shutil.rmtree(rig.dir / f"s{port}")
+        rig.founder.expect_new_store()
         rig.three_stores()
     rig.stores = real
     members = ",".join(f"s{port}={url(port)}" for port in real)

@@ -61,6 +61,7 @@ def check(rig):
     log = rig.dir / f"{S1}.log"
     log.write_bytes(b"")
     emptied = start(S1, S1, flags=["--election-timeout", f"{round(TICK * 14000)}ms"])
+    rig.founder.order(emptied, "found")  # The operator is wrong.
     need(until(lambda: (b"asking the other" if CONTROL else b"catching up") in log.read_bytes(), 20, 0.001), "s1 does not start")
     processes[S3].send_signal(signal.SIGCONT)
     # As soon as it has saved the cluster's members, it refuses its flags.

@@ -1,4 +1,4 @@
-"""Right: an interrupted overrule "ends nothing" and "nobody joins it", and a member starts from an empty disk with no command (docs/storage.md).
+"""Right: an interrupted overrule "ends nothing" and "nobody joins it", and a member starts from an empty disk once that is declared lost (docs/storage.md).
 
 After a power cut only s1 runs. The operator begins an overrule there and stops the command. Then s3 is started with an empty disk, and
 3 s later s2 with its own. CONTROL=1: s2 is started first, and s3 3 s later.
@@ -97,6 +97,8 @@ def check(rig):
     shutil.rmtree(rig.dir / "m3")
     for n in (2, 3) if CONTROL else (3, 2):
         spawn(rig, n)
+        if n == 3:
+            rig.founder.order(processes[3], "member", "disk-lost")
         time.sleep(3)
     final = until(lambda: listed(2), 12, 0.3)
     show(rig)

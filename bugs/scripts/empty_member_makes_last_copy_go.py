@@ -46,7 +46,7 @@ def check(rig):
     if CONTROL:
         rig.ready(S2), time.sleep(1)
     rig.kill(s1), shutil.rmtree(rig.dir / f"s{S1}")
-    start(S1), time.sleep(2), start(S3)
+    rig.founder.order(start(S1), "member", "disk-lost"), time.sleep(2), start(S3)
 
     if until(pods, 10, 0.5) != 50 and not set_aside(rig) and advised(S3):
         keep_own(S3)

@@ -47,7 +47,7 @@ def check(rig):
     if os.environ.get("CONTROL") != "1":
         [it.send_signal(signal.SIGSTOP) for it in others]
         shutil.rmtree(rig.dir / "a"), (rig.dir / "old").rename(rig.dir / "a")
-    start(A, "a", MEMBERS if os.environ.get("CONTROL") == "1" else f"a={url(A)}"), rig.ready(A)
+    rig.founder.order(start(A, "a", MEMBERS if os.environ.get("CONTROL") == "1" else f"a={url(A)}"), "found", "--from-disk"), rig.ready(A)
     # The member's own clients take it past the cache's revision.
     [Kv(A).put("/other", "") for _ in range(5)]
     cache.send_signal(signal.SIGCONT)

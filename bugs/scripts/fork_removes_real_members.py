@@ -50,6 +50,7 @@ def check(rig):
     shutil.rmtree(rig.dir / "a")
     (rig.dir / "copy").rename(rig.dir / "a")
     first = start(A, "a", f"a={url(A)}")
+    rig.founder.order(first, "found", "--from-disk")  # The operator is wrong.
     if until(lambda: attempt(A, "KV/Put", f1="/fork", f2="0"), 10):
         [attempt(A, "KV/Put", f1="/fork", f2=str(i)) for i in range(100)]
         os.environ.get("CONTROL") or add(D, "d", f"a={url(A)},d={url(D)}", 2)

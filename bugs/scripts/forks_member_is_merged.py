@@ -46,6 +46,7 @@ def check(rig):
     [it.send_signal(signal.SIGSTOP) for it in others]
     shutil.rmtree(rig.dir / "a"), (rig.dir / "copy").rename(rig.dir / "a")
     a = start(A, "a", f"a={url(A)}")
+    rig.founder.order(a, "found", "--from-disk")  # The operator is wrong.
     if not until(lambda: attempt(A, "KV/Put", f1="/owner", f2="fork"), 10):
         return []
     if subprocess.run([TIDEMARK, "member", "add", "d", url(D), "--learner", "--endpoints", url(A)], capture_output=True).returncode:

@@ -25,7 +25,7 @@ def check(rig):
     need(until(lambda: put(1, "after"), 10) and until(lambda: put(2, "given-up"), 10), "a side does not serve")
     running[1].terminate()
     running[1].wait()
-    spawn(rig, 1, everyone)
+    rig.founder.order(spawn(rig, 1, everyone), "found", "--from-disk")
     os.environ.get("CONTROL") == "1" or net.split()
     time.sleep(4)
     rig.kill(running[2], running[3])

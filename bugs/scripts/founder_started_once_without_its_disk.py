@@ -26,11 +26,12 @@ def check(rig):
     rig.kill(running[1])
     (rig.dir / "m1").rename(rig.dir / "volume")
     running |= {n: spawn(rig, n, everyone) for n in ((2, 3) if os.environ.get("CONTROL") == "1" else everyone)}
+    rig.founder.order(running[1], "member", "disk-lost")  # The operator is wrong.
     time.sleep(5)
     rig.kill(running[1])
     shutil.rmtree(rig.dir / "m1", ignore_errors=True)
     (rig.dir / "volume").rename(rig.dir / "m1")
-    spawn(rig, 1, everyone)
+    rig.founder.order(spawn(rig, 1, everyone), "found", "--from-disk")
     if os.environ.get("CONTROL") != "1":
         if faults := pause_faults(rig, real(2), real(3)):
             return faults

@@ -14,6 +14,7 @@ def check(rig):
         f'[store]\nname = "node1.example.com"\ndata-dir = "d"\n\n[store.members]\n{key} = "{url(STORE)}"\n'
     )
     store = rig.spawn(STORE, "store", "--config", "settings.toml")
+    rig.founder.order(store, "found")
     until(lambda: store.poll() is not None or get(STORE, "/readyz", 2)[0] == 200, 20)
     said = (rig.dir / f"{STORE}.log").read_text()
     return [] if get(STORE, "/readyz", 2)[0] == 200 or "quot" in said else [f"it does not start, and says: {said.splitlines()[0][:200]}"]

@@ -133,7 +133,7 @@ def check(rig):
     time.sleep(4)
     print([state(n) for n in members])
     subprocess.run("rm -r m3", shell=True, cwd=rig.dir)
-    spawn(rig, 3, members)
+    rig.founder.order(spawn(rig, 3, members), "member", "disk-lost")
     final = until(lambda: listed(2), 12, 0.3)
     print([state(n) for n in members])
     return [] if final == ["first"] else [f"one disk of three was lost, all members run, and 12 s later the store lists {final}"]

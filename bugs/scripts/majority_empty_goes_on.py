@@ -39,16 +39,19 @@ def check(rig):
         log = rig.dir / f"{A}.log"
         seen = log.stat().st_size
         running[A], running[C] = start(A), start(C)
+        rig.founder.order(running[A], "member", "disk-lost")
         need(until(lambda: b"fetching a snapshot" in log.read_bytes()[seen:], 20, 0.002), "a did not begin to refill")
     lose_disk(B)
     time.sleep(1)
     if CONTROL:
         running[A], running[C] = start(A), start(C)
+        rig.founder.order(running[A], "member", "disk-lost")
     else:
         files = {it.name: it.stat().st_size for it in (rig.dir / f"s{A}").iterdir()}
         print("a's disk:", files)
         need(sum(files.values()) < 2048, "a was refilled too soon")
     running[B] = start(B)
+    rig.founder.order(running[B], "member", "disk-lost")
 
     if not until(lambda: all(get(port, "/readyz", 2)[0] == 200 for port in PORTS), 15):
         print("it waits:", get(B, "/readyz")[1].decode().strip())

@@ -25,6 +25,7 @@ def resume_on_new_store(rig):
     need(status == 200, f"the resume gave {status}")
     rig.kill(edge, store)
     shutil.rmtree(rig.dir / "store")
+    rig.founder.expect_new_store()
     return body
 
 

@@ -43,7 +43,7 @@ def check(rig):
     def start(*argv):
         argv = [*map(str, argv)]
         with open(rig.dir / "servers.log", "ab") as log:
-            rig.processes.append(subprocess.Popen(argv, cwd=rig.dir, stdout=log, stderr=log))
+            rig.processes.append(rig.founder.start(argv, stdout=log, stderr=log))
         return {"pid": rig.processes[-1].pid, "argv": argv}
 
     store, edge = f"10.7.0.1:{STORE}", f"10.9.1.2:{EDGE}"

@@ -50,6 +50,7 @@ def check(rig):
         f.terminate()
         f.wait()
         f = start(F)
+        rig.founder.order(f, "found", "--from-disk")
         time.sleep(3)
         print("F after its restart:", get(F, "/readyz", 2))
     start(A), start(B)

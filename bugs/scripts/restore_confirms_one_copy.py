@@ -42,7 +42,7 @@ def check(rig):
     need(until(write, 60, 0.01), "no write")
     rig.kill(running["s1"])
     shutil.rmtree(rig.dir / "s1")
-    rig.spawn(BASE, "store", *flags("s1"))
+    rig.founder.order(rig.spawn(BASE, "store", *flags("s1")), "member", "disk-lost")
     if until(lambda: tidemark("get", "/confirmed", "--endpoints", url(*ports.values())) == "yes", 30, 0.5):
         return []
     print(*(f"{name}: {get(port, '/readyz')[1].decode().strip()}" for name, port in ports.items()), sep="\n")

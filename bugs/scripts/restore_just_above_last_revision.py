@@ -35,12 +35,13 @@ def check(rig):
     rig.kill(*stores)
     rig.stores, first = [STORE], last + (2 if os.environ.get("CONTROL") else 1)
     if CASE == "overrule":
-        rig.processes.append(subprocess.Popen(stores[0].args, cwd=rig.dir, stderr=subprocess.DEVNULL))
+        rig.processes.append(rig.founder.start(stores[0].args, stderr=subprocess.DEVNULL))
         time.sleep(3)
         rig.client("overrule", "--accept-data-loss", "--revision", first)
         rig.ready(STORE)
     else:
         shutil.rmtree(rig.dir / "store")
+        rig.founder.expect_new_store()
         if CASE == "restore":
             rig.run("restore", "saved", "--members", f"store-1={url(STORE)}", "--data-dir", "store", "--revision", first)
         rig.store(*(("--first-revision", first) if CASE == "wipe" else ()))

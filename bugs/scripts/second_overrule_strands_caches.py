@@ -71,6 +71,7 @@ def check(rig):
             return faults
         rig.kill(*rig.processes)
         [shutil.rmtree(it) for it in rig.dir.iterdir() if it.is_dir()]
+        rig.founder.expect_new_store()
     need(False, "the first history never had the lower id")
 
 

@@ -1,4 +1,4 @@
-"""A member whose disk stalls goes on serving, as the others' syncs are enough, until 256 MiB are waiting.
+"""A member whose disk stalls answers, or refuses at once. It lets no call time out, and a write that it refuses has no effect.
 
 A follower's file system (ext4 on a loop device: $LOOP, or the first free one) is frozen, the leadership moves between the other two,
 and they take 3 MiB of writes. Needs root, mkfs.ext4 and fsfreeze. CONTROL=1 leaves the leader where it is.
@@ -45,13 +45,14 @@ def observe(rig, disk):
     for number in range(30):
         newest = Kv(FIRST).put(f"/key/{number}", os.urandom(100 << 10))
     time.sleep(3)
+    began = time.monotonic()
     reads = [Kv(STALLED).call("KV/Range", f1="/none") for _ in range(2)]
     behind = newest - Kv(STALLED).call("Maintenance/Status").revision
     put = Kv(STALLED).call("KV/Put", f1="/through-stalled", f2="x")
     applied = Kv(FIRST).call("KV/Range", f1="/through-stalled")[4]
     report = f"{sum(map(bool, reads))} of 2 reads answered, {behind} revisions behind, its put {'succeeded' if put else 'failed'} and was applied {applied} time"
     print("the stalled member:", report)
-    return [] if all(reads) and put else [f"with 3 MiB waiting: {report}"]
+    return [] if time.monotonic() - began < 4 and bool(put) == bool(applied) else [f"with 3 MiB waiting: {report}"]
 
 
 def check(rig):

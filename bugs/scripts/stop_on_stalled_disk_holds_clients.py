@@ -1,6 +1,6 @@
 """Right: a member that has stopped serving lets go of its clients, so that they move to another, also if its disk does not let it exit.
 
-A follower's file system, on a loop device, is frozen. It goes on serving, as promised. It then gets SIGTERM, and 10 s later another
+A follower's file system, on a loop device, is frozen. It then gets SIGTERM, and 10 s later another
 member takes a write. Its open watch must bring that write or end, and a read must be answered or refused within 20 s.
 Needs root, mkfs.ext4 and fsfreeze. CONTROL=1 sends no signal.
 """
@@ -45,7 +45,6 @@ def observe(rig, disk):
     sh("fsfreeze", "-f", disk)
     for _ in range(5):
         Kv(PORTS[1]).put("/other", "x")
-    need(Kv(BASE, 5).call("KV/Range", f1="/other"), "it does not serve with a stalled disk")
     if not CONTROL:
         stalled.terminate()
     time.sleep(10)

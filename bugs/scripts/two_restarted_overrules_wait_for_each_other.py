@@ -29,6 +29,7 @@ def check(rig):
     for n in () if os.environ.get("CONTROL") == "1" else (1, 2):
         running[n].terminate(), running[n].wait()
         running[n] = spawn(rig, n, everyone)
+        rig.founder.order(running[n], "found", "--from-disk")
     net.split()
     spawn(rig, 3, everyone)
     if faults := pause_faults(rig, real(1), real(2)):

@@ -73,7 +73,7 @@ def fork(rig):
     [it.send_signal(signal.SIGSTOP) for it in others]
     rig.kill(first)
     shutil.rmtree(rig.dir / str(a)), (rig.dir / "old").rename(rig.dir / str(a))
-    start(a, a), rig.ready(a)
+    rig.founder.order(start(a, a), "found", "--from-disk"), rig.ready(a)
     renewed = attempt(SIDE, "Lease/LeaseKeepAlive", f1=lease)
     written = attempt(SIDE, "KV/Put", f1="/registry/pods/d/b", f2=pod("b"))
     [it.send_signal(signal.SIGCONT) for it in others]

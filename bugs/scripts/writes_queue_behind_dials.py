@@ -65,6 +65,7 @@ def check(rig):
             rig.kill(*rig.processes)
             for port in rig.stores:
                 shutil.rmtree(rig.dir / f"s{port}")
+                rig.founder.expect_new_store()
     return faults
 
 

@@ -1,13 +1,17 @@
 # Lone store misses deleted segment
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
 **How it showed.** A lone store whose newest segment is gone serves without the writes in it, and reuses their revisions. It takes a disk fault: the newest log file of a lone store is lost.
 
-**Cause,** with the lines of e512f444. crates/consensus/src/storage/synced.rs:48: a note with another segment's salt counts as 0 bytes synced; log.rs:62 therefore sees no damage.
+**Cause.** The note `synced` named its segment only by a salt, so a note of a missing segment looked like an old one.
 
-**Fix.** None has been tried.
+**Fix.** The note also holds the segment's number, and is written when a segment begins too. A log that ends before that number is damaged. Earlier releases ignore the number.
 
-**Test.** `bugs/scripts/lone_store_misses_deleted_segment.py`, which is expected to fail.
+**Test.** `missing_data::a_lone_store_stops_if_its_newest_segment_is_gone` failed without the fix. The script is `bugs/scripts/lone_store_misses_deleted_segment.py`.
+
+**Cost.** Twelve bytes.
+
+**Tried and failed.** Nothing.

@@ -1,15 +1,17 @@
 # Overrule beside restored majority
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** `overrule` on a member with a disk from before a restore succeeds although the other members answer and have a leader. Both sides then confirm writes for good, neither pauses, and (by reading) `resolve` refuses to join histories of two restores. It takes an operator's documented step (a restore with one machine off, its return, and the overrule that `status` points to).
 
-**Cause,** with the lines of e512f444. crates/consensus/src/engine/overrule.rs:251-257 (`check_report`) returns Ok for every report whose membership is not `is_related`, and a restore or import starts an unrelated history. The waiting member also says only "waiting for A, B ... if they are gone for good, see `tidemark overrule`" (crates/consensus/src/recovery.rs:144), although it hears both.
+**Cause.** An overrule ignored every answer from an unrelated history, and a restore begins one.
 
-**The same mistake elsewhere.** After a restore on all three members (etcd's habit), each gives that same advice (seen), and nothing says that the others keep other histories.
+**Fix.** It is refused while a process with a member's name answers with the data of an unrelated history. A member that waits for such a one says so, and no longer suggests an overrule.
 
-**Fix.** None has been tried.
+**Test.** `missing_data::a_disk_from_before_a_restore_is_not_overruled_beside_the_restored_members`. The script is `bugs/scripts/overrule_beside_restored_majority.py`.
 
-**Test.** `bugs/scripts/overrule_beside_restored_majority.py`, which is expected to fail.
+**Cost.** A stray with a member's name must be stopped before an overrule.
+
+**Tried and failed.** Nothing.

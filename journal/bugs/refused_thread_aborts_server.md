@@ -6,8 +6,14 @@ Status: open.
 
 **How it showed.** All three members abort at their next snapshot: "the system refused a thread". It takes other (a limit on tasks that is reached, even for a moment).
 
-**Cause,** with the lines of e512f444. crates/consensus/src/disk/directory.rs:110 starts a thread for each snapshot, trim and transfer, and aborts if it cannot.
+**Cause.** A member started a thread for each snapshot, trim and transfer, and aborted if it could not. The pools of tokio and rayon started at first use, and panic when refused. So does tokio's pool for blocking work while it has no thread.
 
-**Fix.** None has been tried.
+**Fix.** Work on the disk waits until it gets a thread. Both servers start their pools before they serve, and exit with 1 if they cannot. Each runtime keeps a thread for blocking work. The applier does without its helpers.
 
-**Test.** `bugs/scripts/refused_thread_aborts_server.py`, which is expected to fail.
+**What is left.** A cache's refill runs on a runtime of its own (`threads::run_alone`), which keeps no such thread. If its upstream has a host name, the lookup can still abort it. The script passes.
+
+**Test.** `store::refused_threads`, which found the pool for blocking work. The script is `bugs/scripts/refused_thread_aborts_server.py`.
+
+**Cost.** Idle threads from the start, and those for blocking work stay.
+
+**Tried and failed.** Nothing.

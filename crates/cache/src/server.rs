@@ -41,6 +41,8 @@ pub(crate) const OWN_PATHS: [&str; 6] = [
 
 /// Runs one cache until `told_to_stop`.
 pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyhow::Result<()> {
+    // At first use, rayon would panic if the system refused it a thread.
+    (rayon::ThreadPoolBuilder::new().build_global()).context("cannot start threads")?;
     options.choose_mode()?;
     options.complete_prefix();
     let shutdown = CancellationToken::new();

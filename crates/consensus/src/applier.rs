@@ -13,7 +13,7 @@ use crate::machine::Machine;
 use crate::node::Shared;
 use crate::storage::snapshot::Snapshot;
 use crate::wire::Entry;
-use crate::{Chunks, Coverage, Digester, Error};
+use crate::{Chunks, Coverage, Digester, Error, Patience};
 
 /// Publishing costs about as much as a command, so it is shared by all that are waiting, up to
 /// this cost: about a millisecond of work. More would keep their senders idle meanwhile.
@@ -29,6 +29,7 @@ pub enum Job<R> {
         unpacked: Option<Vec<(Bytes, u64)>>,
         history: u64,
         repliers: Vec<Replier<R>>,
+        patience: Patience,
     },
     /// Entries of a member that is catching up, and so has proposed none of them.
     Replay {
@@ -125,6 +126,7 @@ impl<R: Send + 'static> Applier<R> {
                     unpacked,
                     history,
                     repliers,
+                    ..
                 } => {
                     if history != group.history {
                         group.apply(machine);

@@ -4,8 +4,8 @@ use futures::future::join_all;
 use tonic::Status;
 
 use crate::node::Shared;
-use crate::wire::{DescribeRequest, Description, Identity, Membership};
-use crate::{Config, Order, Phase};
+use crate::wire::{DescribeRequest, Description, Identity, Membership, Report};
+use crate::{Config, MemberId, Order, Phase};
 
 const NOT_FOUNDED: &str = "the data directory is empty, and no other member in --members has data; \
     if this store has run before, mount its volume or list all its members; if it is new, run \
@@ -100,6 +100,14 @@ fn decide(
             config.name
         )
     })?;
+    let descriptions = answers.iter().flat_map(|(_, answer)| answer);
+    let reports = Vec::from_iter(descriptions.filter_map(|it| it.report.as_ref()));
+    if is_awaited(member.id, &membership, &reports) && !shared.has_order(Order::DiskLost) {
+        return Err(format!(
+            "the data directory is empty, and no majority runs without this member; mount its volume, \
+             or if its disk is gone for good, run `tidemark member disk-lost --endpoints {url}`"
+        ));
+    }
     Ok(Identity {
         id: member.id,
         name: config.name.clone(),
@@ -107,6 +115,24 @@ fn decide(
         membership: Some(membership),
         ..Identity::default()
     })
+}
+
+/// Whether the others may need a report from the empty member `id` to recover. Its missing disk may hold
+/// an overrule that has ended their history, which that report would let them serve again.
+fn is_awaited(id: MemberId, membership: &Membership, reports: &[&Report]) -> bool {
+    let is_ours = |report: &&&Report| {
+        (report.membership.as_ref()).is_some_and(|its| its.is_compatible(membership))
+    };
+    let ours = || reports.iter().filter(is_ours);
+    let is_running =
+        |voter: &MemberId| *voter != id && ours().any(|it| it.id == *voter && it.trusted);
+    let needs_it = |its: &Membership| {
+        its.voters().any(|voter| voter == id)
+            && its.voters().filter(is_running).count() < its.majority()
+    };
+    let proposed = ours().flat_map(|report| &report.proposed);
+    let mut later = proposed.filter(|it| it.index > membership.index);
+    membership.history != 0 && (needs_it(membership) || later.any(needs_it))
 }
 
 /// What one member says of its cluster.

@@ -3,6 +3,7 @@
 //! Waking the applier's thread, and being woken by it, costs more than a few small writes do. So the
 //! engine applies those itself, when that thread has nothing left to do. See journal/write-cost.md.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -12,6 +13,7 @@ use tokio::sync::mpsc;
 use crate::applier::{Applier, Job};
 use crate::apply::commands_of;
 use crate::machine::Machine;
+use crate::{Error, Patience};
 
 /// The most that the engine applies itself in a turn: about a quarter of a millisecond of work.
 const QUICK_COMMANDS: usize = 8;
@@ -20,7 +22,9 @@ const QUICK_BYTES: usize = 64 << 10;
 /// The engine's end. Jobs run in the order in which they were submitted.
 pub struct Dispatcher<R: Send + 'static> {
     /// Behind a lock only so that jobs can be submitted through a shared reference.
-    submitted: Mutex<Vec<Job<R>>>,
+    submitted: Mutex<VecDeque<Job<R>>>,
+    /// Those that no longer wait for the disk.
+    released: Vec<Job<R>>,
     thread: mpsc::UnboundedSender<Job<R>>,
     common: Arc<Common<R>>,
 }
@@ -42,6 +46,7 @@ impl<R: Send + 'static> Dispatcher<R> {
         });
         let dispatcher = Self {
             submitted: Mutex::default(),
+            released: Vec::new(),
             thread,
             common: common.clone(),
         };
@@ -61,12 +66,43 @@ impl<R: Send + 'static> Dispatcher<R> {
     }
 
     pub fn submit(&self, job: Job<R>) {
-        self.submitted.lock().push(job);
+        self.submitted.lock().push_back(job);
     }
 
-    /// Starts what has been submitted.
+    /// Lets the jobs go that come before the first entry above `synced`.
+    pub fn release(&mut self, synced: u64) {
+        let submitted = self.submitted.get_mut();
+        let is_synced = |job: &mut Job<R>| match job {
+            Job::Apply { entry, .. } => entry.index <= synced,
+            Job::Replay { entries, .. } => entries.last().is_none_or(|it| it.index <= synced),
+            _ => true,
+        };
+        let released = std::iter::from_fn(|| submitted.pop_front_if(is_synced));
+        self.released.extend(released);
+    }
+
+    /// Runs `callback` once all that has been released is published.
+    pub fn after_released(&mut self, callback: impl FnOnce() + Send + 'static) {
+        self.released.push(Job::Then(Box::new(callback)));
+    }
+
+    /// Tells the proposers of the entries that wait for the disk that the outcome is unknown.
+    pub fn give_up_replies(&mut self) {
+        for job in self.submitted.get_mut() {
+            if let Job::Apply {
+                repliers,
+                patience: Patience::Usual,
+                ..
+            } = job
+            {
+                (repliers.drain(..)).for_each(|replier| drop(replier.send(Err(Error::Unknown))));
+            }
+        }
+    }
+
+    /// Starts what has been released.
     pub async fn dispatch(&mut self) {
-        if self.submitted.get_mut().is_empty() {
+        if self.released.is_empty() {
             return;
         }
         if !self.may_be_quick() {
@@ -76,7 +112,7 @@ impl<R: Send + 'static> Dispatcher<R> {
         tidemark_net::threads::end_step().await;
         let mut applier = self.common.applier.lock();
         let applier_here = applier.as_mut().expect("the thread ends after this");
-        let (jobs, mut count) = (self.submitted.get_mut(), 0);
+        let (jobs, mut count) = (&mut self.released, 0);
         let is_quick = jobs.iter_mut().all(|job| match job {
             Job::Apply {
                 entry, unpacked, ..
@@ -100,8 +136,8 @@ impl<R: Send + 'static> Dispatcher<R> {
     }
 
     /// Whether the thread is idle, and the jobs are few and small.
-    fn may_be_quick(&mut self) -> bool {
-        let jobs = self.submitted.get_mut();
+    fn may_be_quick(&self) -> bool {
+        let jobs = &self.released;
         let bytes = |job: &Job<R>| match job {
             Job::Apply { entry, .. } => Some(entry.unpacked_bytes()),
             Job::Then(_) => Some(0),
@@ -113,7 +149,7 @@ impl<R: Send + 'static> Dispatcher<R> {
     }
 
     fn hand_over(&mut self) {
-        let jobs = self.submitted.get_mut();
+        let jobs = &mut self.released;
         (self.common.unfinished).fetch_add(jobs.len(), Ordering::Relaxed);
         // Sending fails only after the applier has failed, which ends the engine too.
         jobs.drain(..).for_each(|job| drop(self.thread.send(job)));

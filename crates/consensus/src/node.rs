@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::applier::Replier;
+use crate::apply::commands_of;
 use crate::metrics::Metrics;
 use crate::orders::{Order, OrderGuard, OrdersInForce};
 use crate::service::{PeerHandler, PeerService};
@@ -21,7 +22,7 @@ use crate::wire::{
     change,
 };
 use crate::{
-    ChangeError, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress,
+    ChangeError, Chunks, Config, Disk, Error, MAX_COMMAND_BYTES, Member, MemberId, Phase, Progress,
     Resolution, Runner, StateMachine, Status,
 };
 
@@ -112,6 +113,9 @@ pub(crate) type FirstCommand = Box<dyn FnOnce(Vec<Bytes>) -> Result<Bytes, Strin
 /// Answered just before an overrule is written. The history follows once that is durable.
 pub(crate) type OverruleReplier = ChangeReplier<oneshot::Receiver<u64>>;
 
+/// The state, and the entries that follow it in the log.
+pub(crate) type LogCopy = (oneshot::Receiver<Chunks>, Vec<Entry>);
+
 /// How long a proposal that has been sent to a leader waits for its outcome.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Patience {
@@ -132,6 +136,7 @@ pub(crate) enum Request<R> {
     /// Stop waiting for this learner.
     Excuse(MemberId, ChangeReplier<()>),
     Subscribe(Subscription, mpsc::Sender<Frame>),
+    Copy(oneshot::Sender<LogCopy>),
     SendSnapshot(mpsc::Sender<SnapshotPiece>),
 }
 
@@ -248,10 +253,21 @@ impl<R: Send + 'static> Node<R> {
         let last = self.shared.report.lock().as_ref().and_then(|it| it.last);
         Progress {
             logged: last.unwrap_or_default().index,
+            logged_term: last.unwrap_or_default().term,
             applied: self.shared.applied.load(Ordering::Acquire),
             committed: self.shared.committed.load(Ordering::Relaxed),
             disk_bytes: self.shared.disk_bytes.load(Ordering::Relaxed),
         }
+    }
+
+    /// All that this member holds: its state, and the commands after that in its log, each with its term.
+    /// With no leader, it cannot tell which of those were confirmed.
+    pub async fn copy_log(&self) -> Result<(Chunks, Vec<(Bytes, u64)>), Error> {
+        let (replier, reply) = oneshot::channel();
+        self.send(Request::Copy(replier))?;
+        let (state, entries) = reply.await.map_err(|_| Error::Recovering)?;
+        let state = state.await.map_err(|_| Error::Recovering)?;
+        Ok((state, entries.iter().flat_map(commands_of).collect()))
     }
 
     /// The gRPC service that the other members call. It refuses every other identity.

@@ -13,6 +13,8 @@ pub enum Order {
     Found,
     /// The store has not gone on from this member's disk. So it may lead as the only voter.
     FoundFromDisk,
+    /// This empty member's earlier disk is gone for good. So the others may recover without it.
+    DiskLost,
 }
 
 /// Keeps an order in force until it is dropped.

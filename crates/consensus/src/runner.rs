@@ -239,7 +239,10 @@ async fn refuse<R>(requests: &mut mpsc::UnboundedReceiver<Request<R>>) {
                     "this member has no data loaded; overrule on another, or restore a backup";
                 drop(replier.send(Err(crate::ChangeError::Refused(reason.to_owned()))));
             }
-            Request::Excuse(..) | Request::Subscribe(..) | Request::SendSnapshot(_) => {}
+            Request::Copy(_)
+            | Request::Excuse(..)
+            | Request::Subscribe(..)
+            | Request::SendSnapshot(_) => {}
         }
     }
 }

@@ -33,6 +33,8 @@ pub enum Phase {
     Paused(String),
     /// Knows what it must hold, and is fetching or applying it.
     CatchingUp,
+    /// Has served, but its disk has fallen behind the others'. It still votes.
+    Stalled,
     /// May answer. This proves no freshness: only a read barrier does.
     Serving,
     /// Has stopped.
@@ -45,6 +47,7 @@ impl fmt::Display for Phase {
             Self::Loading => "loading its snapshot and log",
             Self::Waiting(reason) | Self::Paused(reason) => reason,
             Self::CatchingUp => "catching up with the other members",
+            Self::Stalled => "its disk has stalled",
             Self::Serving => "serving",
             Self::Stopped => "stopped",
         })
@@ -120,6 +123,8 @@ impl Status {
 pub struct Progress {
     /// The last index in the log, as of a heartbeat ago.
     pub logged: u64,
+    /// The term of that entry.
+    pub logged_term: u64,
     /// The last log index known to be committed.
     pub committed: u64,
     /// The last log index applied and published.

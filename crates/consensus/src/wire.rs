@@ -166,7 +166,6 @@ impl From<eraftpb::Message> for RaftMessage {
             reject_hint: message.reject_hint,
             context: message.context,
             entries: message.entries.into_iter().map(Entry::from).collect(),
-            may_sync_late: false,
         }
     }
 }

@@ -235,6 +235,11 @@ pub trait Store: Send + Sync + 'static {
     /// not retry a write, so refusing one would fail it though a majority could have taken it.
     fn substitutes(&self) -> Option<Arc<dyn Upstream>>;
 
+    /// Whether its disk has stalled, so that its writers must go to another member.
+    fn is_stalled(&self) -> bool {
+        false
+    }
+
     /// The other members, for a renewal that this one cannot get to the leader.
     fn other_members(&self) -> Option<Arc<dyn Upstream>> {
         None

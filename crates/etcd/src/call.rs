@@ -203,8 +203,14 @@ impl<B: Backend> Call<B> {
             None if self.lacks_position() => Err(other_history()),
             None => Ok(self.front.authority.clone()),
             Some(_) if self.route.from_member => Err(not_serving("it is starting or stopping")),
+            Some(_) if self.must_be_referred() => Err(tidemark_net::referral()),
             Some(members) => Ok(Authority::Upstream(members)),
         }
+    }
+
+    /// A stalled member must not seem to confirm writes that its log lacks.
+    fn must_be_referred(&self) -> bool {
+        matches!(&self.front.authority, Authority::Local(store) if store.is_stalled())
     }
 
     /// The address that a member has for its peer may lead to another cluster, such as the one that
@@ -361,12 +367,31 @@ impl<B: Backend> Call<B> {
         let closing = self.closing();
         let needs_leader = self.route.needs_leader && depends_on_leader(&self.front, &self.method);
         let mut has_leader = self.front.backend.has_leader();
+        let member = match &self.front.authority {
+            Authority::Local(store) => Some((store.clone(), self.method.path)),
+            Authority::Upstream(_) => None,
+        };
+        let may_end = needs_leader || member.is_some();
         async move {
-            let leaderless = async { has_leader.wait_for(|&has_leader| !has_leader).await.is_ok() };
+            let leaderless = async {
+                while has_leader.wait_for(|&has_leader| !has_leader).await.is_ok() {
+                    let must_move = match &member {
+                        // Its watches get no events, but it passes renewals on.
+                        Some((store, path)) if store.is_stalled() => {
+                            *path != crate::renewals::KEEP_ALIVE
+                        }
+                        _ => needs_leader,
+                    };
+                    if must_move || has_leader.changed().await.is_err() {
+                        return must_move;
+                    }
+                }
+                false
+            };
             tokio::select! {
                 biased;
                 status = closing => status,
-                true = leaderless, if needs_leader => Error::NoLeader.into(),
+                true = leaderless, if may_end => Error::NoLeader.into(),
             }
         }
     }

@@ -5,8 +5,8 @@
 pub mod overflow;
 
 use std::future::poll_fn;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{LazyLock, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -18,32 +18,62 @@ use tokio_util::task::AbortOnDropHandle;
 static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
 
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_multi_thread()
-        .thread_name("bulk")
-        .on_thread_start(give_way_if_asked)
-        .enable_all()
-        .build()
-        .expect("threads can be started")
+    start(
+        Builder::new_multi_thread()
+            .thread_name("bulk")
+            .on_thread_start(give_way_if_asked)
+            .enable_all(),
+    )
+    .expect("threads can be started")
 });
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Builder::new_multi_thread()
-        .thread_name("apart")
-        .worker_threads(cores.clamp(2, 8))
-        .enable_all()
-        .build()
-        .expect("threads can be started")
+    start(
+        Builder::new_multi_thread()
+            .thread_name("apart")
+            .worker_threads(cores.clamp(2, 8))
+            .enable_all(),
+    )
+    .expect("threads can be started")
 });
 
 static FEEDS: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_multi_thread()
-        .thread_name("feeds")
-        .worker_threads(1)
-        .enable_all()
-        .build()
-        .expect("threads can be started")
+    start(
+        Builder::new_multi_thread()
+            .thread_name("feeds")
+            .worker_threads(1)
+            .enable_all(),
+    )
+    .expect("threads can be started")
 });
+
+static HANDSHAKES: LazyLock<Runtime> = LazyLock::new(|| {
+    start(
+        Builder::new_multi_thread()
+            .thread_name("handshake")
+            .worker_threads(Handle::current().metrics().num_workers())
+            .on_thread_start(give_way)
+            .enable_time(),
+    )
+    .expect("threads can be started")
+});
+
+/// Builds a runtime that keeps a thread for blocking work. With none, tokio would panic when the
+/// system refuses another.
+pub fn start(builder: &mut Builder) -> std::io::Result<Runtime> {
+    const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
+    let runtime = builder.thread_keep_alive(FOR_GOOD).build()?;
+    runtime.spawn_blocking(|| {});
+    Ok(runtime)
+}
+
+/// A server calls this before it serves, since tokio panics if the system refuses a runtime its thread.
+pub fn start_all() {
+    for threads in [&POOL, &APART, &FEEDS, &HANDSHAKES] {
+        LazyLock::force(threads);
+    }
+}
 
 /// Lets the other threads go first when cores are short. Call it before the [`pool`] is first used.
 pub fn make_pool_give_way() {
@@ -159,20 +189,10 @@ pub async fn end_step() {
 pub(crate) async fn run_handshake<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> T {
-    static THREADS: OnceLock<Runtime> = OnceLock::new();
     if is_single_threaded() {
         return work.await;
     }
-    let threads = THREADS.get_or_init(|| {
-        Builder::new_multi_thread()
-            .thread_name("handshake")
-            .worker_threads(Handle::current().metrics().num_workers())
-            .on_thread_start(give_way)
-            .enable_time()
-            .build()
-            .expect("threads can be started")
-    });
-    let task = AbortOnDropHandle::new(threads.spawn(work));
+    let task = AbortOnDropHandle::new(HANDSHAKES.spawn(work));
     task.await.expect("the work does not panic")
 }
 

@@ -223,6 +223,7 @@ impl Machine {
         assert!(!self.is_running());
         disk.set_sync_delay(self.scenario.sync_delay);
         (self.disk, self.is_suspect) = (disk, true);
+        self.order.get_or_insert(Order::DiskLost);
     }
 
     /// Makes a machine whose process has ended forget its cluster and its disk for a while.

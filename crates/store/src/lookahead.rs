@@ -26,7 +26,9 @@ static POOL: LazyLock<[mpsc::Sender<Job>; HELPERS]> = LazyLock::new(|| {
         let (helper, jobs) = mpsc::channel::<Job>();
         let thread = std::thread::Builder::new().name("prepare".to_owned());
         let work = move || jobs.into_iter().for_each(|job| job());
-        thread.spawn(work).expect("threads can be started");
+        if let Err(error) = thread.spawn(work) {
+            tracing::warn!(%error, "the system has refused a thread; the applier does its work");
+        }
         helper
     })
 });

@@ -1,6 +1,7 @@
 //! Starting a new history, which both a restore and an overrule do, and choosing between two.
 
 use std::cmp::Reverse;
+use std::fmt::Display;
 use std::time::SystemTime;
 
 use anyhow::Context;
@@ -10,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_consensus::{Order, Phase, Resolution};
 use tidemark_etcd::Error;
 use tidemark_history::{KeyRange, Revision, Snapshot};
-use tidemark_mvcc::Command;
+use tidemark_mvcc::{Command, Machine, State};
 use tidemark_net::{Peer, threads};
 use tidemark_proto::etcdserverpb::{ResponseHeader, SnapshotResponse};
 use tidemark_proto::mvccpb::KeyValue;
@@ -97,6 +98,29 @@ fn latest_keys(state: &Snapshot, count: usize) -> Vec<KeyValue> {
     latest.collect()
 }
 
+impl Member {
+    /// After a crash, the last confirmed writes are in the log, and only a leader would have them applied.
+    async fn state_at_end_of_log(&self, history: u64) -> Result<State, Status> {
+        let failed = |error: &dyn Display| Status::unavailable(format!("tidemark: {error}"));
+        let (chunks, commands) = self.node.copy_log().await.map_err(|it| failed(&it))?;
+        if self.status.borrow().history != history {
+            return Err(failed(&"this member has just changed its history"));
+        }
+        let applying = async move {
+            let mut machine = Machine::default();
+            machine.restore(chunks.map(|chunk| Ok(chunk.bytes)))?;
+            for (command, term) in commands {
+                // One that fails changes nothing, here as on any member.
+                drop(machine.apply(Command::decode(command)?, term));
+            }
+            Ok(machine.state())
+        };
+        threads::run_pooled(applying)
+            .await
+            .map_err(|it: anyhow::Error| failed(&it))
+    }
+}
+
 #[async_trait]
 impl Operator for Member {
     type CopyHistoryStream = BoxStream<'static, Result<SnapshotResponse, Status>>;
@@ -109,6 +133,7 @@ impl Operator for Member {
         let order = match request.get_ref().order() {
             order_request::Order::Found => Order::Found,
             order_request::Order::FoundFromDisk => Order::FoundFromDisk,
+            order_request::Order::DiskLost => Order::DiskLost,
             order_request::Order::Unspecified => {
                 return Err(Status::invalid_argument("tidemark: unknown order"));
             }
@@ -163,6 +188,7 @@ impl Operator for Member {
             },
             is_paused: matches!(status.phase, Phase::Paused(_)),
             logged: progress.logged,
+            logged_term: Some(progress.logged_term),
             applied: progress.applied,
             revision,
             keys,
@@ -181,7 +207,11 @@ impl Operator for Member {
                 "tidemark: this member holds no state of history {wanted:x}"
             )));
         }
-        let pieces = backup::stream((*state).clone()).map_ok(|blob| SnapshotResponse {
+        let state = match request.get_ref().with_unapplied {
+            true => self.state_at_end_of_log(wanted).await?,
+            false => (*state).clone(),
+        };
+        let pieces = backup::stream(state).map_ok(|blob| SnapshotResponse {
             blob,
             ..SnapshotResponse::default()
         });

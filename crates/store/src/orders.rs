@@ -26,18 +26,16 @@ impl Member {
         })
     }
 
-    /// Fails if this member stops or pauses first.
+    /// Fails if this member stops first.
     async fn status_once(
         &self,
         holds: impl Fn(&consensus::Status) -> bool,
     ) -> Result<consensus::Status, Status> {
         let mut status = self.status.clone();
-        let has_ended = |phase: &Phase| matches!(phase, Phase::Stopped | Phase::Paused(_));
-        let status = status.wait_for(|it| holds(it) || has_ended(&it.phase));
+        let status = status.wait_for(|it| holds(it) || it.phase == Phase::Stopped);
         let status = status.await.expect("the member holds the sender").clone();
         match status.phase {
             Phase::Stopped => Err(Error::Stopped.into()),
-            Phase::Paused(reason) => Err(refusal(reason)),
             _ => Ok(status),
         }
     }
@@ -60,7 +58,7 @@ fn check(order: Order, status: &consensus::Status) -> Result<(), String> {
             "this member copies its data from {}, at {}, and needs no order itself",
             voter.name, voter.url
         )),
-        (Order::Found, _) if history != 0 => Err(format!(
+        (Order::Found | Order::DiskLost, _) if history != 0 => Err(format!(
             "this member belongs to history {history:x} already; it says: {}",
             status.phase
         )),

@@ -130,8 +130,8 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::info!(%error, "cannot turn off huge pages, so writes may pause briefly");
     }
-    // Caches that refill can keep every core busy, and writes must not wait for them.
-    tidemark_net::threads::make_pool_give_way();
+    // At first use, rayon would panic if the system refused it a thread.
+    (rayon::ThreadPoolBuilder::new().build_global()).context("cannot start threads")?;
     let security = options.security.load()?;
     security.deny(&options.denied)?;
     let listener = security.bind(&options.listen)?;

@@ -196,6 +196,10 @@ impl Store for Requests {
         self.substitutes.among(others.map(|it| it.url.clone()))
     }
 
+    fn is_stalled(&self) -> bool {
+        self.member.status.borrow().phase == Phase::Stalled
+    }
+
     fn history_id(&self) -> u64 {
         self.member.status.borrow().history
     }
@@ -550,14 +554,10 @@ impl Requests {
         self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
     }
 
-    /// Whether a write would be quicker through another member. None waits for this member's disk, and
-    /// all pass the leader.
+    /// Whether a write would be quicker through another member. All pass the leader.
     fn is_worse_than_others(&self) -> bool {
         let status = self.member.status.borrow();
-        !status.is_leader()
-            && status
-                .sickness
-                .is_some_and(|it| it != tidemark_consensus::Sickness::Disk)
+        !status.is_leader() && status.sickness.is_some()
     }
 
     /// This member may lag behind a delete that was confirmed, so it catches up before it refuses a
@@ -613,6 +613,9 @@ impl Requests {
         patience: Patience,
         request: pb::TxnRequest,
     ) -> Result<TxnOutcome, Status> {
+        if self.is_stalled() {
+            return Err(tidemark_net::referral());
+        }
         let is_bystander = self.loudest.is_other_than(flow);
         let is_overworked = || {
             self.member.status.borrow().sickness == Some(tidemark_consensus::Sickness::Processor)

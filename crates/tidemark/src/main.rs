@@ -70,17 +70,36 @@ fn start(cli: Cli) -> anyhow::Result<()> {
     }
     tidemark_net::inherit_sockets()?;
     tidemark_net::raise_open_file_limit().context("cannot raise the limit on open files")?;
-    let runtime = match &cli.command {
-        Command::Store(options) => {
-            keep_freed_memory();
-            tidemark_net::threads::overflow::runtime(options.threads.get())?
-        }
-        _ => tokio::runtime::Runtime::new()?,
-    };
+    let runtime = start_threads(&cli.command)?;
     let outcome = runtime.block_on(run(cli));
     // Freeing gigabytes object by object would only delay the restart.
     std::mem::forget(runtime);
     outcome
+}
+
+fn start_threads(command: &Command) -> std::io::Result<tokio::runtime::Runtime> {
+    // tokio reports a refused thread by a panic, which would abort.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!("{}", panic.payload_as_str().unwrap_or_default());
+        std::process::exit(1);
+    }));
+    let runtime = match command {
+        Command::Store(options) => {
+            keep_freed_memory();
+            // Caches that refill can keep every core busy, and writes must not wait for them.
+            tidemark_net::threads::make_pool_give_way();
+            tidemark_net::threads::overflow::runtime(options.threads.get())?
+        }
+        _ => {
+            tidemark_net::threads::start(tokio::runtime::Builder::new_multi_thread().enable_all())?
+        }
+    };
+    if matches!(command, Command::Store(_) | Command::Cache(_)) {
+        let _inside = runtime.enter();
+        tidemark_net::threads::start_all();
+    }
+    drop(std::panic::take_hook());
+    Ok(runtime)
 }
 
 /// A store frees history as fast as it writes. By default the allocator returns that memory within

@@ -10,6 +10,7 @@ use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::order_request::Order;
 use tidemark_proto::tidemark::v1::{CopyHistoryRequest, OverruleRequest};
 use tidemark_store::{NewHistory, backup, restore};
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
 use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain};
+use crate::order;
 use crate::resolve::{Survey, parse_history};
 
 /// A member answers an overrule once that is durable, and then needs a few more syncs.
@@ -31,7 +33,7 @@ pub struct Backup {
     // for a job that reuses one name and keeps copies elsewhere. See journal/safe-defaults.md.
     #[arg(long, help_heading = crate::config::REQUEST)]
     overwrite: bool,
-    /// Copy this history, even from a member that is paused. The copy is not proven to be current
+    /// Copy this history, even from a member that is paused. The copy is not proven to be current, and may hold writes that were never confirmed
     #[arg(long, value_name = "ID", value_parser = parse_history, help_heading = crate::config::REQUEST)]
     history: Option<u64>,
     #[command(flatten)]
@@ -71,6 +73,11 @@ pub enum Member {
     /// Remove a member. If it is running, it stops
     #[command(after_help = "Example:\n  tidemark member remove store-2")]
     Remove(Existing),
+    /// Tell a member with an empty directory that its disk is gone for good, if it waits for that
+    #[command(
+        after_help = "Example:\n  tidemark member disk-lost --endpoints https://10.0.0.2:7400"
+    )]
+    DiskLost(Endpoints),
     /// Remove a lost member, and add another in its place
     #[command(
         after_help = "Example:\n  tidemark member replace store-2 store-4 https://10.0.0.4:7400"
@@ -113,17 +120,28 @@ async fn download(options: Backup) -> anyhow::Result<()> {
         "{name} exists: choose another name, or give --overwrite to replace it"
     );
     let cluster = options.cluster.locate()?;
+    // These outlive the download, since a connection that no client holds sends no pings.
+    let (survey, mut client);
     let pieces = match options.history {
         Some(history) => {
-            let mut client = Survey::of(&cluster, 0)
-                .await?
-                .best_of(history)?
-                .client
-                .clone();
-            client.copy_history(CopyHistoryRequest { history }).await
+            survey = Survey::of(&cluster, 0).await?;
+            let holder = survey.best_of(history)?;
+            // One that serves has applied whatever was confirmed more than a moment ago.
+            let with_unapplied =
+                !holder.said.problem.is_empty() && holder.said.logged > holder.said.applied;
+            ensure!(
+                !with_unapplied || holder.said.logged_term.is_some(),
+                "the copy would lack the unapplied writes of {}; restart that member with this release",
+                holder.said.name
+            );
+            let request = CopyHistoryRequest {
+                history,
+                with_unapplied,
+            };
+            holder.client.clone().copy_history(request).await
         }
         None => {
-            let mut client = MaintenanceClient::new(cluster.connect_to_copy().await?)
+            client = MaintenanceClient::new(cluster.connect_to_copy().await?)
                 .max_decoding_message_size(usize::MAX);
             client.snapshot(pb::SnapshotRequest {}).await
         }
@@ -184,12 +202,13 @@ pub async fn overrule(options: Overrule) -> anyhow::Result<()> {
         .map_err(explain)?
         .into_inner();
     let header = response.header.unwrap_or_default();
-    writeln!(
+    // A closed pipe counts as success in `main`, so its error must come last.
+    let printed = writeln!(
         stdout(),
         "{url} goes on as history {:x}, at revision {}",
         header.cluster_id,
         header.revision
-    )?;
+    );
     let serves = async {
         while cluster.connect().await.is_err() {
             sleep(Duration::from_millis(20)).await;
@@ -197,12 +216,14 @@ pub async fn overrule(options: Overrule) -> anyhow::Result<()> {
     };
     timeout(TIME_TO_SERVE, serves).await.with_context(|| {
         format!("the overrule has taken effect, but {url} does not serve; see that member's log")
-    })
+    })?;
+    Ok(printed?)
 }
 
 pub async fn member(command: Member) -> anyhow::Result<()> {
     match command {
         Member::List(cluster) => print(&Members::of(cluster).await?.list),
+        Member::DiskLost(member) => order::run(Order::DiskLost, member).await,
         Member::Add {
             newcomer,
             learner,
@@ -210,7 +231,7 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
         } => {
             let mut members = Members::of(cluster).await?;
             members.check_is_new(&newcomer, None)?;
-            members.add(newcomer, learner, None).await
+            print_how_to_start(&members.add(&newcomer, learner).await?, newcomer)
         }
         Member::Promote(existing) => {
             let (mut members, id) = existing.find().await?;
@@ -238,8 +259,10 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
                 return members.replace_one_of_two(id, newcomer).await;
             }
             members.remove(id).await?;
-            let added = members.add(newcomer, was_learner, None).await;
-            added.context("the old member is removed; finish with `tidemark member add`")
+            let added = members.add(&newcomer, was_learner).await;
+            let added =
+                added.context("the old member is removed; finish with `tidemark member add`")?;
+            print_how_to_start(&added, newcomer)
         }
     }
 }
@@ -331,10 +354,12 @@ impl Members {
     async fn replace_one_of_two(&mut self, id: u64, newcomer: Newcomer) -> anyhow::Result<()> {
         let is_at_url = |it: &&pb::Member| it.peer_ur_ls.contains(&newcomer.url);
         let Some(lost) = self.list.iter().find(is_at_url) else {
-            self.add(newcomer, false, Some(id)).await?;
-            let removed = self.remove(id).await.map(drop);
-            return removed
-                .context("the new member is added; finish with `tidemark member remove`");
+            self.add(&newcomer, false).await?;
+            let members = self
+                .remove(id)
+                .await
+                .context("the new member is added; finish with `tidemark member remove`")?;
+            return print_how_to_start(&members, newcomer);
         };
         ensure!(
             lost.name.is_empty() || lost.name == newcomer.name,
@@ -348,26 +373,19 @@ impl Members {
     /// etcd's request carries no name: a member announces its own when it starts.
     async fn add(
         &mut self,
-        newcomer: Newcomer,
+        newcomer: &Newcomer,
         is_learner: bool,
-        leaving: Option<u64>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<pb::Member>> {
         let request = pb::MemberAddRequest {
             peer_ur_ls: vec![newcomer.url.clone()],
             is_learner,
         };
-        let mut members = self
-            .client
-            .member_add(request)
-            .await
-            .map_err(explain)?
-            .into_inner()
-            .members;
-        members.retain(|member| Some(member.id) != leaving);
-        print_how_to_start(&members, newcomer)
+        let added = self.client.member_add(request).await;
+        Ok(added.map_err(explain)?.into_inner().members)
     }
 }
 
+/// Call it last, since a closed pipe ends the command as a success.
 fn print_how_to_start(
     members: &[pb::Member],
     Newcomer { name, url }: Newcomer,

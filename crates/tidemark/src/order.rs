@@ -34,7 +34,7 @@ pub async fn found(options: Found) -> anyhow::Result<()> {
     }
 }
 
-async fn run(order: Order, endpoints: Endpoints) -> anyhow::Result<()> {
+pub async fn run(order: Order, endpoints: Endpoints) -> anyhow::Result<()> {
     let cluster = endpoints.locate()?;
     let [url] = &cluster.endpoints[..] else {
         bail!("give --endpoints the URL of exactly one member");

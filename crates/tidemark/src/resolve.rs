@@ -45,7 +45,7 @@ pub fn parse_history(text: &str) -> anyhow::Result<u64> {
 pub struct Holder {
     url: String,
     pub client: OperatorClient<Channel>,
-    said: HistoryDescription,
+    pub said: HistoryDescription,
 }
 
 impl Holder {
@@ -136,7 +136,8 @@ impl Survey {
     pub fn best_of(&self, history: u64) -> anyhow::Result<&Holder> {
         let holds = |it: &&Holder| it.said.history == history && it.said.logged > 0;
         let best = self.holders.iter().filter(holds);
-        best.max_by_key(|it| it.said.applied).with_context(|| {
+        let reach = |it: &&Holder| (it.said.logged_term, it.said.logged, it.said.applied);
+        best.max_by_key(reach).with_context(|| {
             format!(
                 "no member that answered holds data of history {history:x}; `tidemark resolve` \
                  shows the histories, and --endpoints can name more members"

@@ -4,11 +4,13 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
 
 use super::{Disk, File, MayRest};
@@ -16,6 +18,7 @@ use super::{Disk, File, MayRest};
 /// Freeing 256 MiB at once stalls the device for tens of milliseconds, so it goes in steps.
 const FREE_STEP_BYTES: u64 = 1 << 20;
 const FREE_STEP_REST: Duration = Duration::from_millis(2);
+const THREAD_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// A data directory, locked against other processes for as long as this value lives.
 ///
@@ -103,12 +106,30 @@ impl Disk for Directory {
     }
 
     fn spawn(&self, name: &str, work: BoxFuture<'static, ()>) {
-        let runtime = tokio::runtime::Handle::current();
-        std::thread::Builder::new()
-            .name(name.to_owned())
-            .spawn(move || runtime.block_on(work))
-            .expect("the system refused a thread");
+        let (name, work) = (name.to_owned(), Arc::new(Mutex::new(Some(work))));
+        if let Err(error) = start_thread(&name, &work) {
+            // To the member, that looks like a disk that stalls.
+            tracing::warn!(%error, name, "the system has refused a thread; its work waits");
+            tokio::spawn(async move {
+                while start_thread(&name, &work).is_err() {
+                    tokio::time::sleep(THREAD_RETRY_PAUSE).await;
+                }
+            });
+        }
     }
+}
+
+/// Leaves `work` where it is if that fails.
+fn start_thread(name: &str, work: &Arc<Mutex<Option<BoxFuture<'static, ()>>>>) -> io::Result<()> {
+    let (runtime, work) = (tokio::runtime::Handle::current(), work.clone());
+    let run = move || {
+        let work = work.lock().take().expect("only one thread starts");
+        runtime.block_on(work);
+    };
+    std::thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(run)
+        .map(drop)
 }
 
 #[async_trait]

@@ -45,7 +45,7 @@ impl<R: Send + 'static> Engine<R> {
             self.election.awaited = Some(self.id);
             // A snapshot that a stalled disk holds up stops the appends before the log's own limit does.
             let is_blocked = self.is_backlogged() && self.writes.has_stalled(self.now);
-            if is_blocked || self.writes.is_disk_backlogged() {
+            if is_blocked || self.writes.is_disk_backlogged() || self.is_stalled() {
                 self.hand_over();
             }
             return;
@@ -113,8 +113,6 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn suspect(&mut self, peer: MemberId) {
         if self.leader() == Some(peer) && self.election.awaited.take().is_some() {
             self.raft.election_elapsed = 0;
-            // It cannot campaign until all is synced.
-            self.writes.start_deferred();
         }
     }
 
@@ -190,14 +188,10 @@ impl<R: Send + 'static> Engine<R> {
         let Some(promises) = self.trust.promises() else {
             return;
         };
-        let may_sync_late = message.may_sync_late && self.readiness == super::Readiness::Serving;
         let Some(mut message) = message.into_library(from, self.id) else {
             return;
         };
         let (kind, term) = (message.msg_type, message.term);
-        if kind != MsgHeartbeat {
-            self.writes.note_message(may_sync_late);
-        }
         match kind {
             MsgRequestPreVote | MsgRequestVote => {
                 let log = Position {

@@ -49,6 +49,7 @@ impl<R: Send + 'static> Engine<R> {
     pub(super) fn distrust(&mut self, reason: String) {
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.trust = Trust::Waiting(reason);
+        self.is_waiting_for_disk = false;
         self.readiness = Readiness::Behind { rounds: 0 };
         for peer in Vec::from_iter(self.peers.keys().copied()) {
             self.forget_progress(peer);
@@ -143,7 +144,10 @@ impl<R: Send + 'static> Engine<R> {
             }
             // Members normally answer within a tick or two, which is not worth a warning.
             (Err(reason), None) if waited && !has_just_claimed => {
-                self.trust = Trust::Waiting(reason)
+                // The poll takes such a member for gone, and would suggest an overrule.
+                let restored =
+                    (self.recent_reports()).find_map(|it| self.check_not_restored(it).err());
+                self.trust = Trust::Waiting(restored.unwrap_or(reason))
             }
             _ => {}
         }
@@ -198,9 +202,6 @@ impl<R: Send + 'static> Engine<R> {
             // Operators take a ready member for one that counts, and go on to stop the next.
             && self.membership.joining().all(|member| member != self.id)
             && self.membership.history != 0
-            // With nothing synced it could already serve, on the others' syncs. But a crash would
-            // then leave it with an empty disk, which counts against the disks that may be lost.
-            && self.raft.raft_log.persisted > 0
     }
 
     /// Where the leader's log ended in its last report, if a leader has been heard lately. On the
@@ -220,7 +221,7 @@ impl<R: Send + 'static> Engine<R> {
         {
             let is_close = self.now <= began_at + LAST_ROUND_TICKS || rounds == MAX_ROUNDS;
             self.readiness = if is_close {
-                self.has_served = true;
+                (self.has_served, self.is_waiting_for_disk) = (true, false);
                 Readiness::Serving
             } else {
                 Readiness::Behind { rounds: rounds + 1 }

@@ -13,6 +13,7 @@ mod lifecycle;
 mod link;
 mod members;
 mod overrule;
+mod own_disk;
 mod pacing;
 mod peers;
 mod proposals;
@@ -45,6 +46,7 @@ use self::health::Health;
 use self::lifecycle::Readiness;
 use self::members::Changes;
 use self::overrule::{Answers, Inquiry};
+use self::own_disk::DiskLag;
 use self::peers::Peer;
 use self::proposals::Proposals;
 use self::reads::Reads;
@@ -181,6 +183,9 @@ pub struct Engine<R: Send + 'static> {
     election: Election,
     health: Health,
     writes: Writes,
+    disk_lag: Option<DiskLag>,
+    /// Set from when a stall takes this member out of service until it has caught up.
+    is_waiting_for_disk: bool,
     proposals: Proposals<R>,
     reads: Reads,
     snapshots: Snapshots,
@@ -231,6 +236,7 @@ impl<R: Send + 'static> Engine<R> {
         let log = CachedLog::new(&loaded);
         let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
         shared.applied.store(loaded.log.commit, Ordering::Release);
+        shared.unapplied_bytes.store(0, Ordering::Relaxed);
         shared
             .replay_cost
             .store(loaded.replay_cost, Ordering::Relaxed);
@@ -263,6 +269,8 @@ impl<R: Send + 'static> Engine<R> {
             election: Election::default(),
             health: Health::default(),
             writes,
+            disk_lag: None,
+            is_waiting_for_disk: false,
             proposals: Proposals::default(),
             reads: Reads::default(),
             changes: Changes::default(),
@@ -343,6 +351,7 @@ impl<R: Send + 'static> Engine<R> {
             }
             if self.exit.is_none() {
                 self.flush();
+                self.applier.release(self.raft.raft_log.persisted);
                 self.applier.dispatch().await;
             }
         }
@@ -350,6 +359,7 @@ impl<R: Send + 'static> Engine<R> {
 
     /// Closes every link, and waits until nothing touches the disk.
     pub async fn stop(mut self) {
+        self.applier.release(self.raft.raft_log.persisted);
         self.peers.clear();
         *self.shared.report.lock() = None;
         self.proposals.refuse_unsent(crate::Error::Stopped);
@@ -391,17 +401,18 @@ impl<R: Send + 'static> Engine<R> {
             Request::Resolve(resolution, replier) => self.resolve(resolution, replier),
             Request::Excuse(learner, replier) => drop(replier.send(self.excuse(learner))),
             Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
+            Request::Copy(replier) => drop(replier.send(self.copy_log())),
             Request::SendSnapshot(sender) => self.send_snapshot(sender),
         }
     }
 
     fn tick(&mut self) {
         self.now += 1;
-        self.writes.start_deferred();
         self.reports_due |= self.now.is_multiple_of(HEARTBEAT_TICKS);
         self.tick_peers();
         self.reconsider_trust();
         self.tick_health();
+        self.tick_own_disk();
         self.tick_election();
         self.tick_proposals();
         self.tick_reads();
@@ -418,6 +429,7 @@ impl<R: Send + 'static> Engine<R> {
         if self.exit.is_some() {
             return;
         }
+        self.applier.release(self.raft.raft_log.persisted);
         self.flush_reads();
         self.flush_changes();
         self.flush_proposals();
@@ -461,6 +473,7 @@ impl<R: Send + 'static> Engine<R> {
             )),
             (Trust::Waiting(reason), _) => Phase::Waiting(reason.clone()),
             (_, Readiness::Serving) => Phase::Serving,
+            _ if self.is_waiting_for_disk => Phase::Stalled,
             (Trust::Trusted(_), _) if self.membership.awaits_copies => Phase::Waiting(format!(
                 "waiting for {} to copy the restored data; `tidemark member remove` takes out one that is gone",
                 self.membership.names(self.membership.joining())

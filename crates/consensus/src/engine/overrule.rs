@@ -246,6 +246,24 @@ impl<R: Send + 'static> Engine<R> {
         members.any(|it| self.membership.names([it.id]) == name)
     }
 
+    /// Fails if the sender has a member's name and the data of an unrelated history. Such histories
+    /// never pause for each other, so after an overrule both would take writes for good.
+    pub(super) fn check_not_restored(&self, report: &Report) -> Result<(), String> {
+        let is_unrelated = |theirs: &Membership| {
+            !theirs.is_compatible(&self.membership) && !theirs.is_related(&self.membership)
+        };
+        let is_member = self.has_member_named(&report.name);
+        match is_member && report.has_data() && report.membership.as_ref().is_some_and(is_unrelated)
+        {
+            true => Err(format!(
+                "{} keeps an unrelated history, as after a restore; stop the members that keep the \
+                 wrong one, and empty their directories",
+                report.name
+            )),
+            false => Ok(()),
+        }
+    }
+
     fn check_report(&self, report: &Report) -> Result<(), String> {
         let (name, last) = (&report.name, report.last.unwrap_or_default());
         let Some(theirs) = report
@@ -253,7 +271,7 @@ impl<R: Send + 'static> Engine<R> {
             .as_ref()
             .filter(|it| it.is_related(&self.membership))
         else {
-            return Ok(());
+            return self.check_not_restored(report);
         };
         let is_longer = theirs.history == self.membership.history && last > self.last_position();
         if self.disputes.is_discarded(theirs.history) {

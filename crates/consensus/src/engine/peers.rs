@@ -508,6 +508,10 @@ impl<R: Send + 'static> Engine<R> {
     /// Acts on a committed membership that lacks this member's id.
     fn handle_being_left_out(&mut self, membership: Membership) {
         if let Some(id) = self.own_id_in(&membership) {
+            if self.raft.raft_log.persisted < self.raft.raft_log.applied {
+                // Its state machine still waits for the disk. The next report brings it back here.
+                return;
+            }
             let held = self.snapshot_header();
             self.exit = Some(Exit::Restart(Restart::AddedAgain {
                 id,

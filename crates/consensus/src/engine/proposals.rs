@@ -280,7 +280,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     /// Takes note of a committed entry, and returns who waits for its replies.
-    pub(super) fn settle_proposals(&mut self, entry: &Entry) -> Vec<Replier<R>> {
+    pub(super) fn settle_proposals(&mut self, entry: &Entry) -> (Vec<Replier<R>>, Patience) {
         let Proposals { sent, unsent, .. } = &mut self.proposals;
         while let Some(dropped) = sent
             .first_entry()
@@ -291,15 +291,16 @@ impl<R: Send + 'static> Engine<R> {
         let ours = entry
             .sequence_from(self.incarnation)
             .and_then(|sequence| sent.remove(&sequence));
-        let Some(ours) = ours else { return Vec::new() };
+        let Some(ours) = ours else {
+            return (Vec::new(), Patience::Usual);
+        };
         self.shared
             .metrics
             .commit_seconds
             .observe(ours.at.elapsed().as_secs_f64());
-        ours.proposals
-            .into_iter()
-            .map(|proposal| proposal.replier)
-            .collect()
+        let patience = ours.proposals[0].patience;
+        let repliers = ours.proposals.into_iter().map(|proposal| proposal.replier);
+        (repliers.collect(), patience)
     }
 
     pub(super) fn tick_proposals(&mut self) {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Engine;
-use crate::applier::{Job, Replier};
+use crate::applier::Replier;
 use crate::wire::{Probe, ProbeAnswer, frame};
 use crate::{Error, MemberId};
 
@@ -48,6 +48,11 @@ struct Answers {
 }
 
 impl Reads {
+    pub fn refuse_all(&mut self, error: Error) {
+        self.refuse_unconfirmed(error);
+        release(self.confirmed.drain(..).flat_map(|it| it.1), Err(error));
+    }
+
     pub fn refuse_unconfirmed(&mut self, error: Error) {
         let barriers = self.unconfirmed.drain(..).map(|(_, barrier)| barrier);
         release(barriers, Err(error));
@@ -142,7 +147,7 @@ impl<R: Send + 'static> Engine<R> {
                 ));
             }
         }
-        let handed_over = self.raft.raft_log.applied;
+        let handed_over = (self.raft.raft_log.applied).min(self.raft.raft_log.persisted);
         while let Some((index, barriers)) = self
             .reads
             .confirmed
@@ -151,7 +156,7 @@ impl<R: Send + 'static> Engine<R> {
             if index <= self.shared.applied.load(Ordering::Acquire) {
                 release(barriers, Ok(()));
             } else {
-                self.submit(Job::Then(Box::new(move || release(barriers, Ok(())))));
+                (self.applier).after_released(move || release(barriers, Ok(())));
             }
         }
     }

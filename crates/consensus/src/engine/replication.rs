@@ -1,8 +1,8 @@
 //! Moves entries between the Raft library, the disk, the peers and the applier.
 //!
 //! The leader sends entries while it syncs them, and counts itself only afterwards. A follower
-//! acknowledges only what it has synced. Both apply what is committed without waiting for their own
-//! disk, since a majority has it.
+//! acknowledges only what it has synced. The applier gets what is committed only once
+//! [this member has synced it](super::own_disk) too.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use crate::config::ELECTION_TICKS;
 use crate::node::Shared;
 use crate::storage::Loaded;
 use crate::storage::log::LogWriter;
-use crate::wire::{Batch, Entry, Position, RaftMessage, frame};
+use crate::wire::{Batch, Entry, Position, frame};
 use crate::workers::Workers;
 use crate::{Disk, MemberId};
 
@@ -28,19 +28,11 @@ use crate::{Disk, MemberId};
 const BACKLOG_BYTES: u64 = 256 << 20;
 const GROUP_COMMIT_BYTES: u64 = 16 << 20;
 const READ_BACK_BYTES: u64 = 4 << 20;
-/// A [reserve](super::rounds) syncs once it holds this much, and at every tick. The leader stops sending
-/// at 128 appends that are not acknowledged.
-const DEFERRED_BATCHES: usize = 16;
-const DEFERRED_BYTES: u64 = 256 << 10;
 
 /// The batches on their way to the disk.
 pub struct Writes {
     /// With each batch goes whether this member's sync alone may commit it.
     writer: mpsc::UnboundedSender<(Batch, bool)>,
-    /// The newest of the `unsynced` batches, while the writer has not been given them.
-    deferred: Vec<(Batch, bool)>,
-    /// Whether all messages since the writer was last given batches allow that. `None` if none came.
-    may_defer: Option<bool>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
     /// The term and vote that were last given to the writer. `synced_vote` holds the last durable
@@ -109,8 +101,6 @@ impl Writes {
         let vote = (loaded.log.term, loaded.log.vote);
         Self {
             writer,
-            deferred: Vec::new(),
-            may_defer: None,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             written_vote: vote,
@@ -120,26 +110,6 @@ impl Writes {
             announced_commit: 0,
             until_committed: Vec::new(),
             reading: BTreeSet::new(),
-        }
-    }
-
-    /// Notes whether what a Raft message brings may be synced late.
-    pub fn note_message(&mut self, may_sync_late: bool) {
-        *self.may_defer.get_or_insert(true) &= may_sync_late;
-    }
-
-    pub fn start_deferred(&mut self) {
-        self.may_defer = None;
-        (self.deferred.drain(..)).for_each(|batch| drop(self.writer.send(batch)));
-    }
-
-    fn start_unless_deferrable(&mut self) {
-        if self.may_defer != Some(true)
-            || self.synced_vote != self.written_vote
-            || self.deferred.len() >= DEFERRED_BATCHES
-            || self.unsynced_bytes >= DEFERRED_BYTES
-        {
-            self.start_deferred();
         }
     }
 
@@ -224,7 +194,7 @@ impl<R: Send + 'static> Engine<R> {
                 self.replay(std::mem::take(&mut backlog));
                 self.commit_membership(membership);
             }
-            let repliers = self.settle_proposals(&entry);
+            let (repliers, patience) = self.settle_proposals(&entry);
             let (index, comparison_round) = (entry.index, entry.comparison());
             self.shared
                 .unapplied_bytes
@@ -235,6 +205,7 @@ impl<R: Send + 'static> Engine<R> {
                     unpacked: None,
                     history: self.membership.history,
                     repliers,
+                    patience,
                 });
             } else {
                 backlog.push(entry);
@@ -268,7 +239,6 @@ impl<R: Send + 'static> Engine<R> {
             self.writes.announced_commit = committed;
         }
         self.write_batch();
-        self.writes.start_unless_deferrable();
 
         let vote_is_synced = self.writes.synced_vote == self.writes.written_vote;
         for message in self.take_messages() {
@@ -365,7 +335,7 @@ impl<R: Send + 'static> Engine<R> {
             entries,
         };
         let is_alone = self.may_lead_alone();
-        self.writes.deferred.push((batch, is_alone));
+        drop(self.writes.writer.send((batch, is_alone)));
     }
 
     pub(super) fn handle_synced(&mut self, batches: usize) {
@@ -386,12 +356,7 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn send_raft(&mut self, message: Message) {
         if !self.repeats_large_probe(&message) {
-            let to = message.to;
-            let message = RaftMessage {
-                may_sync_late: !message.entries.is_empty() && self.is_reserve(to),
-                ..message.into()
-            };
-            self.send(to, frame::Body::Raft(message));
+            self.send(message.to, frame::Body::Raft(message.into()));
         }
     }
 

@@ -19,15 +19,27 @@ pub struct Orders {
 
 impl<R: Send + 'static> Engine<R> {
     pub(super) fn is_paused(&self) -> bool {
-        self.disputes.pauses(&self.membership)
+        self.disputes.pauses(&self.membership) || self.old_member_of_discarded().is_some()
+    }
+
+    /// A member of 0.5.0 knows no verdicts, so it goes on serving a history that was discarded.
+    fn old_member_of_discarded(&self) -> Option<&Report> {
+        self.recent_reports().find(|report| {
+            let history = report.membership.as_ref().map_or(0, |its| its.history);
+            report.version <= tidemark_proto::OLDEST_PROTOCOL
+                && report.has_leader
+                && self.disputes.is_discarded(history)
+        })
     }
 
     /// Whether the peer belongs to this cluster or may be serving it. A removed machine that only
-    /// waits must not stop the store.
+    /// waits must not stop the store, unless the operator has chosen its history.
     fn listens_to(&self, report: &Report, theirs: &Membership) -> bool {
         self.membership.history != 0
             && theirs.is_related(&self.membership)
-            && (report.trusted || self.membership.member(report.id).is_some())
+            && (report.trusted
+                || self.membership.member(report.id).is_some()
+                || self.orders.join == Some(theirs.history))
     }
 
     /// Call for every report, before this member may trust its disk on account of it.
@@ -44,7 +56,8 @@ impl<R: Send + 'static> Engine<R> {
         } else {
             &[]
         };
-        if self.disputes.add_rivals(rivals) | self.disputes.add_verdicts(heard) {
+        let has_news = self.disputes.add_rivals(rivals) | self.disputes.add_verdicts(heard);
+        if has_news || self.is_paused() && self.readiness == Readiness::Serving {
             self.handle_changed_disputes();
         }
         // Joining ends this engine, and with it the answers that the operator waits for.
@@ -130,8 +143,11 @@ impl<R: Send + 'static> Engine<R> {
 
     /// The phase of a member that takes no clients because of another history.
     pub(super) fn phase_in_dispute(&self) -> Option<Phase> {
-        if !self.is_paused() {
-            return None;
+        if !self.disputes.pauses(&self.membership) {
+            let name = &self.old_member_of_discarded()?.name;
+            return Some(Phase::Paused(format!(
+                "paused: {name} runs 0.5.0, and so still serves a discarded history; stop or upgrade it"
+            )));
         }
         let source = self.recent_reports().find(|it| self.may_join_through(it));
         Some(match source {

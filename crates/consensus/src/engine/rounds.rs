@@ -5,7 +5,7 @@
 //! not wait.
 //!
 //! A commit needs only a majority. So while rounds are frequent and quick, the other followers are
-//! *reserves*: they get a round once it is committed, and sync many rounds at once. A round that is overdue
+//! *reserves*: they get a round once it is committed. A round that is overdue
 //! goes to all. Raft is safe however long messages are held back. journal/rounds.md has the figures.
 
 use std::collections::VecDeque;

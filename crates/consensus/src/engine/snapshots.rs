@@ -18,7 +18,7 @@ use super::pacing::{Leeway, Pace, Races, growth, removal_pace};
 use super::{Engine, Event};
 use crate::applier::Job;
 use crate::config::ELECTION_TICKS;
-use crate::node::Shared;
+use crate::node::{LogCopy, Shared};
 use crate::parts::Joiner;
 use crate::storage::Loaded;
 use crate::storage::segments::Retention;
@@ -99,6 +99,12 @@ impl<R: Send + 'static> Engine<R> {
         let (sender, chunks) = oneshot::channel();
         self.submit(Job::Freeze(sender));
         (self.snapshot_header(), chunks)
+    }
+
+    pub(super) fn copy_log(&mut self) -> LogCopy {
+        self.store_new_entries();
+        let rest = (self.raft.store()).recent_from(self.raft.raft_log.applied + 1);
+        (self.freeze().1, rest.cloned().collect())
     }
 
     pub(super) fn snapshot_header(&self) -> SnapshotHeader {

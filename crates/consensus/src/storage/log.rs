@@ -43,6 +43,11 @@ impl Scan {
     /// Checks every record, and cuts off a torn tail.
     pub async fn of(disk: &dyn Disk) -> io::Result<Self> {
         let numbers = SEGMENTS.list(disk)?;
+        if let Some(noted) = synced::segment_number(disk)?
+            && numbers.last() < Some(&noted)
+        {
+            return Err(damaged(format!("{} is missing", SEGMENTS.name(noted))));
+        }
         let mut scan = Self {
             next_segment: numbers.first().copied().unwrap_or(0),
             ..Self::default()
@@ -213,24 +218,23 @@ impl LogWriter {
             self.segments.note(batch, bounds[0], bounds[1]);
         }
 
-        self.open = Some(if self.synced_size < self.segment_bytes {
+        let (file, size) = if self.synced_size < self.segment_bytes {
             let size = file.write(self.synced_size, self.synced_size, &[])?;
-            let note = match &self.note {
-                Some(note) => note,
-                None => self
-                    .note
-                    .insert(SyncedNote::open_or_create(&*self.disk).await?),
-            };
-            note.write(&file, self.synced_size)?;
-            if is_only_copy {
-                note.sync().await?;
-            }
             (file, size)
         } else {
             // A full segment gets no empty record, because it must end with synced bytes. That the
             // next segment exists shows that all of it was synced.
             self.start_segment().await?
-        });
+        };
+        let note = match &self.note {
+            Some(note) => note,
+            None => (self.note).insert(SyncedNote::open_or_create(&*self.disk).await?),
+        };
+        note.write(self.next_segment - 1, &file, self.synced_size)?;
+        if is_only_copy {
+            note.sync().await?;
+        }
+        self.open = Some((file, size));
         Ok(end - start)
     }
 

@@ -140,6 +140,8 @@ async fn a_stray_at_a_founders_url_removes_no_other_founder() {
     cluster.members[2].disk = own_disk;
     cluster.list_everyone();
     cluster.boot(2);
+    // Member 1 has forgotten its part in the founding that was cut short.
+    cluster.order(1, Order::Found);
     let leader = cluster.settle().await;
     cluster.write(leader, 1).await;
     cluster.assert_holds_all_writes().await;

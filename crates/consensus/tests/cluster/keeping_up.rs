@@ -14,6 +14,15 @@ use crate::harness::network::url;
 use crate::harness::seeded::simulate;
 use crate::harness::{Cluster, name, seconds};
 
+/// It shows none of that, but can serve as soon as its disk returns.
+async fn assert_is_sent_all(cluster: &Cluster, stalled: usize, leader: usize) {
+    let committed = cluster.node(leader).progress().committed;
+    let has_all = || cluster.node(stalled).progress().committed >= committed;
+    let sent = tokio::time::timeout(seconds(5), cluster.until("it has all", has_all));
+    sent.await.unwrap();
+    assert!(cluster.client(stalled).published.lock().values.is_empty());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_member_whose_leader_dies_does_not_serve_before_it_has_caught_up() {
     let mut cluster = Cluster::start(3, 1).await;
@@ -107,7 +116,7 @@ async fn a_leader_hands_over_when_its_stalled_disk_holds_up_a_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_follower_with_a_stalled_disk_goes_on_serving_under_a_new_leader() {
+async fn a_follower_with_a_stalled_disk_keeps_up_under_a_new_leader() {
     let mut cluster = Cluster::start(3, 1).await;
     let (_, successor, stalled) = cluster.roles().await;
     sleep(seconds(1)).await;
@@ -119,7 +128,7 @@ async fn a_follower_with_a_stalled_disk_goes_on_serving_under_a_new_leader() {
         cluster.random.fill(&mut noise[..]);
         cluster.node(successor).propose(noise.into()).await.unwrap();
     }
-    assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 30);
+    assert_is_sent_all(&cluster, stalled, successor).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -133,12 +142,12 @@ async fn a_follower_with_a_stalled_disk_gets_the_entries_that_the_last_leader_co
     cluster.lead(successor, &[0, 1, 2]).await;
     sleep(seconds(1)).await;
     cluster.network.heal();
-    assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 3);
+    assert_is_sent_all(&cluster, stalled, successor).await;
 }
 
 /// The follower's first report to the new leader may be outdated by the time it arrives.
 #[test]
-fn a_follower_with_a_stalled_disk_goes_on_serving_if_writes_follow_an_election_at_once() {
+fn a_follower_with_a_stalled_disk_keeps_up_if_writes_follow_an_election_at_once() {
     let run = async |seed| {
         let mut cluster = Cluster::start(3, seed).await;
         let (_, successor, stalled) = cluster.roles().await;
@@ -152,7 +161,7 @@ fn a_follower_with_a_stalled_disk_goes_on_serving_if_writes_follow_an_election_a
             }
             cluster.write(successor, 1).await;
         }
-        assert_eq!(cluster.client(stalled).read().await.unwrap().len(), 60);
+        assert_is_sent_all(&cluster, stalled, successor).await;
     };
     (0..200).for_each(|seed| simulate(seed, run));
 }

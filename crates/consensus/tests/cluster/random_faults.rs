@@ -191,7 +191,7 @@ impl Run {
 /// Returns the final ledger.
 async fn run(seed: u64) -> Vec<u64> {
     let size = [3, 5, 3, 1, 3, 5][seed as usize % 6];
-    run_on(Cluster::start(size, seed).await).await
+    run_on(Cluster::start(size, seed).await.with_careless_operator()).await
 }
 
 async fn run_on(cluster: Cluster) -> Vec<u64> {
@@ -247,7 +247,12 @@ fn no_fault_loses_repeats_or_hides_a_write() {
 fn nor_does_any_while_followers_are_held_in_reserve() {
     let run = |seed| async move {
         let (size, delay) = ([3, 3, 5][seed as usize % 3], Duration::from_millis(30));
-        run_on(Cluster::start_with_commit_delay(size, seed, delay).await).await
+        run_on(
+            Cluster::start_with_commit_delay(size, seed, delay)
+                .await
+                .with_careless_operator(),
+        )
+        .await
     };
     seeds("CONSENSUS_SEEDS", "0..30").for_each(|seed| drop(simulate(seed, run)));
 }

@@ -464,7 +464,9 @@ async fn run(seed: u64, resizes_freely: bool) {
     let founders = [3, 4, 2, 3, 5, 4, 1][seed as usize % 7];
     let mut cluster = match resizes_freely {
         true => Cluster::start_resizable(founders, seed).await,
-        false => Cluster::start(founders.max(2), seed).await,
+        false => Cluster::start(founders.max(2), seed)
+            .await
+            .with_careless_operator(),
     };
     let founders = cluster.members.len();
     for _ in founders..MACHINES {

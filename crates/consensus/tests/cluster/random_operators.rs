@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidemark_consensus::{ChangeError, Error, MemoryDisk, Order, Phase, Status};
+use tidemark_consensus::{ChangeError, Error, MemoryDisk, Phase, Status};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,7 +31,7 @@ struct Seen {
     stuck: BTreeSet<u64>,
     /// The value that each overrule writes, and whether a kill left its outcome unknown.
     overrules: BTreeMap<u64, bool>,
-    /// For each machine, a write that it has confirmed and synced, and when that write began.
+    /// For each machine, a write that it has confirmed, and when that write began.
     held: BTreeMap<usize, (u64, Instant)>,
     /// When the operator last emptied each machine, or told it to give up its data.
     given_up_at: BTreeMap<usize, Instant>,
@@ -54,8 +54,6 @@ impl Seen {
 /// Writes and reads through one process.
 async fn use_member(machine: usize, client: Client, seen: Arc<Mutex<Seen>>) {
     let history = || client.node.status().borrow().history;
-    // The last write that this process confirmed, and when that write began.
-    let mut confirmed: Option<(u64, Instant)> = None;
     loop {
         let (value, began, before) = (seen.lock().new_value(), Instant::now(), history());
         let outcome = client.node.propose(command(value, COMMAND_BYTES)).await;
@@ -73,10 +71,7 @@ async fn use_member(machine: usize, client: Client, seen: Arc<Mutex<Seen>>) {
             let is_kept = must_hold.is_none_or(|(value, _)| values.contains(&value));
             let told = seen.told.entry(before).or_default();
             told.check(is_kept, || "a confirmed write was given up unasked".into());
-            // The others' syncs may have confirmed this one. The one before it is on this disk by now.
-            if let Some(synced) = confirmed.replace((value, began)) {
-                seen.held.insert(machine, synced);
-            }
+            seen.held.insert(machine, (value, began));
         }
         let before = history();
         let fresh_length = seen
@@ -103,8 +98,8 @@ struct Run {
 }
 
 impl Run {
-    fn new(mut cluster: Cluster) -> Self {
-        cluster.standing_orders = vec![Order::FoundFromDisk];
+    fn new(cluster: Cluster) -> Self {
+        let cluster = cluster.with_careless_operator();
         let mut run = Self {
             cluster,
             seen: Arc::default(),

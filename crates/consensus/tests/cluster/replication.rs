@@ -139,19 +139,6 @@ async fn neither_an_isolated_follower_nor_a_stall_of_all_causes_an_election() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stalled_disk_holds_up_neither_reads_nor_writes() {
-    let mut cluster = Cluster::start(3, 1).await;
-    let (leader, follower, _) = cluster.roles().await;
-    for stalled in [follower, leader] {
-        cluster.members[stalled].disk.set_sync_delay(seconds(20));
-        cluster.write(stalled, 10).await;
-        cluster.assert_holds_all_writes().await;
-        cluster.members[stalled].disk.set_sync_delay(Duration::ZERO);
-        sleep(seconds(20)).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_leader_is_elected_even_on_very_slow_disks() {
     let mut cluster = Cluster::start(3, 1).await;
     let (leader, follower, _) = cluster.roles().await;

@@ -30,45 +30,19 @@ async fn write_busily(cluster: &Cluster, member: usize, each: u64) -> Duration {
     longest.into_iter().max().unwrap()
 }
 
-fn syncs(cluster: &Cluster, member: usize) -> u64 {
-    let (mut registry, mut metrics) = Default::default();
-    cluster.node(member).register_metrics(&mut registry);
-    prometheus_client::encoding::text::encode::<String>(&mut metrics, &registry).unwrap();
-    let count = |line: &str| {
-        line.strip_prefix("tidemark_raft_fsync_seconds_count ")?
-            .parse()
-            .ok()
-    };
-    metrics.lines().find_map(count).unwrap()
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_follower_that_the_majority_does_not_need_syncs_less_often() {
-    let cluster = Cluster::start_with_commit_delay(3, 1, COMMIT_DELAY).await;
-    let (leader, follower, other) = cluster.roles().await;
-    for member in &cluster.members {
-        member.disk.set_sync_delay(Duration::ZERO);
-    }
-    write_busily(&cluster, leader, 200).await;
-    let [rounds, first, second] = [leader, follower, other].map(|it| syncs(&cluster, it));
-    assert!(
-        first + second < rounds * 3 / 2,
-        "{first} and {second} in {rounds} rounds"
-    );
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_reserve_steps_in_for_any_stalled_disk_and_a_power_cut_then_loses_nothing() {
     for seed in 0..12 {
         let mut cluster = Cluster::start_with_commit_delay(3, seed, COMMIT_DELAY).await;
         let (stalled, wiped) = (seed as usize % 3, seed as usize / 4);
+        let healthy = usize::from(stalled == 0);
         let stall = async {
             sleep(Duration::from_millis(1200 + 7 * seed)).await;
             cluster.members[stalled].disk.set_sync_delay(seconds(100));
         };
-        let (longest, ()) = tokio::join!(write_busily(&cluster, 0, 40), stall);
+        let (longest, ()) = tokio::join!(write_busily(&cluster, healthy, 40), stall);
         assert!(longest < 3 * COMMIT_DELAY, "seed {seed}: {longest:?}");
-        let written = cluster.client(0).read().await.unwrap();
+        let written = cluster.client(healthy).read().await.unwrap();
         assert_eq!(written.len() as u64, WRITERS * 40);
         for member in 0..3 {
             cluster.cut_power(member).await;

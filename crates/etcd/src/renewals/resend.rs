@@ -74,6 +74,12 @@ async fn at_member<B: Backend>(
     store: &Arc<dyn Store>,
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
+    if store.is_stalled()
+        && call.route.hops == 0
+        && let Some(others) = store.other_members()
+    {
+        return Box::pin(at_cache(call, &*others, &AtomicUsize::new(0), request)).await;
+    }
     let mut attempts = 0..;
     race(call, 1, || {
         let nth: usize = attempts.next().expect("it has no end");

@@ -31,19 +31,21 @@ struct Threads {
 /// Builds a runtime of one thread, whose [`when_overloaded`] tasks can move to `others` instead.
 /// With only one other there would be nothing to gain.
 pub fn runtime(others: usize) -> std::io::Result<Runtime> {
-    let first = Builder::new_multi_thread()
-        .worker_threads(1)
-        .on_thread_park(|| with_load(Load::fall_asleep))
-        .on_thread_unpark(|| with_load(Load::wake))
-        .enable_all()
-        .build()?;
+    let first = super::start(
+        Builder::new_multi_thread()
+            .worker_threads(1)
+            .on_thread_park(|| with_load(Load::fall_asleep))
+            .on_thread_unpark(|| with_load(Load::wake))
+            .enable_all(),
+    )?;
     if others > 1 {
         let mut builder = Builder::new_multi_thread();
-        let others = builder
-            .thread_name("overflow")
-            .worker_threads(others)
-            .enable_all()
-            .build()?;
+        let others = super::start(
+            builder
+                .thread_name("overflow")
+                .worker_threads(others)
+                .enable_all(),
+        )?;
         let first = first.handle().clone();
         _ = THREADS.set(Threads { first, others });
     }

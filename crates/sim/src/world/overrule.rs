@@ -95,6 +95,8 @@ impl World {
         self.log.lock().count(Count::OldDisks);
         self.machines[host].end(Ending::Kill, now());
         self.machines[host].replace_disk(disk);
+        // Its own disk is not lost, and the operator does not say so.
+        self.machines[host].order = None;
     }
 
     /// Says whether the member has confirmed it.

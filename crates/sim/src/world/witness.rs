@@ -44,7 +44,10 @@ impl Witness {
         // It is refused while the member's state is still that of another history.
         if said.revision > seen.revision
             && history != 0
-            && let Ok(backup) = block_on(member.copy_history(CopyHistoryRequest { history }))
+            && let Ok(backup) = block_on(member.copy_history(CopyHistoryRequest {
+                history,
+                with_unapplied: false,
+            }))
         {
             if said.revision - seen.revision <= LEAST_SKIP {
                 seen.backups.pop();

@@ -17,6 +17,8 @@ async fn four_of_five_wait_after_a_power_cut_until_an_empty_member_stands_in() {
 
     lost.wipe();
     lost.start();
+    let order = ["member", "disk-lost", "--endpoints", &lost.url];
+    crate::harness::tidemark(order).await.success();
     cluster.ready().await;
     assert_eq!(lost.etcd().get("/a").await.unwrap(), "kept");
 }

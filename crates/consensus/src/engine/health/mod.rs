@@ -63,7 +63,7 @@ impl<R: Send + 'static> Engine<R> {
         let health = &self.health;
         let deposes = health.treatment.wants_other_leader() && health.leader.0 != self.id;
         Vitals {
-            is_serving: self.readiness == Readiness::Serving && self.stop_by.is_none(),
+            is_serving: self.is_examined() && self.stop_by.is_none(),
             deposes_term: if deposes { health.leader.1 } else { 0 },
             ..health.symptoms.vitals(health.micros())
         }
@@ -118,6 +118,11 @@ impl<R: Send + 'static> Engine<R> {
         self.publish_sickness();
     }
 
+    /// A disk that stalls now and then must still come to count as sick.
+    fn is_examined(&self) -> bool {
+        self.readiness == Readiness::Serving || self.is_waiting_for_disk
+    }
+
     fn observe_self(&mut self) {
         let tick_micros = self.shared.config.tick().as_micros() as u64;
         let seen = Observation {
@@ -125,14 +130,14 @@ impl<R: Send + 'static> Engine<R> {
             tick_micros,
             // A write of a moment ago belongs to the tick before.
             sync_wait_micros: self.writes.ticks_waited(self.now).saturating_sub(1) * tick_micros,
-            given_to_applier: self.raft.raft_log.applied,
+            given_to_applier: (self.raft.raft_log.applied).min(self.raft.raft_log.persisted),
             applied: self.shared.applied.load(Ordering::Relaxed),
         };
         let symptoms = &mut self.health.symptoms;
         symptoms.retain_peers(|id| self.peers.contains_key(&id));
         symptoms.tick(seen, SILENCE_TICKS * tick_micros);
-        if self.readiness != Readiness::Serving {
-            symptoms.forget_delays();
+        if !self.is_examined() {
+            self.health.symptoms.forget_delays();
         }
     }
 

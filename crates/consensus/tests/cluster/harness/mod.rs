@@ -40,7 +40,7 @@ pub struct Cluster {
     pub resizes_freely: bool,
     /// What a careless operator tells every process that starts from now on. Random faults then reach
     /// all that only an order allows.
-    pub standing_orders: Vec<Order>,
+    standing_orders: Vec<Order>,
     /// In place of the default, which is too short for any round on this network to have reserves.
     commit_delay: Option<Duration>,
     next_value: u64,
@@ -57,6 +57,8 @@ pub struct Member {
     listed: BTreeMap<String, String>,
     process: Option<Process>,
     has_booted: bool,
+    /// Whether the operator has emptied its disk, and so says that it is lost.
+    was_wiped: bool,
 }
 
 struct Process {
@@ -141,6 +143,15 @@ impl Cluster {
         cluster
     }
 
+    /// Has the operator vouch for every disk that a process starts with from now on.
+    pub fn with_careless_operator(self) -> Self {
+        let standing_orders = vec![Order::FoundFromDisk, Order::DiskLost];
+        Self {
+            standing_orders,
+            ..self
+        }
+    }
+
     /// Adds a machine whose command line lists members `0..listed`.
     pub fn prepare_member(&mut self, listed: usize) -> usize {
         let disk = MemoryDisk::default();
@@ -156,6 +167,7 @@ impl Cluster {
             listed,
             process: None,
             has_booted: false,
+            was_wiped: false,
         });
         self.members.len() - 1
     }
@@ -286,6 +298,9 @@ impl Cluster {
             _server,
             orders: Vec::new(),
         });
+        if self.members[member].was_wiped && self.files(member, "member").is_empty() {
+            self.order(member, Order::DiskLost);
+        }
         if std::mem::replace(&mut self.members[member].has_booted, true) {
             // A store is founded once, and not at every start.
         } else if self.files(member, "").is_empty() {
@@ -347,6 +362,7 @@ impl Cluster {
 
     pub fn wipe(&mut self, member: usize) {
         self.members[member].disk = MemoryDisk::default();
+        self.members[member].was_wiped = true;
     }
 
     pub fn isolate(&self, member: usize) {

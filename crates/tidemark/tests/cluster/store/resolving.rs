@@ -413,3 +413,22 @@ async fn a_cache_that_misses_two_choices_among_three_histories_follows_or_names_
         assert_eq!(cache.etcd().get("/registry/a").await, None);
     }
 }
+
+#[tokio::test]
+async fn the_copy_of_a_history_that_has_crashed_holds_its_last_write() {
+    let cluster = stores(3, &[]).await;
+    let survivor = cluster.leader().await;
+    let history = history_of(survivor).await;
+    survivor.etcd().put("/last", "").await;
+    survivor.kill();
+    cluster.stores.iter().for_each(Node::kill);
+    survivor.start();
+    let file = cluster.path().join("copy.backup");
+    let backup = ["backup", "--history", &history, file.to_str().unwrap()];
+    until("the copy", async || cluster.cli(&backup).await.succeeded).await;
+
+    let copy = Cluster::builder().caches(0).build();
+    run_restore(&copy, &file, &[]).await.success();
+    copy.stores[0].start();
+    assert_eq!(agreed_keys(&copy.stores).await, ["/last"]);
+}

@@ -1,0 +1,55 @@
+//! A member confirms and shows only what it has synced.
+
+use std::time::Duration;
+
+use tidemark_consensus::Error;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::ledger::command;
+use crate::harness::{Cluster, seconds};
+
+#[tokio::test(start_paused = true)]
+async fn an_overrule_keeps_all_that_a_member_with_a_slow_disk_has_confirmed_or_shown() {
+    for (seed, millis) in (0..).zip([30, 30, 300, 300, 100_000, 100_000]) {
+        let mut cluster = Cluster::start(3, seed).await;
+        let (leader, follower, _) = cluster.roles().await;
+        let slow = [leader, follower][seed as usize % 2];
+        let (disk, client) = (cluster.members[slow].disk.clone(), cluster.client(slow));
+        disk.set_sync_delay(Duration::from_millis(millis));
+        let mut confirmed = Vec::new();
+        for value in 0..5 {
+            let written = timeout(seconds(2), client.node.propose(command(value, 8))).await;
+            confirmed.extend(written.expect("it must not keep a client").map(|_| value));
+        }
+        let shown = client.published.lock().values.clone();
+        for member in 0..3 {
+            cluster.cut_power(member).await;
+        }
+        disk.set_sync_delay(Duration::ZERO);
+        cluster.boot(slow);
+        sleep(seconds(2)).await;
+        cluster.node(slow).overrule(command(99, 8)).await.unwrap();
+        let kept = cluster.client(slow).read().await.unwrap();
+        let is_kept = confirmed.iter().chain(&shown).all(|it| kept.contains(it));
+        assert!(is_kept, "{confirmed:?} and {shown:?} are not in {kept:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_member_refuses_at_once_while_the_others_serve_and_returns_with_its_disk() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, follower, other) = cluster.roles().await;
+    for stalled in [follower, leader] {
+        cluster.members[stalled].disk.set_sync_delay(seconds(20));
+        timeout(seconds(1), cluster.write(other, 10)).await.unwrap();
+        sleep(seconds(1)).await;
+        let node = cluster.node(stalled);
+        assert_eq!(node.read_barrier().await, Err(Error::Recovering));
+        assert_eq!(node.propose(command(0, 8)).await, Err(Error::Recovering));
+        cluster.write(other, 10).await;
+        assert!(!cluster.status(stalled).is_leader());
+        cluster.members[stalled].disk.set_sync_delay(Duration::ZERO);
+        sleep(seconds(20)).await;
+        cluster.assert_holds_all_writes().await;
+    }
+}
