@@ -94,6 +94,20 @@ Another cache's sound note proves all but the first of these.
 | Export | It writes an accepted note, since it has checked that etcd lies above the store |
 | A way back to the old etcd, an emptied etcd, or a copy by `make-mirror` | A running cache's mark breaks, as does a copied note, and the lead is low: reused |
 
+## The floor
+
+The note also holds a **floor**. Even under a good verdict, a revision below it is "too old". It is set to etcd's present revision when etcd may have gone back unseen:
+
+- A cache finds a restore as it starts. The backup knows nothing of later restores, so even a proper bump may repeat one.
+- The operator accepts a restored etcd that has no note.
+- A starting cache finds none of the **processes** in the note still running. A rollback or a restore replaces them all, whatever the Raft index says.
+
+A process is a digest of `etcd_server_id` and `process_start_time_seconds`. A cache reads `/metrics` at each of its addresses when it connects, after each election, and every 30 s. The list counts only if most voters answer.
+The Raft term alone would not do: a restore begins again at term 2, and a plain election would make clients relist.
+
+**What is left.** The cases of the next section still get through if the client's revision is at or above the floor, and it stays away until etcd has passed it. They also do if caches cannot read most voters' metrics,
+as behind one balanced address, or if machines are set back with their memory. A cache that ran through the rollback, and had seen nothing that was lost, sets no floor either. A page's token that is passed on to kube-apiserver is not held to the floor.
+
 ## What no server can tell
 
 Each of these gives a cache that starts afterwards the same answers from etcd, and the same request, as a lawful run. A running cache notices them if they lose
@@ -105,7 +119,7 @@ anything that it has seen, and records that for the others.
 - A backup is taken after a proper restore but before any cache has renewed the note, and is restored with no bump, and [its last writes no longer show](bugs/later_cache_resumes_across_rolled_back_etcd.md) below the new log.
 - No cache looks until k has grown as in point 2. A lawful etcd with that many idle entries gives the same answers.
 
-Writes are not refused, so a precondition from the lost history can match a reused revision. The manual has the writers stopped first.
+While revisions are in doubt, [writes that may have a precondition are refused too](bugs/lost_revision_passes_precondition.md).
 A cache that cannot reach etcd [serves nothing from a revision](bugs/cut_off_cache_serves_lost_history.md), and what it passes on is kube-apiserver's own answer.
 
 ## Reads of any age

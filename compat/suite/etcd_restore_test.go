@@ -133,7 +133,7 @@ func TestAnEarlierBumpDoesNotCoverALaterRestoreOfEtcd(t *testing.T) {
 }
 
 // So it is for an upgrade from 0.5.0, which kept no note.
-func TestAnEtcdThatWasRestoredBeforeItsFirstCacheSendsNobodyToListAgain(t *testing.T) {
+func TestAnEtcdThatWasRestoredBeforeItsFirstCacheServesRevisionsFromItsAcceptanceOn(t *testing.T) {
 	t.Parallel()
 	etcd := harness.StartEtcd(t, 1)[0]
 	store := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}
@@ -151,7 +151,30 @@ func TestAnEtcdThatWasRestoredBeforeItsFirstCacheSendsNobodyToListAgain(t *testi
 	assert.Contains(t, why, "tidemark accept-restore")
 
 	acceptRestore(t, etcd)
-	curl(t, fmt.Sprint(cache.Await().HTTP, "/api/v1/pods?watch=true&resourceVersion=", held)).AwaitOutput(`"next"`)
+	curl(t, fmt.Sprint(cache.Await().HTTP, "/api/v1/pods?watch=true&resourceVersion=", held)).AwaitOutput(`"code":410`)
+	awaitResume(t, cache, store, `"next"`)
+}
+
+// A cache that starts then cannot tell whether the members came back with older disks.
+func TestOnlyARestartOfAllOfEtcdThatNoCacheHasSeenExpiresEarlierRevisions(t *testing.T) {
+	t.Parallel()
+	members := harness.StartEtcd(t, 3)
+	client, cache := harness.PlainEtcdClient(t, endpointsOf(members)...), harness.StartCache(t, endpointsOf(members)...)
+	store := podWriter{t, client}
+	for _, it := range []struct {
+		restarted []*harness.Server
+		answer    string
+	}{{members[:1], `"after"`}, {members, `"code":410`}} {
+		held := store.put("default/held", "node-1", it.answer[1:5])
+		store.put("default/after", "node-1", it.answer[1:5])
+		cache.Crash()
+		for _, member := range it.restarted {
+			member.Stop(syscall.SIGKILL)
+		}
+		harness.StartAll(it.restarted)
+		curl(t, fmt.Sprint(cache.Launch().Await().HTTP, "/api/v1/pods?watch=true&resourceVersion=", held)).AwaitOutput(it.answer)
+		awaitResume(t, cache, store, `"next"`)
+	}
 }
 
 func TestAFullEtcdCannotHideARestore(t *testing.T) {

@@ -28,6 +28,9 @@ So send all calls on one lease to caches. Or guard each write under the lock wit
 | Write that key beside `NAME/LEASE`, and delete both at an Unlock | An Unlock at etcd would leave it. Nor can it be added to a place that etcd has made, since it would be younger than the next waiter's key |
 | Refuse a lease whose key a call at etcd has created | The cache's call can come first, and etcd's then leaves no trace. The script's second case shows the fault in that order |
 
+The first two were then tried on etcd 3.7.4, with the keys written by a script. Under `NAME/LEASE.cache` alone, the holder's own retry at etcd waited. With both keys in one revision the retry was granted,
+but after its Unlock at etcd, every caller waited, and so did its own next call.
+
 None would make such a client safe. One that ever sends Lock to etcd can lose its lock in the same way between two calls at etcd, which no cache sees.
 
 **Test.** `bugs/scripts/direct_lock_call_frees_holder.py`, which is expected to fail. `TestACallInFrontOfEtcdIsNotGrantedOnAKeyThatEtcdHasDeleted` in `compat/suite` checks what holds.

@@ -1,6 +1,9 @@
 # Idle entries hide etcd restore
 
-Status: open.
+Status: fixed.
+
+The case of the script is closed by [a floor](../restores-of-etcd.md#the-floor): a starting cache that finds all of etcd's processes replaced refuses every earlier revision. That costs one relist after a restart of all of etcd that no cache has seen.
+The test is `TestOnlyARestartOfAllOfEtcdThatNoCacheHasSeenExpiresEarlierRevisions` in `compat/suite`. **Narrower cases are left,** and that section lists them. The rest of this entry describes 0.6.0.
 
 **Found by** a model tester of the faults that the journal had recorded.
 

@@ -1,6 +1,6 @@
 # Lost revision passes precondition
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. The verdict is read only for reads (crates/cache/src/http/resume_point.rs:89, crates/cache/src/etcd_side.rs:126), and not in crates/cache/src/http/write/swap.rs.
 
-**Fix.** None has been tried.
+**Fix.** While revisions are in doubt, a cache refuses updates, patches and deletions over HTTP, and transactions that compare a revision. Each attempt to send one checks that again. Tidemark's own keys are exempt, since caches record the restore in them. In front of kube-apiserver it refuses PUT, PATCH and DELETE while revisions are known to be reused, except on nodes' leases. Writes that pass no cache stay unguarded.
 
-**Test.** `bugs/scripts/lost_revision_passes_precondition.py`, which is expected to fail.
+**Test.** `etcd_api::late_calls::no_precondition_is_compared_while_etcd_may_reuse_revisions`. The gateway's is `only_creations_and_nodes_leases_are_written_while_revisions_are_reused`. The script is `bugs/scripts/lost_revision_passes_precondition.py`.
+
+**Cost.** No such write works after a bad restore until the operator acts.

@@ -1,6 +1,6 @@
 # Repeated join revives released lock
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Campaign (a candidate that has resigned leads again); `insist_on(claim)` can overwrite a later Proclaim (both by reading).
 
-**Fix.** None has been tried.
+**Fix.** A join whose outcome is unknown is not sent again: the call fails, as at etcd. The write by which a retry claims its key is still repeated, but now compares the key's last write, so a late copy cannot undo a Proclaim.
 
-**Test.** `bugs/scripts/repeated_join_revives_released_lock.py`, which is expected to fail.
+**Test.** `etcd_api::late_calls::a_lock_is_not_granted_while_its_first_join_may_yet_take_effect`. The script is `bugs/scripts/repeated_join_revives_released_lock.py`.
+
+**Cost.** A Lock or Campaign fails if its member is lost during the join. One that already waits survives that. After such an error the join can still take effect late, and only revoking the lease rules that out.

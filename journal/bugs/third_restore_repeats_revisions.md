@@ -1,6 +1,6 @@
 # Third restore repeats revisions
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the manual's procedures.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. docs/operations-store.md:119-123. The floor of 1,000,000,000 is added to the backup's revision, and so takes the clock out of the formula. It also puts etcd ahead of the clock, so by reading a later restore of an older backup goes below it. The cache's check (crates/mirror/src/restores/judge.rs:218) sees only the backup's note, and passes.
 
-**Fix.** None has been tried.
+**Fix.** The manual now asks for a bump above the last restore too. And a cache that finds any restore as it starts records [a floor](../restores-of-etcd.md#the-floor), which covers the old formula once etcd has passed the revision of the client.
 
-**Test.** `bugs/scripts/third_restore_repeats_revisions.py`, which is expected to fail.
+**Test.** `a_restore_that_no_cache_has_seen_sets_a_floor_even_if_it_is_proper_or_accepted`. The script is `bugs/scripts/third_restore_repeats_revisions.py`.
+
+**Cost.** A client that listed elsewhere between the restore and the start of that cache lists again.

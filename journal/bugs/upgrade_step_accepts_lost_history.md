@@ -1,6 +1,6 @@
 # Upgrade step accepts lost history
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/restores/judge.rs:119. An acceptance trusts all revisions, also those below it.
 
-**Fix.** None has been tried.
+**Fix.** On an etcd that was restored and has no note, an acceptance records [a floor](../restores-of-etcd.md#the-floor) at the present revision. A client whose lost revision is above that, and which stays away until etcd has passed it, still rests on the word of the operator.
 
-**Test.** `bugs/scripts/upgrade_step_accepts_lost_history.py`, which is expected to fail.
+**Test.** `TestAnEtcdThatWasRestoredBeforeItsFirstCacheServesRevisionsFromItsAcceptanceOn` in `compat/suite`. The script is `bugs/scripts/upgrade_step_accepts_lost_history.py`.
+
+**Cost.** One relist on such an etcd.

@@ -1,6 +1,6 @@
 # Waiting read crosses noticed restore
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** RangeStream and Txn with a past read; reads from before the window (`upstream_for_read`), by reading.
 
-**Fix.** None has been tried.
+**Fix.** A call that names a revision is marked, and each attempt to deliver it needs a good verdict on the server that it goes to. A connection that is still being dialled fails if the connection for probes has been replaced meanwhile.
 
-**Test.** `bugs/scripts/waiting_read_crosses_noticed_restore.py`, which is expected to fail.
+**Test.** `etcd_api::late_calls::a_read_at_a_revision_that_waits_for_etcd_does_not_reach_a_restored_one`. The script is `bugs/scripts/waiting_read_crosses_noticed_restore.py`.
+
+**Cost.** Such a read fails with `Unavailable` after up to 10 s, and is told "too old" when it is repeated.

@@ -122,10 +122,10 @@ impl Backend for EtcdSide {
         self.mirror.first_revision()
     }
 
-    fn check_restores(&self) -> Result<(), Error> {
-        match self.mirror.restore_verdict() {
+    fn check_restores(&self, revision: Revision) -> Result<(), Error> {
+        match (self.mirror.restore_verdict()).on(revision, self.mirror.restore_floor()) {
             Verdict::Trusted => Ok(()),
-            Verdict::Reused => Err(Error::Compacted),
+            Verdict::Reused | Verdict::BelowFloor => Err(Error::Compacted),
             Verdict::Unexplained | Verdict::Unchecked => Err(Error::Unhealthy),
         }
     }

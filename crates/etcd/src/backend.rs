@@ -86,8 +86,8 @@ pub trait Backend: Send + Sync + 'static {
         Revision(1)
     }
 
-    /// Fails while no revision that a client names can be served, because etcd may use it twice.
-    fn check_restores(&self) -> Result<(), Error> {
+    /// Fails if a client's `revision` cannot be served, because etcd may have used it twice.
+    fn check_restores(&self, _revision: Revision) -> Result<(), Error> {
         Ok(())
     }
 

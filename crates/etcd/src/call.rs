@@ -457,6 +457,12 @@ pub trait Headed: Message + Default + 'static {
     fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader>;
 }
 
+impl Headed for pb::RangeStreamResponse {
+    fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader> {
+        &mut self.range_response.get_or_insert_default().header
+    }
+}
+
 macro_rules! headed {
     ($($response:ty),* $(,)?) => {$(
         impl Headed for $response {

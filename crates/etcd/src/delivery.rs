@@ -79,6 +79,10 @@ impl<'a> Delivery<'a> {
         give_up: impl FnOnce(Channel) -> F,
     ) -> Result<(Answer, Target), WriteError> {
         let target = self.next_target().ok_or_else(no_server)?;
+        // etcd may have been replaced since the call was checked, or since the last attempt.
+        if route.names_revision && !self.upstream.trusts_revisions() {
+            return Err(WriteError::unsent("it may have been restored"));
+        }
         let body = RevocableBody::new(self.framed.clone());
         let left = deadline.saturating_duration_since(Instant::now());
         let patience = self.dial_timeout.min(left.max(FIRST_DIAL_TIMEOUT));

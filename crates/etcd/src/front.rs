@@ -39,6 +39,8 @@ const RANGE_STREAM_BUDGET_BYTES: usize = 2 << 30;
 const UNSENT_BUDGET_BYTES: usize = 256 << 20;
 /// Each holds about 2 MiB.
 const LARGE_READS: usize = 64;
+/// Lists of leases and of their keys. In front of etcd a renewal may need one, so they wait behind no read.
+const LEASE_LISTS: usize = 128;
 /// Scans have slots of their own, so that a filling cache never waits behind other reads. Each
 /// holds about 2 MiB.
 const SCANS: usize = 512;
@@ -83,6 +85,7 @@ pub struct Front<B> {
     pub small_reads: Queue,
     pub large_reads: Queue,
     pub passed_on_calls: Queue,
+    pub lease_lists: Queue,
     pub scans: Queue,
     pub slice_streams: Queue,
     pub slice_budget: Queue,
@@ -126,6 +129,7 @@ impl<B: Backend> Front<B> {
             small_reads: Queue::new(threads, PATIENCE..PATIENCE),
             passed_on_calls: budget(PASSED_ON_CALLS),
             large_reads: budget(LARGE_READS),
+            lease_lists: budget(LEASE_LISTS),
             scans: budget(SCANS),
             new_edges: AtomicU32::new(0),
             slice_streams: budget(SLICE_STREAMS),
@@ -182,7 +186,7 @@ impl<B: Backend> Front<B> {
         };
         let floor = self.view().floor;
         let is_past = (self.backend.first_revision()..floor).contains(&revision);
-        (is_past && self.backend.check_restores().is_ok()).then(|| upstream.clone())
+        (is_past && self.backend.check_restores(revision).is_ok()).then(|| upstream.clone())
     }
 
     /// The oldest revision that may still be asked for, whatever the window holds.

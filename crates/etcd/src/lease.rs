@@ -40,10 +40,9 @@ pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
     call.reply(answer).await
 }
 
-/// A list of keys or leases is held whole while it waits for memory. Counting it as a large read
-/// bounds how many can wait.
+/// A list of keys or leases is held whole while it waits for memory. This bounds how many can wait.
 async fn turn_to_list<B: Backend>(call: &Call<B>) -> Result<Permit, Error> {
-    call.admit_large_read(0).await
+    call.take(&call.front.lease_lists, 1).await
 }
 
 pub async fn list<B: Backend>(mut call: Call<B>) -> Reply {

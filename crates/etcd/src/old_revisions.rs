@@ -1,11 +1,34 @@
 //! Refuses a client's revision if it may be one of a replaced history.
 
 use tidemark_history::Revision;
+use tidemark_kube::own_keys;
 use tidemark_kv::Error;
+use tidemark_net::not_taken;
+use tidemark_proto::etcdserverpb::compare::TargetUnion::{CreateRevision, ModRevision};
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{Compare, TxnRequest};
 use tonic::Status;
 
 use crate::backend::Backend;
 use crate::call::Call;
+
+/// Whether a transaction reads at a revision, or compares one. Tidemark's own keys do not
+/// count, since caches have to write them to record a restore and its acceptance.
+pub fn names_revision(request: &TxnRequest) -> bool {
+    let compares_one = |it: &Compare| {
+        matches!(
+            it.target_union,
+            Some(CreateRevision(1..) | ModRevision(1..))
+        ) && !own_keys::is_own(&it.key)
+    };
+    let mut operations = request.success.iter().chain(&request.failure);
+    request.compare.iter().any(compares_one)
+        || operations.any(|operation| match &operation.request {
+            Some(Request::RequestRange(range)) => range.revision > 0,
+            Some(Request::RequestTxn(nested)) => names_revision(nested),
+            _ => false,
+        })
+}
 
 /// Who names a revision.
 #[derive(Clone, Copy)]
@@ -38,14 +61,22 @@ impl Origin {
         if self.is_cache || revision <= 0 {
             return Ok(());
         }
-        backend.check_restores()?;
+        backend.check_restores(Revision(revision))?;
         match backend.era() > 1 && Revision(revision) < backend.first_revision() {
             true => Err(Error::Compacted),
             false => Ok(()),
         }
     }
 
-    /// The same for a read that upstream is to answer.
+    /// Checks a transaction that [names a revision](names_revision). One of a lost history could
+    /// match a write that its client has never seen.
+    pub async fn check_compares(self, backend: &impl Backend) -> Result<(), Status> {
+        const IN_DOUBT: &str = "tidemark: etcd may have been restored, so no revision is compared; see `tidemark status`";
+        self.wait_for_verdict(backend, i64::MAX).await;
+        (self.check(backend, i64::MAX)).map_err(|_| not_taken(Status::unavailable(IN_DOUBT)))
+    }
+
+    /// Checks a read that upstream is to answer.
     pub async fn check_passed_on(
         self,
         backend: &impl Backend,

@@ -131,8 +131,19 @@ impl<B: Backend> Call<B> {
     ) -> Result<(Messages<A>, Channel), Status> {
         // A server that is cut off from the store would only stay silent.
         (self.route.needs_leader, self.may_wait_for_ever) = (true, true);
+        self.messages_from(upstream, request)
+            .await
+            .map_err(ended_by)
+    }
+
+    /// Passes on a request that is answered with a stream. Keep the channel as long as the stream.
+    pub async fn messages_from<A: Headed>(
+        &self,
+        upstream: &dyn Upstream,
+        request: impl Message,
+    ) -> Result<(Messages<A>, Channel), Status> {
         let delivery = self.deliver(upstream, Lane::Dedicated, self.method.path, request);
-        let (answer, target) = delivery.await.map_err(ended_by)?;
+        let (answer, target) = delivery.await?;
         let (head, body) = answer.into_parts();
         let decoder = ProstDecoder::new(Default::default());
         let answers = Streaming::new_response(decoder, body, head.status, None, Some(usize::MAX));
@@ -149,23 +160,11 @@ impl<B: Backend> Call<B> {
     pub async fn pipe(&self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
         let slot = self.admit_large_read(0).await?;
         let (writer, response) = self.begin_response(bulk::CHUNK_BYTES);
-        self.pipe_into(writer, slot, upstream, request).await?;
-        Ok(response)
-    }
-
-    /// Starts a task that copies upstream's answer to `writer`, and holds `claim` until it is done.
-    pub async fn pipe_into(
-        &self,
-        writer: ResponseWriter,
-        claim: impl Send + 'static,
-        upstream: &dyn Upstream,
-        request: impl Message + 'static,
-    ) -> Result<(), Status> {
         let (answer, target) = self
             .deliver(upstream, Lane::Dedicated, self.method.path, request)
             .await?;
-        self.copy_into(writer, (target, claim), upstream, answer);
-        Ok(())
+        self.copy_into(writer, (target, slot), upstream, answer);
+        Ok(response)
     }
 
     /// The same for an `answer` that has begun.

@@ -41,6 +41,9 @@ pub struct Route {
     pub position: Option<Position>,
     /// It is a serializable read, which a server that lags may answer. The next server is not told.
     pub may_be_stale: bool,
+    /// It reads at a client's revision, or compares one, so it must not reach an etcd that may have used
+    /// that twice. The next server is not told.
+    pub names_revision: bool,
     /// In place of a position, the process that the last cache trusts. No other may take the call, since a
     /// proxy can lead one connection to several. Zero says nothing.
     pub run: u64,
@@ -81,6 +84,7 @@ impl Route {
             history: number(headers, HISTORY),
             position,
             may_be_stale: false,
+            names_revision: false,
             run: position.map_or_else(|| number(headers, RUN), |_| 0),
             spares_secrets: is_set(SPARES_SECRETS),
             spares_records: is_set(SPARES_RECORDS),

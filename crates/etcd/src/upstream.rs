@@ -30,6 +30,11 @@ pub trait Upstream: Send + Sync + 'static {
     /// Where to send a call now, if anywhere.
     fn target(&self, lane: Lane<'_>) -> Option<Target>;
 
+    /// Whether a client's revision is known to mean the same at the server that calls go to now.
+    fn trusts_revisions(&self) -> bool {
+        true
+    }
+
     /// How many servers there are to choose from.
     fn server_count(&self) -> usize {
         1
@@ -147,6 +152,7 @@ impl dyn Upstream {
         let route = Route {
             client: Some(flow.principal),
             flow: Some(flow),
+            names_revision: crate::old_revisions::names_revision(&request),
             ..Route::default()
         };
         self.call_by(route, Lane::Shared, TXN_PATH, request).await

@@ -154,6 +154,16 @@ pub trait Memory: Send + Sync + 'static {
     /// Why no revision that a client names can be served, as of the latest probe of the store.
     async fn doubt_about_revisions(&self) -> Option<Doubt>;
 
+    /// The same without waiting for a check that is under way.
+    fn last_doubt(&self) -> Option<Doubt> {
+        None
+    }
+
+    /// The store's revision before which a client may hold the objects of a lost history.
+    fn restore_floor(&self) -> i64 {
+        0
+    }
+
     /// The store's revision before which a client may hold the objects of another prefix. It fails,
     /// with the reason, while the prefix is refused.
     fn prefix_since(&self) -> Result<i64, String> {

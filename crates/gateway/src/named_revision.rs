@@ -1,7 +1,8 @@
-//! Keeps a watch or a list that is passed on from continuing across a restore of etcd or a change of
+//! Keeps a request that is passed on from continuing across a restore of etcd or a change of
 //! prefix, of which kube-apiserver knows nothing.
 
 use http::Method;
+use http::request::Parts;
 
 use crate::Memory;
 use crate::attributes::{continue_token, option};
@@ -16,6 +17,10 @@ pub async fn require_trusted_revision(
     visit: &Visit<'_>,
     is_in_store: bool,
 ) -> Result<(), Refusal> {
+    if may_have_precondition(visit.request) {
+        let doubt = memory.last_doubt().filter(|it| it.are_reused);
+        return doubt.map_or(Ok(()), |it| Err(Refusal::RetryLater(it.why.into())));
+    }
     if !names_revision(visit) {
         return Ok(());
     }
@@ -30,10 +35,20 @@ pub async fn require_trusted_revision(
         ));
     }
     match memory.doubt_about_revisions().await {
+        None if is_in_store && named.is_some_and(|it| it < memory.restore_floor()) => {
+            Err(Refusal::Expired("etcd may have been restored since then"))
+        }
         None => Ok(()),
         Some(doubt) if doubt.are_reused => Err(Refusal::Expired(doubt.why)),
         Some(doubt) => Err(Refusal::RetryLater(doubt.why.into())),
     }
+}
+
+/// A node's lease is left out. It has one writer, and without it the node's pods would be evicted.
+fn may_have_precondition(request: &Parts) -> bool {
+    const NODE_LEASES: &str = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/";
+    [Method::PUT, Method::PATCH, Method::DELETE].contains(&request.method)
+        && !request.uri.path().starts_with(NODE_LEASES)
 }
 
 /// Whether its answer has to fit a state that the client holds. "Not older than" asks for no such thing.

@@ -103,7 +103,12 @@ impl Mirror {
         self.upstream.restores.verdict()
     }
 
-    /// The same, but it first waits for the check of a new connection, as long as a read waits for proof.
+    /// Even under a good verdict, a revision below this may be of such a history. Ask after the verdict.
+    pub fn restore_floor(&self) -> Revision {
+        self.upstream.restores.floor()
+    }
+
+    /// The verdict, but it first waits for the check of a new connection, as long as a read waits for proof.
     pub async fn checked_restore_verdict(&self) -> Verdict {
         self.upstream.restores.checked_verdict().await
     }

@@ -4,12 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use http::header::HOST;
+use http_body_util::{BodyExt, Limited};
+use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::Limits;
@@ -25,6 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd hangs up on a client that pings more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_millis(5_500);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// etcd's metrics take about 200 KB.
+const MAX_PAGE_BYTES: usize = 16 << 20;
 
 /// How much a server may send that has not been read.
 #[derive(Clone, Copy)]
@@ -54,7 +61,11 @@ impl Windows {
 
 /// Makes gRPC channels. The default dials plain TCP.
 #[derive(Clone)]
-pub struct Dialer(Arc<Dial>);
+pub struct Dialer {
+    dial: Arc<Dial>,
+    /// `None` if the channels come from elsewhere than this machine's sockets.
+    security: Option<Security>,
+}
 
 type Dial = dyn Fn(&str, ConnectRule, Windows) -> anyhow::Result<Channel> + Send + Sync;
 type Check = dyn Fn() -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync;
@@ -110,32 +121,55 @@ impl Dialer {
     /// A dialer whose channels come from `dial`, such as those of a simulated network. They must
     /// connect through the rule.
     pub fn obeying(dial: impl Fn(&str, ConnectRule) -> Channel + Send + Sync + 'static) -> Self {
-        Self(Arc::new(move |url, rule, _| Ok(dial(url, rule))))
+        Self {
+            dial: Arc::new(move |url, rule, _| Ok(dial(url, rule))),
+            security: None,
+        }
     }
 
     pub(crate) fn over_tcp(security: Security) -> Self {
-        Self(Arc::new(move |url, rule, windows| {
-            channel(&security, url, rule, windows)
-        }))
+        Self {
+            security: Some(security.clone()),
+            dial: Arc::new(move |url, rule, windows| channel(&security, url, rule, windows)),
+        }
+    }
+
+    /// The page at `path` of the server at `url`, over HTTP/1.1 on a connection of its own.
+    pub async fn get(&self, url: &str, path: &str) -> anyhow::Result<Bytes> {
+        let security = self.security.as_ref().context("it dials only gRPC")?;
+        let io = TokioIo::new(security.connect(url).await?);
+        let (mut sender, connection) = http1::handshake(io).await?;
+        let _driver = AbortOnDropHandle::new(tokio::spawn(connection));
+        let request = http::Request::get(path).header(HOST, Target::parse(url)?.authority());
+        let answer = sender.send_request(request.body(String::new())?).await?;
+        ensure!(
+            answer.status().is_success(),
+            "it answers {}",
+            answer.status()
+        );
+        let page = Limited::new(answer.into_body(), MAX_PAGE_BYTES)
+            .collect()
+            .await;
+        Ok(page.map_err(anyhow::Error::from_boxed)?.to_bytes())
     }
 
     /// A channel with a connection of its own, made on first use and again whenever it breaks.
     /// Fails only if the URL is malformed or does not fit this process's credentials.
     pub fn channel(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Any, Windows::OWN)
+        (self.dial)(url, ConnectRule::Any, Windows::OWN)
     }
 
     /// The same with windows so wide that they never limit an answer. The caller must tell the server how
     /// much it may send.
     pub fn relay_channel(&self, url: &str) -> anyhow::Result<Channel> {
-        (self.0)(url, ConnectRule::Any, Windows::UNHINDERED)
+        (self.dial)(url, ConnectRule::Any, Windows::UNHINDERED)
     }
 
     /// Like [`Dialer::channel`], but it fails for good once its connection breaks. So all its answers come
     /// from one run of one server.
     pub fn single_connection(&self, url: &str, arrivals: &Arrivals) -> anyhow::Result<Channel> {
         let rule = ConnectRule::Once(Arc::default(), arrivals.clone());
-        (self.0)(url, rule, Windows::OWN)
+        (self.dial)(url, rule, Windows::OWN)
     }
 
     /// A channel for answers that are passed back to clients. Each holds little while its client does not
@@ -147,7 +181,7 @@ impl Dialer {
         check: impl Fn() -> F + Send + Sync + 'static,
     ) -> anyhow::Result<Channel> {
         let rule = ConnectRule::Checked(Arc::new(move || check().boxed()));
-        (self.0)(url, rule, Windows::RELAYED)
+        (self.dial)(url, rule, Windows::RELAYED)
     }
 }
 

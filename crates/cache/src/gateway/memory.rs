@@ -307,7 +307,16 @@ impl Memory for GatewayMemory {
     }
 
     async fn doubt_about_revisions(&self) -> Option<Doubt> {
-        let verdict = self.mirror.checked_restore_verdict().await;
+        self.mirror.checked_restore_verdict().await;
+        self.last_doubt()
+    }
+
+    fn restore_floor(&self) -> i64 {
+        self.mirror.restore_floor().0
+    }
+
+    fn last_doubt(&self) -> Option<Doubt> {
+        let verdict = self.mirror.restore_verdict();
         verdict.explanation().map(|why| Doubt {
             why,
             are_reused: verdict == Verdict::Reused,

@@ -68,7 +68,7 @@ pub async fn list(
 ) -> Result<Response<Body>, Status> {
     // Also for a first page, since a cache that is cut off would let its client go on from there.
     if let Freshness::Exact(revision) = freshness {
-        call.require_trusted_revisions().await?;
+        call.require_trusted_revision(revision).await?;
         call.require_same_definition(revision)?;
         call.hear_of_restores().await?;
     }
@@ -78,8 +78,8 @@ pub async fn list(
         }
         _ => call.state(freshness).await?,
     };
-    if let Freshness::Exact(_) = freshness {
-        call.require_trusted_revisions().await?;
+    if let Freshness::Exact(revision) = freshness {
+        call.require_trusted_revision(revision).await?;
     }
     let (identity, revision) = (view.identity, snapshot.revision);
     let bad =

@@ -35,7 +35,7 @@ impl Call {
         }
         let latest = self.position(Age::Fresh).await?;
         // A token for the rest of the list would be refused too.
-        self.require_trusted_revisions().await?;
+        self.require_trusted_revision(revision).await?;
         Err(Status::continue_expired(&Continue {
             identity: latest.identity,
             revision: latest.revision(),

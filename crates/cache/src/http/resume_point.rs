@@ -85,26 +85,28 @@ impl Call {
 
     /// Fails while a restore of etcd leaves in doubt which state a client's revision names. Ask after
     /// getting the view that is to be served.
-    pub async fn require_trusted_revisions(&self) -> Result<(), Status> {
-        let verdict = self.restore_verdict().await?;
+    pub async fn require_trusted_revision(&self, revision: Revision) -> Result<(), Status> {
+        let verdict = self.restore_verdict(revision).await?;
         self.distrust(verdict).map_or(Ok(()), Err)
     }
 
     /// A mere election of etcd can delay the check of a new connection, so this waits for that.
-    pub async fn restore_verdict(&self) -> Result<Verdict, Status> {
-        match self.api.store.restore_verdict() {
+    pub async fn restore_verdict(&self, revision: Revision) -> Result<Verdict, Status> {
+        let verdict = match self.api.store.restore_verdict() {
             Verdict::Unchecked => {
                 let checking = self.api.store.checked_restore_verdict();
-                self.hold(checking.map(Ok::<_, Infallible>)).await
+                self.hold(checking.map(Ok::<_, Infallible>)).await?
             }
-            verdict => Ok(verdict),
-        }
+            verdict => verdict,
+        };
+        let mirror = self.api.store.mirror();
+        Ok(mirror.map_or(verdict, |it| verdict.on(revision, it.restore_floor())))
     }
 
     /// The refusal that `verdict` calls for, if any.
     pub fn distrust(&self, verdict: Verdict) -> Option<Status> {
         verdict.explanation().map(|why| match verdict {
-            Verdict::Reused => Status::expired(
+            Verdict::Reused | Verdict::BelowFloor => Status::expired(
                 Expiry::OtherHistory,
                 format!("too old resource version: {why}"),
             ),

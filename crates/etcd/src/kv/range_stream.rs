@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{join, maybe_done};
 use prost::Message;
 use tidemark_history::{Record, Revision, ValueRef, View};
@@ -16,12 +17,13 @@ use tidemark_kv::protobuf::{field_len, key_value_field_len, put_field, put_key_v
 use tidemark_kv::query::{self, Selection};
 use tidemark_kv::{Cost, Error};
 use tidemark_net::{Permit, threads};
-use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
+use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, RangeStreamResponse};
 use tokio::time::sleep;
 use tonic::Status;
 
 use super::read::{
-    SMALL_KEYS, fresh_view, in_turn, range_request, select, upstream_after_turn, upstream_for_read,
+    SMALL_KEYS, fresh_view, in_turn, may_seem_future, range_request, select, upstream_after_turn,
+    upstream_for_read,
 };
 use crate::backend::Backend;
 use crate::bulk;
@@ -29,6 +31,7 @@ use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::old_revisions::Origin;
+use crate::pass_on::ended_by;
 use crate::upstream::Upstream;
 
 /// `RangeStreamResponse.range_response`.
@@ -135,15 +138,31 @@ async fn outgrows_history<B: Backend>(front: &Front<B>, revision: Revision) {
 async fn pass_on<B: Backend>(
     call: &Call<B>,
     upstream: &dyn Upstream,
-    request: RangeRequest,
+    mut request: RangeRequest,
 ) -> Reply {
+    request.serializable &= !may_seem_future(call, request.revision);
     let memory = call
         .take(&call.front.range_streams, PASSED_ON_BYTES)
         .await?;
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let held = (memory, call.descriptor()?);
-    call.pipe_into(writer.allowing_pauses(), held, upstream, request)
+    let (mut messages, channel) = call
+        .messages_from::<RangeStreamResponse>(upstream, request)
         .await?;
+    let mut writer = writer.allowing_pauses();
+    // Only the last message has the header, which the cache must have judged before its client has it.
+    threads::pool().spawn(async move {
+        let relaying = async {
+            while let Some(message) = writer.unless_abandoned(messages.next()).await? {
+                writer.put(&message.map_err(ended_by)?).await?;
+                writer.flush().await?;
+            }
+            Ok(())
+        };
+        let outcome = relaying.await;
+        writer.finish(outcome).await;
+        drop((channel, held));
+    });
     Ok(response)
 }
 

@@ -63,6 +63,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     // A member that lagged may have learned of further secrets by now.
     call.check_secrets(&keys)?;
     (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
+    request.serializable &= !may_seem_future(&call, request.revision);
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
         drop(view);
         return call.pipe(&*upstream, request).await;
@@ -110,10 +111,25 @@ async fn pass_on_range<B: Backend>(
 }
 
 /// Whether a serializable read has reached a server that may lack a write which this one has
-/// acknowledged. It is then passed on again as a linearizable one.
+/// acknowledged, or a revision which it has served. It is then passed on again as a linearizable one.
 fn must_ask_again<B: Backend>(call: &mut Call<B>, reply: &Reply) -> bool {
     call.route.may_be_stale = false;
-    call.must_include.take().is_some() && reply.as_ref().is_err_and(acknowledged::is_due_to_lag)
+    call.must_include = None;
+    reply.as_ref().is_err_and(acknowledged::is_due_to_lag)
+}
+
+/// Whether a member that lags could call `revision` a future one, unless the read is linearizable. Our own
+/// first catch up with the cache.
+pub fn may_seem_future<B: Backend>(call: &Call<B>, revision: i64) -> bool {
+    revision > 0 && call.front.backend.store_kind().is_etcd()
+}
+
+fn make_linearizable(request: &mut TxnRequest) {
+    for operation in request.success.iter_mut().chain(&mut request.failure) {
+        if let Some(Request::RequestRange(range)) = &mut operation.request {
+            range.serializable = false;
+        }
+    }
 }
 
 pub async fn txn<B: Backend>(
@@ -147,11 +163,7 @@ pub async fn txn<B: Backend>(
             if !must_ask_again(call, &reply) {
                 return reply;
             }
-            for operation in request.success.iter_mut().chain(&mut request.failure) {
-                if let Some(Request::RequestRange(range)) = &mut operation.request {
-                    range.serializable = false;
-                }
-            }
+            make_linearizable(&mut request);
         }
         return write::pass_on(call, &*upstream, request, &footprint).await;
     }
@@ -160,6 +172,9 @@ pub async fn txn<B: Backend>(
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
     (footprint.keys.iter()).try_for_each(|keys| call.check_secrets(keys))?;
     origin.wait_for_verdict(&*call.front.backend, oldest).await;
+    if may_seem_future(call, oldest) {
+        make_linearizable(&mut request);
+    }
     if let Some(upstream) = upstream_for_read(&call.front, &view, oldest) {
         drop(view);
         return write::pass_on(call, &*upstream, request, &footprint).await;
@@ -223,6 +238,7 @@ pub async fn range_request<B: Backend>(
 ) -> Result<(RangeRequest, KeyRange), Status> {
     let request: RangeRequest = call.request().await?;
     validate::range(&request)?;
+    call.route.names_revision = !call.route.from_cache && request.revision > 0;
     let keys = KeyRange::from_etcd(&request.key, &request.range_end);
     call.authorize(&keys)?;
     Ok((request, keys))

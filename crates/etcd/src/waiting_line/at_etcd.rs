@@ -25,7 +25,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
-use super::{branch, may_have_been_committed, puts_key, written_at};
+use super::{branch, puts_key, written_at};
 use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
@@ -33,8 +33,6 @@ use crate::route::Route;
 use crate::upstream::{Lane, TXN_PATH, Upstream};
 
 const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
-/// Enough to outlast the loss of one member, and of the connection to the next.
-const JOIN_ATTEMPTS: usize = 3;
 /// A watch that has failed may fail again at once. The call then looks at its line this often.
 const PAUSE_AFTER_WATCH: Duration = Duration::from_millis(500);
 /// A watch stays silent if a proxy has led it to a frozen member. The 4,096 calls that a cache admits
@@ -142,7 +140,7 @@ async fn first_event(channel: Channel, keys: Vec<Bytes>, after: i64) -> Result<(
 
 #[async_trait]
 impl<B: Backend> LineStore for AtEtcd<B> {
-    /// Each attempt ends by itself, so this is only a last resort.
+    /// The attempt ends by itself, so this is only a last resort.
     const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
     const SEES_EVERY_TAKEOVER: bool = false;
 
@@ -166,17 +164,9 @@ impl<B: Backend> LineStore for AtEtcd<B> {
         })
     }
 
+    /// A second copy of a join would hide that the first may yet take effect, even after the Unlock.
     async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        let mut outcome = self.txn(request.clone()).await;
-        for _ in 1..JOIN_ATTEMPTS {
-            if !outcome.as_ref().is_err_and(may_have_been_committed) {
-                break;
-            }
-            self.upstream.find_another().await;
-            // A refusal says nothing about the attempt before it.
-            outcome = self.txn(request.clone()).await.or(outcome);
-        }
-        outcome
+        self.txn(request).await
     }
 
     async fn position(&self, keys: &Keys, joined: Revision, _: bool) -> Result<Position, Status> {

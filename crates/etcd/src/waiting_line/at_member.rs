@@ -125,6 +125,22 @@ impl<B: Backend> LineStore for AtMember<B> {
         }
     }
 
+    async fn was_written_since(&self, key: &Bytes, joined: Revision) -> Result<bool, Status> {
+        self.front.backend.barrier().await?;
+        let (keys, after) = (KeyRange::key(key), joined.max(self.front.view().floor));
+        let mut events = self
+            .front
+            .backend
+            .history()
+            .watch_keys(&keys, after, |_| true);
+        let mut was_written = false;
+        let reading = events.read(|event| {
+            was_written |= keys.contains(&event.record.key) && !event.record.is_tombstone();
+            tidemark_history::Flow::More
+        });
+        Ok(was_written || reading.is_err())
+    }
+
     async fn interruption(&self) -> Status {
         self.delay.stopping.cancelled().await;
         Error::Stopped.into()

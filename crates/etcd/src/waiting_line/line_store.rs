@@ -55,7 +55,7 @@ pub trait LineStore: Send + Sync + 'static {
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status>;
 
-    /// Tries hard to learn the outcome, if need be by running `request` again. Later positions include it.
+    /// Runs `request` at most once, and waits for the outcome as long as it can. Later positions include it.
     async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status>;
 
     /// Where a call stands whose key was in line at `joined`.
@@ -68,6 +68,12 @@ pub trait LineStore: Send + Sync + 'static {
 
     /// Completes when the call's own key or the one ahead may have changed since `seen`.
     async fn changed(&self, keys: &Keys, seen: &Position);
+
+    /// Whether a later call on the same lease is known to have written the key since it was in line at
+    /// `joined`. Only a member has the events at hand.
+    async fn was_written_since(&self, _key: &Bytes, _joined: Revision) -> Result<bool, Status> {
+        Ok(false)
+    }
 
     /// Completes, with the status to end on, when the call must stop waiting.
     async fn interruption(&self) -> Status;

@@ -143,7 +143,7 @@ impl<S: LineStore> Waiter<S> {
             let position = self.wait_until_first_or_deleted(joined).await;
             let is_marked = position.mark.is_some();
             match position.own.filter(|own| own.created <= joined.revision) {
-                Some(own) if self.claim(joined, own.created, is_marked).await? => {
+                Some(own) if self.claim(joined, own, is_marked).await? => {
                     return Ok(Place {
                         key: self.keys.own.clone(),
                         lease: self.lease,
@@ -153,6 +153,15 @@ impl<S: LineStore> Waiter<S> {
                 }
                 // A client has deleted the key.
                 None if joined.is_creator && is_marked && position.own.is_none() => {
+                    return Err(expired());
+                }
+                // The caller has called again, and has unlocked. Its cancellation may still be on its way.
+                None if position.own.is_none()
+                    && self
+                        .store
+                        .was_written_since(&self.keys.own, joined.revision)
+                        .await? =>
+                {
                     return Err(expired());
                 }
                 // The call that created the key may have given up, or this one was taken for gone.
@@ -217,17 +226,16 @@ impl<S: LineStore> Waiter<S> {
         self.keys.mark.clone().map(delete)
     }
 
-    /// Keeps the key's creator and the members from deleting it. Returns false if the key is gone already.
-    async fn claim(
-        &self,
-        joined: Joined,
-        created: Revision,
-        is_marked: bool,
-    ) -> Result<bool, Status> {
+    /// Keeps the key's creator and the members from deleting it. Returns false if the key has changed meanwhile.
+    async fn claim(&self, joined: Joined, own: Revisions, is_marked: bool) -> Result<bool, Status> {
         if joined.is_creator && !is_marked {
             return Ok(true);
         }
-        let is_there = created_at(self.keys.own.clone(), created);
+        // An attempt that is applied late must not write over what the holder has proclaimed since.
+        let is_there = match joined.is_creator {
+            true => created_at(self.keys.own.clone(), own.created),
+            false => written_at(self.keys.own.clone(), own.written),
+        };
         let writing = (!joined.is_creator).then(|| self.writing());
         let operations = writing.into_iter().chain(self.unmarking());
         self.insist_on(transaction([is_there], operations)?).await

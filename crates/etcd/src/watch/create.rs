@@ -78,7 +78,7 @@ impl<B: Backend> WatchStream<B> {
         if request.start_revision == 0 || self.call.route.from_cache {
             return Ok(false);
         }
-        match front.backend.check_restores() {
+        match front.backend.check_restores(after) {
             Err(Error::Compacted) => return Ok(true),
             outcome => outcome?,
         }

@@ -93,7 +93,7 @@ impl Backend for Scripted {
             false => StoreKind::Tidemark,
         }
     }
-    fn check_restores(&self) -> Result<(), tidemark_etcd::Error> {
+    fn check_restores(&self, _: tidemark_history::Revision) -> Result<(), tidemark_etcd::Error> {
         match self.reuses_revisions.load(SeqCst) {
             true => Err(tidemark_etcd::Error::Compacted),
             false => Ok(()),

@@ -7,6 +7,9 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use tidemark_history::Revision;
+
+use super::processes::Processes;
 
 /// The manual asks for a bump of 1,000,000,000. The rest is for the new log's entries that make no revision.
 const PROPER_BUMP: i64 = 900_000_000;
@@ -28,9 +31,19 @@ pub enum Verdict {
     Unexplained,
     /// etcd has not answered a reading since the cache connected to it.
     Unchecked,
+    /// Only this revision cannot, since it lies below the [floor](Note::floor). See [`Verdict::on`].
+    BelowFloor,
 }
 
 impl Verdict {
+    /// What it means for one `revision`, given the [floor](Note::floor).
+    pub fn on(self, revision: Revision, floor: Revision) -> Self {
+        match self {
+            Self::Trusted if revision < floor => Self::BelowFloor,
+            verdict => verdict,
+        }
+    }
+
     /// What has happened and what ends it, unless revisions are trusted.
     pub fn explanation(self) -> Option<&'static str> {
         match self {
@@ -43,6 +56,9 @@ impl Verdict {
                 "etcd was restored at some time, and holds no note that says how, so every watch or page from a revision has to wait; \
                  run `tidemark accept-restore` once no client has been running since before that restore",
             ),
+            Self::BelowFloor => {
+                Some("etcd may have been restored since then, while no cache was looking")
+            }
             Self::Unchecked => Some("the cache has yet to check whether etcd was restored"),
         }
     }
@@ -72,6 +88,13 @@ pub struct Note {
     pub is_renewed: bool,
     /// How often the operator has said that no client holds a lost revision.
     pub acceptances: u64,
+    /// Where etcd stood when it was last found to have had the chance to go back unseen. An earlier
+    /// revision may be one of a lost history.
+    #[serde(default)]
+    pub floor: i64,
+    /// Those that a cache last saw running with this history.
+    #[serde(default)]
+    pub processes: Processes,
 }
 
 /// What one run of one server has answered to a linearizable read, to `Status`, and to another such read.
@@ -85,6 +108,10 @@ pub struct Reading {
     pub mark: Mark,
     /// Whether a write was found in its [gap](Self::gap). It is looked for only if [`Judge::relies_on_gap`].
     pub has_write_in_gap: bool,
+    /// The Raft term in the status.
+    pub term: u64,
+    /// Those that ran just before it. They are read only now and then.
+    pub processes: Option<Processes>,
 }
 
 impl Reading {
@@ -117,12 +144,19 @@ impl Reading {
 
     /// The note by which the operator accepts etcd as it is.
     pub fn acceptance(&self) -> Note {
+        // With no note, no cache has told the operator to restart the clients.
+        let floor = match self.note {
+            None if self.shows_any_restore() => self.revision,
+            note => note.map_or(0, |it| it.floor.min(self.revision)),
+        };
         Note {
             mark: self.mark,
             highest: self.mark.revision,
             is_reused: false,
             is_renewed: false,
             acceptances: self.note.map_or(0, |it| it.acceptances) + 1,
+            floor,
+            processes: Processes::default(),
         }
     }
 }
@@ -139,12 +173,21 @@ pub struct Judge {
     /// One that it has judged already. It stays in etcd if no cache may write.
     broken_note: Option<Note>,
     has_lost_writes: bool,
+    /// As in [`Note::floor`].
+    floor: i64,
+    /// From then on the cache itself is the witness of what etcd does.
+    has_read_processes: bool,
 }
 
 impl Judge {
     /// As of the last reading.
     pub fn verdict(&self) -> Verdict {
         self.verdict
+    }
+
+    /// See [`Note::floor`].
+    pub fn floor(&self) -> i64 {
+        self.floor
     }
 
     /// Notes a revision of the history that was read last.
@@ -161,7 +204,7 @@ impl Judge {
     /// that takes its place is then judged as a restore.
     pub fn saw_store(&mut self, cluster_id: u64, revision: i64) {
         self.saw(revision);
-        self.verdict = Verdict::Trusted;
+        (self.verdict, self.floor) = (Verdict::Trusted, 0);
         self.mark = Some(Mark {
             cluster_id,
             raft_index: 0,
@@ -203,6 +246,16 @@ impl Judge {
             (_, None) if self.mark.is_none() && reading.shows_any_restore() => Verdict::Unexplained,
             (verdict, _) => verdict,
         };
+        // A backup knows nothing of the restores after it, so even a proper bump may repeat one of theirs.
+        let was_restored_unseen = is_restored && self.mark.is_none();
+        let was_restarted_unseen = !self.has_read_processes
+            && (sound.zip(reading.processes))
+                .is_some_and(|(it, now)| it.processes.have_all_ended(now));
+        self.floor = match was_restored_unseen || was_restarted_unseen {
+            true => reading.revision,
+            false => (self.floor.max(sound.map_or(0, |it| it.floor))).min(reading.revision),
+        };
+        self.has_read_processes |= reading.processes.is_some();
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
         self.acceptances = reading.note.map_or(0, |it| it.acceptances);
@@ -234,6 +287,8 @@ impl Judge {
         let is_current = sound.is_some_and(|it| {
             it.is_renewed
                 && it.is_reused == is_reused
+                && it.floor == self.floor
+                && (reading.processes).is_none_or(|now| it.processes.include(now))
                 && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
         });
         (!is_current && self.verdict != Verdict::Unexplained).then_some(Note {
@@ -242,6 +297,8 @@ impl Judge {
             is_reused,
             is_renewed: true,
             acceptances: self.acceptances,
+            floor: self.floor,
+            processes: (reading.processes.or(sound.map(|it| it.processes))).unwrap_or_default(),
         })
     }
 }

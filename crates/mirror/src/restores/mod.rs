@@ -3,20 +3,24 @@
 mod bump;
 mod judge;
 mod note;
+mod processes;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_history::Revision;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::judge::{Judge, Mark, Note, Reading, Verdict};
 use self::note::NoteVersion;
 pub use self::note::{NOTE_KEY, accept_restore};
+pub use self::processes::Processes;
 use crate::barrier::Probe;
 use crate::timing::{PROBE_TIMEOUT, PROOF_TIMEOUT, duration_of};
 use crate::upstream::{Answer, Members, Server, ServerId, absent_key};
@@ -27,6 +31,8 @@ const READING_INTERVAL: Duration = Duration::from_secs(1);
 const UNCHECKED_PAUSE: Duration = Duration::from_millis(50);
 /// Each refused write takes an entry of etcd's log, and a line of its own log.
 const REFUSED_WRITE_PAUSE: Duration = Duration::from_secs(30);
+/// etcd's processes are read this often, and after each election. All cannot be replaced without one.
+const PROCESSES_INTERVAL: Duration = Duration::from_secs(30);
 /// More than etcd has members. A connection that is forgotten is only read once more.
 const REMEMBERED_SERVERS: usize = 16;
 
@@ -35,6 +41,8 @@ pub(crate) struct Restores {
     state: Mutex<State>,
     /// Every resume asks for it, so it is kept apart from the state's lock.
     verdict: watch::Sender<Verdict>,
+    /// Likewise. It is set before the verdict.
+    floor: AtomicI64,
 }
 
 #[derive(Default)]
@@ -49,6 +57,27 @@ struct State {
     /// Watches that began before revisions were found to be reused have yet to be ended.
     must_start_over: bool,
     next_write: Option<Instant>,
+    /// When etcd's processes were last asked for.
+    processes_read: Option<(Instant, Occasion)>,
+}
+
+/// etcd's processes are read again when any of this changes.
+#[derive(Clone, Copy, PartialEq)]
+struct Occasion {
+    server: ServerId,
+    term: u64,
+    /// A note from the operator or from an older cache lacks them.
+    note: Option<Note>,
+}
+
+impl Occasion {
+    fn of(server: &Server, reading: &Reading) -> Self {
+        Self {
+            server: server.id,
+            term: reading.term,
+            note: (reading.note).filter(|it| it.processes == Processes::default()),
+        }
+    }
 }
 
 struct TakenReading {
@@ -56,9 +85,15 @@ struct TakenReading {
     version: NoteVersion,
     /// The [`State::round`] in which it began.
     round: u64,
+    has_asked_for_processes: bool,
 }
 
 impl Restores {
+    /// See [`Note::floor`]. Ask after the verdict.
+    pub fn floor(&self) -> Revision {
+        Revision(self.floor.load(SeqCst))
+    }
+
     pub fn verdict(&self) -> Verdict {
         *self.verdict.borrow()
     }
@@ -155,20 +190,30 @@ impl Restores {
             let first = take().await?;
             // A false alarm would make a whole fleet poll, so a second reading has to raise it too.
             let is_alarming = self.state.lock().would_raise_alarm(&first.0);
-            match is_alarming {
-                true => take().await,
-                false => Ok(first),
-            }
+            let asks = (self.state.lock()).wants_processes(Occasion::of(server, &first.0));
+            let processes = match asks {
+                true => Processes::read(members).await,
+                false => None,
+            };
+            // It also shows that those processes have run beside this server, and so with its history.
+            let (reading, version) = match is_alarming || processes.is_some() {
+                true => take().await?,
+                false => first,
+            };
+            anyhow::Ok(TakenReading {
+                reading: Reading {
+                    processes,
+                    ..reading
+                },
+                version,
+                round,
+                has_asked_for_processes: asks,
+            })
         };
         let reading = timeout(PROBE_TIMEOUT, reading).await;
-        let (reading, version) = (reading.unwrap_or_else(|late| Err(late.into())))
+        (reading.unwrap_or_else(|late| Err(late.into())))
             .inspect_err(|why| tracing::debug!("cannot check whether etcd was restored: {why}"))
-            .ok()?;
-        Some(TakenReading {
-            reading,
-            version,
-            round,
-        })
+            .ok()
     }
 
     /// Has a reading judged, and writes the note if one is due.
@@ -177,8 +222,15 @@ impl Restores {
             reading,
             version,
             round,
+            has_asked_for_processes,
         } = taken;
-        let Some(note) = self.change(|state| state.take_reading(round, server.id, &reading)) else {
+        let note = self.change(|state| {
+            if has_asked_for_processes && round == state.round {
+                state.processes_read = Some((Instant::now(), Occasion::of(server, &reading)));
+            }
+            state.take_reading(round, server.id, &reading)
+        });
+        let Some(note) = note else {
             return;
         };
         let writing = timeout(PROBE_TIMEOUT, note::write(server.channel(), note, version));
@@ -197,6 +249,7 @@ impl Restores {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
+        self.floor.store(state.judge.floor(), SeqCst);
         let verdict = match state.unchecked {
             Some(_) => Verdict::Unchecked,
             None => state.judge.verdict(),
@@ -228,6 +281,11 @@ impl State {
             }
         }
         self.unchecked != Some(server.id) && !self.judged.contains(&server.id)
+    }
+
+    fn wants_processes(&self, now: Occasion) -> bool {
+        (self.processes_read)
+            .is_none_or(|(at, then)| then != now || at.elapsed() > PROCESSES_INTERVAL)
     }
 
     fn would_raise_alarm(&self, reading: &Reading) -> bool {

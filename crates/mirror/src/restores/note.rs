@@ -58,6 +58,8 @@ pub async fn read(
             revision: last.revision,
         },
         has_write_in_gap: false,
+        term: status.raft_term,
+        processes: None,
     };
     Ok((reading, NoteVersion(stored.map_or(0, |it| it.mod_revision))))
 }

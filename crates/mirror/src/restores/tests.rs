@@ -1,7 +1,7 @@
 //! The judge against a model of etcd.
 
 use super::Verdict::{Reused, Trusted, Unexplained};
-use super::{Judge, Mark, Note, Reading, Verdict};
+use super::{Judge, Mark, Note, Processes, Reading, Verdict};
 
 const BUMP: i64 = 1_000_000_000;
 
@@ -12,6 +12,7 @@ struct Etcd {
     revision: i64,
     note: Option<Note>,
     caches_may_write: bool,
+    processes: [u64; 3],
 }
 
 impl Etcd {
@@ -23,6 +24,7 @@ impl Etcd {
             revision: 1001,
             note: None,
             caches_may_write: true,
+            processes: [1, 2, 3],
         }
     }
 
@@ -48,6 +50,8 @@ impl Etcd {
                 revision: self.revision,
             },
             has_write_in_gap: false,
+            term: 2,
+            processes: Some(Processes::from_iter(self.processes)),
         }
     }
 
@@ -64,6 +68,12 @@ impl Etcd {
 
     fn judged_by_new_cache(&mut self) -> Verdict {
         self.judged_by(&mut Judge::default())
+    }
+
+    fn floor_of_new_cache(&mut self) -> i64 {
+        let mut cache = Judge::default();
+        assert_eq!(self.judged_by(&mut cache), Trusted);
+        cache.floor()
     }
 
     fn accept(&mut self) {
@@ -239,6 +249,33 @@ fn a_restore_from_before_the_first_note_waits_for_the_operator_or_a_witness() {
         assert_eq!(accepted.judged_by(&mut later.clone()), Trusted);
         assert_eq!(etcd.judged_by(&mut backup_and_cache().1), verdict);
         assert_eq!(etcd.judged_by(&mut later), verdict);
+    }
+}
+
+#[test]
+fn only_a_restart_of_all_members_that_no_cache_has_seen_sets_a_floor() {
+    let (mut etcd, mut running) = (Etcd::new(), Judge::default());
+    etcd.judged_by(&mut running);
+    etcd.processes = [1, 4, 5];
+    assert_eq!(etcd.floor_of_new_cache(), 0);
+    etcd.processes = [6, 7, 8];
+    etcd.judged_by(&mut running);
+    assert_eq!(etcd.floor_of_new_cache(), 0);
+    etcd.processes = [9, 10, 11];
+    let found_at = etcd.revision;
+    for _ in 0..2 {
+        assert_eq!(etcd.floor_of_new_cache(), found_at);
+    }
+}
+
+#[test]
+fn a_restore_that_no_cache_has_seen_sets_a_floor_even_if_it_is_proper_or_accepted() {
+    let mut bumped = backup_and_cache().0.restored(BUMP);
+    let found_at = bumped.revision;
+    assert_eq!(bumped.floor_of_new_cache(), found_at);
+    for (mut etcd, floor) in [(Etcd::new(), 0), (Etcd::new().restored(0), 1001)] {
+        etcd.accept();
+        assert_eq!(etcd.floor_of_new_cache(), floor);
     }
 }
 

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
 use super::members::EtcdGuard;
+use crate::restores::Verdict;
 use crate::{Era, Mirror, Need};
 
 /// Keeps a call from spinning on a member that answers probes and still refuses it.
@@ -150,6 +151,13 @@ impl tidemark_etcd::Upstream for Mirror {
             waiting,
             redials,
         })
+    }
+
+    fn trusts_revisions(&self) -> bool {
+        !self.store_kind().is_etcd()
+            || (self.upstream.members.preferred().probed_channel().is_some()
+                && self.has_checked_upstream()
+                && self.restore_verdict() == Verdict::Trusted)
     }
 
     fn server_count(&self) -> usize {

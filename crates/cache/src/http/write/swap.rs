@@ -64,6 +64,15 @@ pub async fn run(
     (body, memory): (Bytes, &mut Permit),
     may_have_written: &mut bool,
 ) -> Result<Response<Vec<u8>>, Status> {
+    // A version that the client has from a lost history could match a write that it has never seen.
+    if write.verb != WriteVerb::Create
+        && let Some(why) = call
+            .restore_verdict(Revision(i64::MAX))
+            .await?
+            .explanation()
+    {
+        return Err(call.retry_later(why));
+    }
     let rights = Arc::new(rights);
     let budget_above = |least| BUDGETS.into_iter().find(|it| *it > least);
     write.budget = budget_above(memory_for(body.len())).unwrap_or(MAX_BUDGET);

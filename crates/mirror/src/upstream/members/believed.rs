@@ -65,6 +65,11 @@ impl Members {
         })
     }
 
+    /// How many voters that server's cluster has, unless it is a cache or hides them.
+    pub fn voter_count(&self) -> Option<usize> {
+        self.roster().map(|it| it.voters.len())
+    }
+
     /// Makes the `answer` of `server` begin a new era, which ends every watch.
     pub fn start_over(&self, server: &Server, probe: Probe, answer: &mut Answer) {
         if probe.era != Era::NONE && answer.identity == probe.identity {

@@ -144,6 +144,12 @@ impl Member {
         self.dialer.channel(url).is_ok()
     }
 
+    /// Its page of metrics.
+    pub async fn metrics(&self) -> anyhow::Result<bytes::Bytes> {
+        ensure!(!self.is_stray(), "it is no member of this cache's cluster");
+        self.dialer.get(&self.address(), "/metrics").await
+    }
+
     pub(super) fn disconnect(&self) {
         *self.control.lock() = None;
         *self.passing_on.lock() = (None, self.dial());
@@ -398,8 +404,14 @@ fn channel_for_clients(
     control: &Arc<Control>,
 ) -> anyhow::Result<Channel> {
     let (control, own_url) = (control.clone(), url.to_owned());
+    // A slow dial could otherwise take a call that was meant for one history to the next.
+    let beside = control.lock().as_ref().map(|it| it.serial);
     dialer.checked_channel(url, move || {
-        let is_trusted = |it: &Arc<Connection>| it.url == own_url && it.trusted_at.lock().is_some();
+        let is_trusted = |it: &Arc<Connection>| {
+            it.url == own_url
+                && beside.is_none_or(|serial| serial == it.serial)
+                && it.trusted_at.lock().is_some()
+        };
         let trusted = control.lock().clone().filter(is_trusted);
         async move {
             let trusted = trusted.context("it has not shown that it has this cache's history")?;

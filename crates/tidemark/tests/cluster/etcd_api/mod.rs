@@ -4,6 +4,7 @@ mod access;
 mod chain;
 mod grpc;
 mod heavy_calls;
+mod late_calls;
 mod leases;
 mod locks;
 mod mass_delete;

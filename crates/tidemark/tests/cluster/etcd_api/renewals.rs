@@ -221,14 +221,13 @@ async fn a_cache_leaves_a_frozen_member_although_the_next_one_is_sick() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_writer_renews_while_the_pages_of_a_comparison_block_their_connection() {
-    let mut cluster = Cluster::builder().tls().start().await;
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
     let store = cluster.stores[0].etcd();
     store.put_pod("in-every-page", "n1").await;
     // More events than a cache replays before it asks for the pages.
     for nth in 0..70 {
         store.put(&format!("/registry/later/{nth}"), "").await;
     }
-    let id = store.grant(600).await;
     let as_etcd = go_between(&cluster, |request| {
         match request.uri().path().starts_with("/tidemark.") {
             true => refuse(tonic::Status::unimplemented("")),
@@ -251,9 +250,39 @@ async fn any_writer_renews_while_the_pages_of_a_comparison_block_their_connectio
     to_lose.store(usize::MAX, SeqCst);
     cluster.stores[0].restart().await;
     until("a page", async || to_lose.load(SeqCst) < usize::MAX).await;
+    assert!(cache.log().contains("comparing"));
     for name in ["scheduler", "other"] {
+        // It would end before the cache gives that connection up.
+        let id = cluster.stores[0].etcd().grant(4).await;
         let writer = cluster.credentials(&Subject::client(name, &[Role::Writer]));
         let ttl = Etcd::new(&writer, &cache.etcd_url).renew(id).await;
-        assert_eq!(ttl, Some(600), "{name}");
+        assert_eq!(ttl, Some(4), "{name}");
     }
+}
+
+/// In front of etcd, a cache behind this one asks for those keys before each renewal.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clients_large_reads_do_not_hold_up_the_list_of_a_leases_keys() {
+    const SHARE: usize = 16;
+    let mut cluster = Cluster::start(1, 0).await;
+    let held = Arc::new(AtomicUsize::new(0));
+    let holds = held.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let is_forwarded = request.headers().contains_key("tidemark-client");
+        if !(is_forwarded && request.uri().path().ends_with("/Range")) {
+            return Continue(request);
+        }
+        holds.fetch_add(1, SeqCst);
+        Break(pending().boxed())
+    })
+    .await;
+    cluster.ready().await;
+    let etcd = cluster.caches[0].patient_etcd();
+    let id = etcd.grant(600).await;
+    for mut client in vec![etcd.kv(); SHARE] {
+        tokio::spawn(async move { client.range(super::range_of("/outside/")).await });
+    }
+    until("the reads", async || held.load(SeqCst) == SHARE).await;
+    let request = LeaseTimeToLiveRequest { id, keys: true };
+    etcd.lease().lease_time_to_live(request).await.unwrap();
 }

@@ -31,7 +31,7 @@ pub async fn resume(
     let mut has_heard_of_restores = call.api.store.names_histories();
     let mut view: Option<Arc<View>> = None;
     loop {
-        let verdict = call.restore_verdict().await?;
+        let verdict = call.restore_verdict(from).await?;
         let next = plan(&Facts {
             from,
             admission,
