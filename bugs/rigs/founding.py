@@ -59,7 +59,7 @@ class Founder:
         address, certificate = flag(argv, "--listen").replace("0.0.0.0", "127.0.0.1"), flag(argv, "--cert")
         own = ["--endpoints", f"{'https' if certificate else 'http'}://{address}", *["--insecure"] * ("--insecure" in argv)]
         if certificate:
-            admin = Path(certificate).with_name("admin")
+            admin = Path(certificate).with_name("admin-own" if certificate.endswith("-own.crt") else "admin")
             own += ["--ca", flag(argv, "--ca"), "--cert", f"{admin}.crt", "--key", f"{admin}.key"]
         with open(self.dir / "orders.log", "ab") as log:
             words = [*argv[: argv.index("store")], *command, *own]
