@@ -449,7 +449,7 @@ async fn a_cache_that_follows_a_new_history_late_resumes_all_of_it() {
     cache.pause();
     member.kill();
     member.wipe();
-    member.start();
+    member.start_new_store();
     member.ready().await;
     let held = member.etcd().put_pod("b", "n1").await;
     member.etcd().put_pod("c", "n1").await;
