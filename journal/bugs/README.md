@@ -65,9 +65,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An import copied a stray etcd against a healthy majority](import_takes_stray_etcd.md)
 - [An import ended the leases that a lagging member did not list](import_trusts_lagging_lease_list.md)
 - [An overrule could undo a confirmed removal](overrule_undoes_removal.md)
-- [Revocation deletes guarded object](revocation_deletes_guarded_object.md) (**open**)
-- [Revocation at cache deletes guarded object](revocation_at_cache_deletes_guarded_object.md) (**open**)
-- [Foreign key ends guarded lease](foreign_key_ends_guarded_lease.md) (**open**)
+- [Revocation deletes guarded object](revocation_deletes_guarded_object.md)
+- [Revocation at cache deletes guarded object](revocation_at_cache_deletes_guarded_object.md)
+- [Foreign key ends guarded lease](foreign_key_ends_guarded_lease.md)
 - [Undeclared status is dropped](undeclared_status_is_dropped.md) (**open**)
 - [Prefix delete skips finalizer](prefix_delete_skips_finalizer.md)
 - [Patch repairs stored bytes](patch_repairs_stored_bytes.md)
@@ -79,16 +79,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lost connection ends leases](lost_connection_ends_leases.md)
 - [Writers check ends leases in comparison](writers_check_ends_leases_in_comparison.md)
 - [Missing volume founds empty store](missing_volume_founds_empty_store.md)
-- [Lone store misses deleted segment](lone_store_misses_deleted_segment.md) (**open**)
+- [Lone store misses deleted segment](lone_store_misses_deleted_segment.md)
 - [Move leaves late write behind](move_leaves_late_write_behind.md)
-- [Lost revision passes precondition](lost_revision_passes_precondition.md) (**open**)
+- [Lost revision passes precondition](lost_revision_passes_precondition.md)
 - [New collections end go clients leases](new_collections_end_go_clients_leases.md)
 - [Refused renewal ends unrelated leases](refused_renewal_ends_unrelated_leases.md)
-- [Overrule drops write that member served](overrule_drops_write_that_member_served.md) (**open**)
+- [Overrule drops write that member served](overrule_drops_write_that_member_served.md)
 - [An import took another spelling of the lone store's address for a new member's](import_accepts_lone_stores_alias.md)
-- [Overrule beside restored majority](overrule_beside_restored_majority.md) (**open**)
-- [Copy of history lacks last write](copy_of_history_lacks_last_write.md) (**open**)
-- [Overrule drops stalled members writes](overrule_drops_stalled_members_writes.md) (**open**)
+- [Overrule beside restored majority](overrule_beside_restored_majority.md)
+- [Copy of history lacks last write](copy_of_history_lacks_last_write.md)
+- [Overrule drops stalled members writes](overrule_drops_stalled_members_writes.md)
 - [An exported lease ended before its last confirmed renewal allowed](export_loses_renewal.md)
 - [Delete skips unread finalizers](delete_skips_unread_finalizers.md)
 - [Burst of renewals ends others lease](burst_of_renewals_ends_others_lease.md)
@@ -98,11 +98,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A move missed a change of the collections](move_misses_applied_collections.md)
 - [A nearly full etcd 3.5 confirmed deletions after its import](full_etcd_lifts_imports_fence.md)
 - [Delete skips finalizers of newer object](delete_skips_finalizers_of_newer_object.md)
+- [During an upgrade, `tidemark resolve` succeeds while a member of 0.5.0 goes on confirming writes in the discarded history](old_member_serves_discarded_history.md)
+- [After an export, an outdated compare on a key's version passed](export_repeats_versions.md)
+- [Large puts through a cache end another client's renewed lease](large_puts_end_others_lease.md)
+- [A burst of gets through a cache ends another client's renewed lease](burst_of_gets_ends_others_lease.md)
+- [Behind two caches in front of etcd, a client's large reads end its own renewed lease](slow_reads_end_chained_lease.md)
+- [Clearing an imported etcd 3.5's space alarm let it take writes](cleared_space_alarm_lifts_fence.md)
 
 ## Wrong answer
 
 - [With only the API, a cache listed a custom resource by its old definition](cut_off_watches_hide_changed_crd.md)
-- [The old history is served while the founder's disk is missing](founders_disk_is_missing.md) (**open**)
+- [The old history is served while the founder's disk is missing](founders_disk_is_missing.md)
 - [A Lock call that is cancelled at etcd itself frees a lock that a cache has granted on the same lease](direct_lock_call_frees_holder.md) (**open**)
 - [After a restore, kube-rs kept the replaced history of a kind that is passed on](restore_strands_kube_rs.md)
 - [A stopping cache ended a passed-on watch cleanly in the middle of a revision](passed_on_watch_ends_inside_revision.md)
@@ -168,7 +174,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An etcd watch from a later history stayed silent for ever](etcd_watch_from_other_history_waits.md)
 - [A new history started below an earlier one whose clock was ahead](new_history_reissues_revisions.md)
 - [A cache that starts after a restore of etcd resumes across it](later_cache_resumes_across_etcd_restore.md)
-- [A cache that starts after all of etcd's disks were rolled back resumes across that](later_cache_resumes_across_rolled_back_etcd.md) (**open**)
+- [A cache that starts after all of etcd's disks were rolled back resumes across that](later_cache_resumes_across_rolled_back_etcd.md)
 - [A starting cache dropped a pod that was emptied at a member of 0.4.0](starting_cache_drops_emptied_pod.md)
 - [An edge dropped a pod that was emptied at a member of 0.4.0](edge_drops_emptied_pod.md)
 - [In front of etcd, an emptied pod looks deleted after a compaction](compaction_hides_emptied_pod.md)
@@ -232,8 +238,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a change of collections, an edge's slice missed events for good](outdated_read_spoils_slice.md)
 - [Namespaces ignore least revision](namespaces_ignore_least_revision.md)
 - [Serializable read misses http write](serializable_read_misses_http_write.md) (**open**)
-- [New cache resumes after crd change](new_cache_resumes_after_crd_change.md) (**open**)
-- [Write after crd change spares informer](write_after_crd_change_spares_informer.md) (**open**)
+- [New cache resumes after crd change](new_cache_resumes_after_crd_change.md)
+- [Write after crd change spares informer](write_after_crd_change_spares_informer.md)
 - [Put keeps string data](put_keeps_string_data.md)
 - [Crd octal is read as decimal](crd_octal_is_read_as_decimal.md)
 - [Status default is dropped](status_default_is_dropped.md)
@@ -243,11 +249,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Starting cache hides declared kinds](starting_cache_hides_declared_kinds.md)
 - [Starting cache forbids heartbeat](starting_cache_forbids_heartbeat.md)
 - [Cut off cache denies new field](cut_off_cache_denies_new_field.md)
-- [Repeated join revives released lock](repeated_join_revives_released_lock.md) (**open**)
-- [Forwarded read calls served revision future](forwarded_read_calls_served_revision_future.md) (**open**)
-- [Long watch at late apiserver](long_watch_at_late_apiserver.md) (**open**)
-- [Reopened watch at late apiserver](reopened_watch_at_late_apiserver.md) (**open**)
-- [Replay from late apiserver](replay_from_late_apiserver.md) (**open**)
+- [Repeated join revives released lock](repeated_join_revives_released_lock.md)
+- [Forwarded read calls served revision future](forwarded_read_calls_served_revision_future.md)
+- [Long watch at late apiserver](long_watch_at_late_apiserver.md)
+- [Reopened watch at late apiserver](reopened_watch_at_late_apiserver.md)
+- [Replay from late apiserver](replay_from_late_apiserver.md)
 - [Paused cache refuses by old schema](paused_cache_refuses_by_old_schema.md) (**open**)
 - [Late page under old definition](late_page_under_old_definition.md)
 - [Namespaces resume across definition](namespaces_resume_across_definition.md)
@@ -258,16 +264,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Resume across declared namespaces](resume_across_declared_namespaces.md)
 - [Downgraded cache resumes across apply](downgraded_cache_resumes_across_apply.md)
 - [Lagging cache omits new kind](lagging_cache_omits_new_kind.md)
-- [Upgrade step accepts lost history](upgrade_step_accepts_lost_history.md) (**open**)
-- [Idle entries hide etcd restore](idle_entries_hide_etcd_restore.md) (**open**)
-- [Third restore repeats revisions](third_restore_repeats_revisions.md) (**open**)
+- [Upgrade step accepts lost history](upgrade_step_accepts_lost_history.md)
+- [Idle entries hide etcd restore](idle_entries_hide_etcd_restore.md)
+- [Third restore repeats revisions](third_restore_repeats_revisions.md)
 - [Resume across end of aggregation](resume_across_end_of_aggregation.md) (**open**)
 - [Forwarded resume keeps old defaults](forwarded_resume_keeps_old_defaults.md) (**open**)
 - [New group header drops callers groups](new_group_header_drops_callers_groups.md) (**open**)
 - [Resume across end of override](resume_across_end_of_override.md) (**open**)
-- [Managed cache keeps old defaults](managed_cache_keeps_old_defaults.md) (**open**)
-- [Managed cache misses etcd restore](managed_cache_misses_etcd_restore.md) (**open**)
-- [New apiservice leaves old objects](new_apiservice_leaves_old_objects.md) (**open**)
+- [Managed cache keeps old defaults](managed_cache_keeps_old_defaults.md)
+- [Managed cache misses etcd restore](managed_cache_misses_etcd_restore.md)
+- [New apiservice leaves old objects](new_apiservice_leaves_old_objects.md)
 - [After an export, a lock had two holders](export_gives_lock_two_holders.md)
 - [The way back from a move lowered the revision](way_back_freezes_kube_apiserver.md)
 - [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md) (**open**)
@@ -277,12 +283,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Watch from unissued revision skips changes](watch_from_unissued_revision_skips_changes.md) (**open**)
 - [Managed list shows part of revision](managed_list_shows_part_of_revision.md) (**open**)
 - [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md)
-- [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md) (**open**)
-- [Range stream read is rolled back](range_stream_read_is_rolled_back.md) (**open**)
+- [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md)
+- [Range stream read is rolled back](range_stream_read_is_rolled_back.md)
 - [Replay from other etcd](replay_from_other_etcd.md) (**open**)
 - [Restore by slow clock reuses revisions](restore_by_slow_clock_reuses_revisions.md) (**open**)
 - [Dotted key skips validation](dotted_key_skips_validation.md)
 - [Exact namespaces change with definition](exact_namespaces_change_with_definition.md)
+- [After a short network cut, a Lock call that was given up takes the released lock again, and blocks everybody](cut_off_waiter_revives_released_lock.md)
+- [An export lets the Go client's read-write lock through, which then has two holders](export_misses_read_write_lock.md) (**open**)
 
 ## Security
 
@@ -321,23 +329,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Pings on a WebSocket that was not read filled a cache's memory](websocket_pings_fill_memory.md)
 - [A standalone cache ignored impersonation on reads](read_ignores_impersonation.md)
 - [A foreign web page could read a cache on loopback](web_page_reads_loopback_cache.md)
-- [Mutex txn passes writers](mutex_txn_passes_writers.md) (**open**)
+- [Mutex txn passes writers](mutex_txn_passes_writers.md)
 - [`tidemark top` told a monitor a secret's name and contents](top_names_secrets_to_monitor.md)
-- [Slash opens own keys to writers](slash_opens_own_keys_to_writers.md) (**open**)
-- [Revocation deletes caches own key](revocation_deletes_caches_own_key.md) (**open**)
-- [Writer deletes other tenants record](writer_deletes_other_tenants_record.md) (**open**)
-- [Tenants cache ignores writers](tenants_cache_ignores_writers.md) (**open**)
-- [Writer with secrets changes collections](writer_with_secrets_changes_collections.md) (**open**)
-- [Lock makes guarded listing](lock_makes_guarded_listing.md) (**open**)
-- [Planted load report moves watchers](planted_load_report_moves_watchers.md) (**open**)
+- [Slash opens own keys to writers](slash_opens_own_keys_to_writers.md)
+- [Revocation deletes caches own key](revocation_deletes_caches_own_key.md)
+- [Writer deletes other tenants record](writer_deletes_other_tenants_record.md)
+- [Tenants cache ignores writers](tenants_cache_ignores_writers.md)
+- [Writer with secrets changes collections](writer_with_secrets_changes_collections.md)
+- [Lock makes guarded listing](lock_makes_guarded_listing.md)
+- [Planted load report moves watchers](planted_load_report_moves_watchers.md)
 - [Broken link prolongs revoked watch](broken_link_prolongs_revoked_watch.md) (**open**)
-- [Revoked reader reviewed at cut off apiserver](revoked_reader_reviewed_at_cut_off_apiserver.md) (**open**)
-- [Starting member lets writer delete record](starting_member_lets_writer_delete_record.md) (**open**)
-- [Paused cache lets former writer in](paused_cache_lets_former_writer_in.md) (**open**)
-- [Paused member lets former writer revoke](paused_member_lets_former_writer_revoke.md) (**open**)
-- [Starting cache renews guarded lease](starting_cache_renews_guarded_lease.md) (**open**)
-- [Paused member lets former writer in](paused_member_lets_former_writer_in.md) (**open**)
-- [Writer deletes marks of waiters](writer_deletes_marks_of_waiters.md) (**open**)
+- [Revoked reader reviewed at cut off apiserver](revoked_reader_reviewed_at_cut_off_apiserver.md)
+- [Starting member lets writer delete record](starting_member_lets_writer_delete_record.md)
+- [Paused cache lets former writer in](paused_cache_lets_former_writer_in.md)
+- [Paused member lets former writer revoke](paused_member_lets_former_writer_revoke.md)
+- [Starting cache renews guarded lease](starting_cache_renews_guarded_lease.md)
+- [Paused member lets former writer in](paused_member_lets_former_writer_in.md)
+- [Writer deletes marks of waiters](writer_deletes_marks_of_waiters.md)
 - [Late page aborts cache](late_page_aborts_cache.md)
 - [Second event kind aborts cache](second_event_kind_aborts_cache.md)
 - [Unready apiserver keeps dropped authority](unready_apiserver_keeps_dropped_authority.md) (**open**)
@@ -346,21 +354,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Comparison note names secrets](comparison_note_names_secrets.md) (**open**)
 - [Unready apiserver keeps dropped proxy](unready_apiserver_keeps_dropped_proxy.md) (**open**)
 - [One accent in a comment voided the file of denied names](latin_comment_voids_revocation.md)
-- [Moved secrets are unguarded](moved_secrets_are_unguarded.md) (**open**)
+- [Moved secrets are unguarded](moved_secrets_are_unguarded.md)
 - [After the upgrade, a tunnel to a loopback port could write](tunnel_writes_after_upgrade.md)
 - [A watch outlived the authority of its certificate](removed_authority_keeps_watching.md)
-- [Client certificate of cache skips writers](client_certificate_of_cache_skips_writers.md) (**open**)
+- [Client certificate of cache skips writers](client_certificate_of_cache_skips_writers.md)
 - [An edge took answers from a full cache whose name it denied](edge_trusts_denied_full_cache.md)
-- [Writers recorded beside old member](writers_recorded_beside_old_member.md) (**open**)
-- [etcd port ignores files writers](etcd_port_ignores_files_writers.md) (**open**)
+- [Writers recorded beside old member](writers_recorded_beside_old_member.md)
+- [etcd port ignores files writers](etcd_port_ignores_files_writers.md)
 - [Node reads others object by metrics](node_reads_others_object_by_metrics.md) (**open**)
 - [Deleted value is recovered](deleted_value_is_recovered.md) (**open**)
 - [Node reads others object by other metrics](node_reads_others_object_by_other_metrics.md) (**open**)
 - [SETTINGS frames stopped a member](settings_frames_stop_the_store.md)
 - [SETTINGS frames stopped a cache](settings_frames_stop_a_cache.md)
 - [A port without TLS lent the cache's certificate to local programs](etcd_port_lends_caches_certificate.md)
-- [Client with host name skips writers](client_with_host_name_skips_writers.md) (**open**)
-- [Node takes controllers lease](node_takes_controllers_lease.md) (**open**)
+- [Client with host name skips writers](client_with_host_name_skips_writers.md)
+- [Node takes controllers lease](node_takes_controllers_lease.md)
 - [Refused thread aborts server](refused_thread_aborts_server.md) (**open**)
 - [An enormous duration aborted a server](endless_period_aborts_cache.md)
 - [A proxy that named no client could write](visible_proxy_may_write.md)
@@ -547,13 +555,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Forwarded ranges use up ports](forwarded_ranges_use_up_ports.md) (**open**)
 - [Unread forwarded lists stay](unread_forwarded_lists_stay.md) (**open**)
 - [Many watched kinds starve probes](many_watched_kinds_starve_probes.md) (**open**)
-- [Withdrawn right delays every list](withdrawn_right_delays_every_list.md) (**open**)
+- [Withdrawn right delays every list](withdrawn_right_delays_every_list.md)
 - [Waiting lists fill priority level](waiting_lists_fill_priority_level.md) (**open**)
 - [HAProxy ignored every weight between 0 and 100%](balancer_ignores_partial_weights.md)
 - [Balancer cuts paused upload](balancer_cuts_paused_upload.md) (**open**)
 - [Balancer cuts paused reader](balancer_cuts_paused_reader.md) (**open**)
 - [Unread gets take gigabytes](unread_gets_take_gigabytes.md) (**open**)
-- [Stranger writes to audit log](stranger_writes_to_audit_log.md) (**open**)
+- [Stranger writes to audit log](stranger_writes_to_audit_log.md)
 - [Writers in line never win](writers_in_line_never_win.md)
 - [Unread namespace lists take memory](unread_namespace_lists_take_memory.md) (**open**)
 - [Edge resumes at cut off cache](edge_resumes_at_cut_off_cache.md) (**open**)
@@ -563,9 +571,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Starting cache runs lock itself](starting_cache_runs_lock_itself.md) (**open**)
 - [Late forwarded watch holds stream](late_forwarded_watch_holds_stream.md) (**open**)
 - [Dead member holds starting gateway](dead_member_holds_starting_gateway.md) (**open**)
-- [Forwarded watches stay at cut off apiserver](forwarded_watches_stay_at_cut_off_apiserver.md) (**open**)
-- [Long watch stays at lagging apiserver](long_watch_stays_at_lagging_apiserver.md) (**open**)
-- [Busy level makes apiserver look dead](busy_level_makes_apiserver_look_dead.md) (**open**)
+- [Forwarded watches stay at cut off apiserver](forwarded_watches_stay_at_cut_off_apiserver.md)
+- [Long watch stays at lagging apiserver](long_watch_stays_at_lagging_apiserver.md)
+- [Busy level makes apiserver look dead](busy_level_makes_apiserver_look_dead.md)
 - [Brief lag keeps cache unready](brief_lag_keeps_cache_unready.md) (**open**)
 - [Dead first address hides the rest](dead_first_address_hides_the_rest.md) (**open**)
 - [Sick cache sheds to full peer](sick_cache_sheds_to_full_peer.md) (**open**)
@@ -577,7 +585,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
 - [New owner fails running caches](new_owner_fails_running_caches.md)
 - [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
-- [Label redirects without authority](label_redirects_without_authority.md) (**open**)
+- [Label redirects without authority](label_redirects_without_authority.md)
 - [The container image could not be built](image_lacks_included_file.md)
 - [Limit slows other caches feed](limit_slows_other_caches_feed.md) (**open**)
 - [Limit on bytes burns cores](limit_on_bytes_burns_cores.md) (**open**)
@@ -586,7 +594,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Old member gets vote and aborts](old_member_gets_vote_and_aborts.md) (**open**)
 - [The import of a lone store made a good object unreadable](import_makes_good_object_unreadable.md)
 - [Burst of renewals fills member](burst_of_renewals_fills_member.md)
-- [Slow first list never ends](slow_first_list_never_ends.md) (**open**)
+- [Slow first list never ends](slow_first_list_never_ends.md)
 - [Unfinished messages fill member](unfinished_messages_fill_member.md) (**open**)
 - [Repeated headers multiply memory](repeated_headers_multiply_memory.md) (**open**)
 - [Unread write answers stop other nodes](unread_write_answers_stop_other_nodes.md) (**open**)
@@ -601,6 +609,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Departed watcher keeps its seat](departed_watcher_keeps_its_seat.md) (**open**)
 - [Put stores time that go refuses](put_stores_time_that_go_refuses.md)
 - [Duplicates take gigabytes](duplicates_take_gigabytes.md)
+- [After an overrule and the replacement of both lost members, keeping the old history with `tidemark resolve` stops the whole store](resolve_sticks_after_replacements.md)
+- [`tidemark backup` hangs if its member freezes during the download](backup_hangs_at_frozen_member.md)
+- [A paused follower stops a busy client's updates for over 10 s, although its cache has moved to another member](frozen_member_keeps_writers_seats.md) (**open**)
+- [A new forwarded watch goes to a paused member that the cache has left, and stops every watch of its stream](forwarded_watch_goes_to_old_member.md) (**open**)
+- [An edge keeps returning to a member behind a thin link, and refuses reads each time](edge_returns_to_thin_link.md) (**open**)
+- [With only the API, a cache that can open no new connection stays ready, and its watchers get no more changes](refused_dials_silence_watchers.md)
+- [Turning on etcd's authentication stops a running cache whose prefix is still empty](enabled_auth_stops_empty_cache.md) (**open**)
+- [A cache that was given another etcd user's certificate stays down once the old user is deleted](cache_keeps_deleted_etcd_user.md) (**open**)
+- [After the way back from an import, a cache that kept running refused consistent reads](way_back_strands_running_cache.md)
 
 ## Needless "too old"
 
@@ -659,8 +676,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Edge behind cache expires resume](edge_behind_cache_expires_resume.md) (**open**)
 - [Late range stream breaks connection](late_range_stream_breaks_connection.md) (**open**)
 - [Compacted replay expires other resumes](compacted_replay_expires_other_resumes.md) (**open**)
-- [Old resume expires reflected kind](old_resume_expires_reflected_kind.md) (**open**)
-- [Idle cache expires resume after changed crd](idle_cache_expires_resume_after_changed_crd.md) (**open**)
+- [Old resume expires reflected kind](old_resume_expires_reflected_kind.md)
+- [Idle cache expires resume after changed crd](idle_cache_expires_resume_after_changed_crd.md)
 - [Custom page expires at other cache](custom_page_expires_at_other_cache.md) (**open**)
 - [Resume without watch cache expires](resume_without_watch_cache_expires.md) (**open**)
 - [Unbuilt index expires resume](unbuilt_index_expires_resume.md) (**open**)
@@ -673,10 +690,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Silent replayer outlasts watch cache](silent_replayer_outlasts_watch_cache.md) (**open**)
 - [Reset during copy expires watches](reset_during_copy_expires_watches.md) (**open**)
 - [Interrupted replay expires resumes](interrupted_replay_expires_resumes.md) (**open**)
-- [Rolling apiservers expire busy custom kind](rolling_apiservers_expire_busy_custom_kind.md) (**open**)
+- [Rolling apiservers expire busy custom kind](rolling_apiservers_expire_busy_custom_kind.md)
 - [Chained watch from now is too old](chained_watch_from_now_is_too_old.md) (**open**)
 - [Rolling restart interrupts watches](rolling_restart_interrupts_watches.md) (**open**)
 - [Second port cuts stopping caches writes](second_port_cuts_stopping_caches_writes.md) (**open**)
+- [With only the API, a change that takes over a second to arrive stops its resource for 30 s, and then gives its watchers 410](large_change_restarts_long_watch.md)
+- [With only the API, 3 s without new connections make a restarted cache refuse resumes that kube-apiserver serves](interrupted_look_back_expires_reflected_kind.md)
+- [When a renewed cache's old certificate expires, its clients lose their places at locks, and their forwarded watches](renewed_certificate_drops_lock_waiter.md) (**open**)
 
 ## Smaller
 
@@ -764,9 +784,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Audit omits object of some paths](audit_omits_object_of_some_paths.md) (**open**)
 - [Older apiserver is answered otherwise](older_apiserver_is_answered_otherwise.md) (**open**)
 - [Older apiserver leaves cache idle](older_apiserver_leaves_cache_idle.md) (**open**)
-- [First lists count as refills](first_lists_count_as_refills.md) (**open**)
-- [Can i denies what is allowed](can_i_denies_what_is_allowed.md) (**open**)
-- [Can i ignores anonymous writes](can_i_ignores_anonymous_writes.md) (**open**)
+- [First lists count as refills](first_lists_count_as_refills.md)
+- [Can i denies what is allowed](can_i_denies_what_is_allowed.md)
+- [Can i ignores anonymous writes](can_i_ignores_anonymous_writes.md)
 - [Cache leaves own paths unaudited](cache_leaves_own_paths_unaudited.md) (**open**)
 - [Certs replaces foreign kubeconfig](certs_replaces_foreign_kubeconfig.md) (**open**)
 - [Status fails for healthy etcd](status_fails_for_healthy_etcd.md) (**open**)
@@ -783,7 +803,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Observe misses short leadership](observe_misses_short_leadership.md) (**open**)
 - [Watch at lagging member starts early](watch_at_lagging_member_starts_early.md) (**open**)
 - [Late shard probe forwards for good](late_shard_probe_forwards_for_good.md) (**open**)
-- [Healed cache reports staleness](healed_cache_reports_staleness.md) (**open**)
+- [Healed cache reports staleness](healed_cache_reports_staleness.md)
 - [Commands fail at a resting member](commands_fail_at_a_resting_member.md) (**open**)
 - [Sick member never grants lock without lease](sick_member_never_grants_lock_without_lease.md) (**open**)
 - [Tenants use up owner indexes](tenants_use_up_owner_indexes.md) (**open**)
@@ -798,12 +818,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New schema holds finalizer](new_schema_holds_finalizer.md)
 - [Put says written but deletes](put_says_written_but_deletes.md)
 - [Limited reader reads by scan](limited_reader_reads_by_scan.md) (**open**)
-- [Record text forges log and status](record_text_forges_log_and_status.md) (**open**)
+- [Record text forges log and status](record_text_forges_log_and_status.md)
 - [Odd boolean makes an authority](odd_boolean_makes_an_authority.md) (**open**)
 - [Full status blocks deletion](full_status_blocks_deletion.md) (**open**)
 - [Node freezes its object](node_freezes_its_object.md)
 - [Commented block breaks kubeconfig](commented_block_breaks_kubeconfig.md)
 - [Dropped field blocks apply](dropped_field_blocks_apply.md)
+- [`tidemark member replace` exits with 0 and leaves the old member, if nobody reads its output](closed_output_halves_replacement.md)
+- [A watch that was forwarded because its review failed stays at kube-apiserver until another read is reviewed](failed_review_keeps_watch_forwarded.md) (**open**)
 
 ## Tests
 
