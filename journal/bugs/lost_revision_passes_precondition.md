@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** While revisions are in doubt, a cache refuses updates, patches and deletions over HTTP, and transactions that compare a revision. Each attempt to send one checks that again. Tidemark's own keys are exempt, since caches record the restore in them. In front of kube-apiserver it refuses PUT, PATCH and DELETE while revisions are known to be reused, except on nodes' leases. Writes that pass no cache stay unguarded.
 
-**Test.** `etcd_api::late_calls::no_precondition_is_compared_while_etcd_may_reuse_revisions`. The gateway's is `only_creations_and_nodes_leases_are_written_while_revisions_are_reused`. The script is `bugs/scripts/lost_revision_passes_precondition.py`.
+**Test.** `etcd_api::late_calls::no_precondition_is_compared_while_etcd_may_reuse_revisions`. The refusal in front of kube-apiserver has no test yet. The script is `bugs/scripts/lost_revision_passes_precondition.py`.
 
 **Cost.** No such write works after a bad restore until the operator acts.
