@@ -21,7 +21,7 @@ what had left `--ca`. [Four runs](bugs/ca_keeps_other_key_than_apiserver.md) loo
 
 ## The rule
 
-A key is *doubted* if its name is published for another key, or for front proxies. It counts while every kube-apiserver that answers takes its *probe* for a user, and keeps its verdict while none answers.
+A key is *doubted* if its name is published for another key, or for front proxies. It counts while every kube-apiserver that answers takes its *probe* for a user. A refused probe counts against any key, doubted or not.
 With no verdict, its clients get 429.
 
 - A probe has no groups and no rights. It is named after the key, so the old key's outlasts a rotation by up to a year.
@@ -31,7 +31,14 @@ With no verdict, its clients get 429.
 - `/readyz` fails only if a name has an untried key and none that counts. Failing it for every untried key would stop all caches at the first step of a rotation. Never failing it would let an upgrade from 0.5.0 replace every cache before anyone noticed.
 - The timer issues the probe with a command of its own, because [`--serving-like` must fail](bugs/timer_signs_with_untrusted_authority.md) in that first step.
 
+## Trust lapses
+
+A verdict used to stand until another replaced it, and five bugs each found a way to stop the replacing. Now the cache reads the list, makes a handshake and shows its probes every 5 s, whether
+kube-apiserver is ready or not. Once the oldest answer on which somebody is trusted is 20 s old, callers with certificates get 429. The cache's own metrics and status still go by the last answers.
+
+A busy kube-apiserver must not cause that. A handshake passes no flow control, and a probe that gets no answer asks for `/livez`, which is exempt. That can renew an acceptance or show a refusal.
+
 ## What is left
 
-The cache learns of a namesake from the published list, which it reads every 10 s. A key that kube-apiserver replaces in one step counts for that long.
+A dropped key counts until the next reading. If it has no probe and was replaced by a namesake, it counts until kube-apiserver has published that.
 Behind a balancer, a key that only some processes trust gets the answer of whichever was asked last, as its clients would there.

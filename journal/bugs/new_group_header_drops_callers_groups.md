@@ -1,15 +1,15 @@
 # New group header drops callers groups
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
 **How it showed.** Every caller with a certificate loses its groups at the cache, so an administrator gets 403. The cache is ready, and a restart does not help. It takes an operator's step: kube-apiserver gets another name in `--requestheader-group-headers`, in place of `X-Remote-Group`.
 
-**Cause,** with the lines of e512f444. kube-apiserver never takes a name off the published list. crates/gateway/src/apiservers/front_proxy.rs:156 and :189 write the first name, by preference an `x-remote-` one, and `confirm` (:96) checks only the user's header.
+**Cause.** kube-apiserver never takes a name off the list that it publishes. The cache wrote the first name, and checked only the user's header.
 
-**The same mistake elsewhere.** By reading, the uid and extra headers, which would be dropped silently.
+**Fix.** Each connection of the front proxy begins with a review that marks all published headers for groups and extras, and then uses one that was read. If that shows no group, the connection is not used, and the cache says why. If it gets no answer, all names are written, as they always are for the user and the UID. When the published list changes, the connections are dialled anew.
 
-**Fix.** None has been tried.
+**Test.** `groups_go_in_a_published_header_that_kube_apiserver_still_reads` in `crates/gateway`, and `bugs/scripts/new_group_header_drops_callers_groups.py`.
 
-**Test.** `bugs/scripts/new_group_header_drops_callers_groups.py`, which is expected to fail.
+**Cost.** One review for each such connection, which waits 0.5 s at most. Without its answer, a kube-apiserver that reads two group headers sees each group twice.

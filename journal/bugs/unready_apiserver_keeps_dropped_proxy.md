@@ -1,13 +1,15 @@
 # Unready apiserver keeps dropped proxy
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
 **How it showed.** 25 s after kube-apiserver began to answer 401, the withdrawn proxy still lists secrets at the cache, as any user that it names. It takes an operator's step (the front proxies' CA is replaced) during an ordinary fault (kube-apiserver loses etcd, and the cache does not).
 
-**Cause,** with the lines of e512f444. crates/gateway/src/apiservers/client_authorities.rs:313-317 runs no round while no server is ready, and `is_confirmed` (outer_proxies.rs) holds while the old connection is open.
+**Cause.** The front proxies were confirmed only in a reading, which waited for a ready kube-apiserver. A failed read of the config map also kept the last confirmation.
 
-**Fix.** None has been tried.
+**Fix.** Readings go on while no server is ready, and each confirms the proxies anew, with the config map as it last was if need be. [Trust lapses](../doubted-authorities.md#trust-lapses) if they stop.
 
-**Test.** `bugs/scripts/unready_apiserver_keeps_dropped_proxy.py`, which is expected to fail.
+**Test.** `a_kube_apiserver_that_is_not_ready_can_drop_a_front_proxy` in `crates/gateway`, and `bugs/scripts/unready_apiserver_keeps_dropped_proxy.py`.
+
+**Cost.** A reading every 5 s, in place of 10 s.

@@ -6,6 +6,9 @@
 //! names in its handshakes. `--ca` may hold further authorities, such as etcd's, the list keeps a
 //! removed one until it expires, and a handshake gives no keys. Where that leaves a doubt,
 //! kube-apiserver is [asked with a certificate](super::probes).
+//!
+//! All that kube-apiserver has said lapses after [`MAX_AGE`]. So whatever keeps the cache from asking
+//! again ends in 429, and not in lasting trust.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
@@ -13,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::join_all;
 use http::HeaderMap;
@@ -20,27 +24,33 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use serde_json::Value;
 use tidemark_net::{Authorities, Chain, Peer, PemFile};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::front_proxy::{SETTINGS, USUAL_PREFIX};
 use super::outer_proxies::{OuterProxies, name_of, signs};
 use super::probes::Probes;
-use super::standing::{Key, PublishedKeys, Standing, Verdicts};
-use super::{ApiServers, JSON, Query, ServerReport, Subjects};
+use super::standing::{Key, PublishedKeys, Standing, Trial, Verdicts};
+use super::{ApiServers, JSON, Query, Server, ServerReport, Subjects};
 use crate::caller::{Certificate, Credential};
 use crate::refusal::Refusal;
 
-const READ_INTERVAL: Duration = Duration::from_secs(10);
+/// Long enough for two readings in a row to fail.
+const MAX_AGE: Duration = Duration::from_secs(20);
+/// From the start of one reading to that of the next.
+const READ_INTERVAL: Duration = Duration::from_secs(5);
+/// After this, a reading goes on with the config map as it last was.
+const SETTINGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while an authority is doubted, so that only asking shows its removal.
 const READ_INTERVAL_IF_DOUBTED: Duration = Duration::from_secs(2);
 /// The least time between two readings.
 const READ_PAUSE: Duration = Duration::from_millis(200);
 /// How long a caller is held while kube-apiserver's authorities have never been read.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The same for a front proxy's caller, while its settings are confirmed anew.
-const PROXY_PATIENCE: Duration = Duration::from_secs(2);
+/// The same while they, or a front proxy's settings, are confirmed anew.
+const RENEWAL_PATIENCE: Duration = Duration::from_secs(2);
 
 const UNCONFIRMED: &str = "no running kube-apiserver is known to believe this front proxy";
+const LAPSED: &str = "it has stopped saying which client authorities it trusts";
 
 pub struct ClientAuthorities {
     servers: Arc<ApiServers>,
@@ -57,11 +67,20 @@ pub struct ClientAuthorities {
 
 /// Whom kube-apiserver says that it believes.
 struct Published {
-    keys: Arc<PublishedKeys>,
-    proxies: Arc<OuterProxies>,
+    /// The data of its config map.
+    settings: Value,
+    keys: PublishedKeys,
+    proxies: OuterProxies,
     verdicts: Verdicts,
+    /// When it gave the oldest of the answers on which somebody is trusted.
+    confirmed_at: Option<Instant>,
     /// The latest outcome of [`ClientAuthorities::standing`].
     judged: ArcSwapOption<Judged>,
+}
+
+fn has_lapsed(published: &Result<Published, String>) -> bool {
+    let is_old = |it: &Published| it.confirmed_at.is_none_or(|at| at.elapsed() > MAX_AGE);
+    published.as_ref().is_ok_and(is_old)
 }
 
 /// What the published authorities are worth beside one reading of the file and one set of handshakes.
@@ -137,6 +156,32 @@ impl ClientAuthorities {
         peer: &Peer,
         headers: &HeaderMap,
     ) -> Result<Credential, Refusal> {
+        let credential = self.last_known_credential(peer, headers).await?;
+        if !matches!(credential, Credential::Certified(_)) || !has_lapsed(&self.published.borrow())
+        {
+            return Ok(credential);
+        }
+        self.servers.ensure_some_left().await?;
+        match Box::pin(self.is_renewed(has_lapsed)).await {
+            true => Box::pin(self.last_known_credential(peer, headers)).await,
+            false => Err(Refusal::Unreachable(LAPSED.into())),
+        }
+    }
+
+    /// Asks for a new reading, and returns whether `is_lacking` soon stops holding.
+    async fn is_renewed(&self, is_lacking: impl Fn(&Result<Published, String>) -> bool) -> bool {
+        let mut published = self.published.subscribe();
+        self.doubted.notify_one();
+        let renewal = published.wait_for(|it| !is_lacking(it));
+        timeout(RENEWAL_PATIENCE, renewal).await.is_ok()
+    }
+
+    /// The credential by kube-apiserver's latest answers, however old those are.
+    async fn last_known_credential(
+        &self,
+        peer: &Peer,
+        headers: &HeaderMap,
+    ) -> Result<Credential, Refusal> {
         if self.servers.is_api_only() {
             // Only a front proxy can speak for the holder of a certificate.
             return match Credential::of(&Certificate::Absent, headers)? {
@@ -167,16 +212,9 @@ impl ClientAuthorities {
                 !proxies.is_confirmed(&self.servers) && proxies.caller(chain, headers).is_some()
             })
         };
-        if is_unconfirmed(&self.published.borrow()) {
-            let mut published = self.published.subscribe();
-            self.doubted.notify_one();
-            let confirmation = published.wait_for(|it| !is_unconfirmed(it));
-            if Box::pin(timeout(PROXY_PATIENCE, confirmation))
-                .await
-                .is_err()
-            {
-                return Err(Refusal::RetryLater(UNCONFIRMED.into()));
-            }
+        let must_wait = is_unconfirmed(&self.published.borrow());
+        if must_wait && !Box::pin(self.is_renewed(is_unconfirmed)).await {
+            return Err(Refusal::RetryLater(UNCONFIRMED.into()));
         }
         let published = self.published.borrow();
         let published = published.as_ref().map_err(|why| {
@@ -207,7 +245,7 @@ impl ClientAuthorities {
         headers: &HeaderMap,
     ) -> Result<Credential, Refusal> {
         if self.published.borrow().is_ok() {
-            return self.credential(peer, headers).await;
+            return self.last_known_credential(peer, headers).await;
         }
         let certificate = match self.judge_by_file(peer) {
             Certificate::Trusted(chain) if self.may_be_a_proxys(chain) => Certificate::Untrusted,
@@ -239,6 +277,9 @@ impl ClientAuthorities {
 
     /// Fails while the clients of all authorities of some name can be neither accepted nor refused.
     pub fn check(&self) -> Result<(), String> {
+        if has_lapsed(&self.published.borrow()) {
+            return Err(format!("cannot use kube-apiserver: {LAPSED}"));
+        }
         let standing = self.current_standing().filter(|it| it.has_name_without_key);
         standing.map_or(Ok(()), |it| Err(self.explain(&it)))
     }
@@ -308,13 +349,15 @@ impl ClientAuthorities {
             return;
         }
         let (mut probes, mut logged) = (Probes::default(), None);
+        let mut reports = self.servers.reports.subscribe();
         loop {
             // A server that is known to be up is asked first, and one that hangs would delay a start.
-            let is_any_up = |reports: &Vec<ServerReport>| {
-                reports.iter().any(|report| !report.version.is_empty())
-            };
-            let mut reports = self.servers.reports.subscribe();
-            _ = reports.wait_for(is_any_up).await;
+            if self.published.borrow().is_err() {
+                let is_up = |report: &ServerReport| !report.version.is_empty();
+                _ = reports.wait_for(|all| all.iter().any(is_up)).await;
+            }
+            reports.mark_unchanged();
+            let began = Instant::now();
             // Two writes within one tick of the file system's clock can leave the same stamp.
             self.read_file();
             self.refresh(&mut probes).await;
@@ -325,14 +368,14 @@ impl ClientAuthorities {
             logged = problem;
             sleep(READ_PAUSE).await;
             let interval = (self.published.borrow().as_ref().ok()).map(|it| {
-                match self.doubted_keys(&it.keys).is_empty() {
-                    true => READ_INTERVAL,
-                    false => READ_INTERVAL_IF_DOUBTED,
+                match (self.in_file.load().keys.iter()).any(|key| it.keys.is_doubted(key)) {
+                    true => READ_INTERVAL_IF_DOUBTED,
+                    false => READ_INTERVAL,
                 }
             });
             if let Some(interval) = interval {
                 tokio::select! {
-                    _ = timeout(interval, self.doubted.notified()) => {}
+                    _ = timeout_at(began + interval, self.doubted.notified()) => {}
                     // A process that has just started may have other flags.
                     _ = reports.changed() => {}
                 }
@@ -343,19 +386,47 @@ impl ClientAuthorities {
     /// The verdicts come together with the list. Otherwise a new namesake would lock out the clients
     /// of the old key until that had been tried.
     async fn refresh(&self, probes: &mut Probes) {
-        let earlier = (self.published.borrow().as_ref().ok())
-            .map(|it| ((it.keys.clone(), it.proxies.clone()), it.verdicts.clone()));
-        let (earlier_settings, earlier_verdicts) = earlier.unzip();
-        let (keys, proxies) = match (self.read_published().await, earlier_settings) {
+        let (earlier, earlier_verdicts) = (self.published.borrow().as_ref().ok())
+            .map(|it| (it.settings.clone(), it.verdicts.clone()))
+            .unzip();
+        let patience = earlier.as_ref().map_or(PATIENCE, |_| SETTINGS_TIMEOUT);
+        let settings = match (self.read_settings(patience).await, earlier) {
+            (Ok(settings), Some(earlier)) if settings != earlier => {
+                // A process serves before it has published its headers, which each connection learns once.
+                self.servers
+                    .all()
+                    .for_each(Server::retire_callers_connections);
+                settings
+            }
             (Ok(settings), _) | (Err(_), Some(settings)) => settings,
             (Err(why), None) => {
                 _ = self.published.send_replace(Err(format!("{why:#}")));
                 return;
             }
         };
+        let [clients, of_proxies] = ["client-ca-file", "requestheader-client-ca-file"].map(|key| {
+            let pem = settings[key].as_str().unwrap_or_default();
+            PemFile::new(key.into(), pem.into())
+                .certificates()
+                .unwrap_or_default()
+        });
+        let keys = PublishedKeys::new(clients, &of_proxies);
+        let own = self.own_chain();
+        let mut proxies = OuterProxies::new(&settings, own.as_deref(), &self.proxy_names);
         let earlier_verdicts = earlier_verdicts.unwrap_or_default();
-        let verdicts = self.try_doubted(&keys, probes, &earlier_verdicts).await;
+        let (verdicts, (), ()) = tokio::join!(
+            self.try_probes(&keys, probes, &earlier_verdicts),
+            proxies.confirm(&self.servers),
+            self.servers.renew_named_authorities(),
+        );
+        let acceptances = verdicts.values().filter_map(|trial| match trial {
+            Trial::Accepted(at) => Some(*at),
+            Trial::Refused => None,
+        });
+        let named_at = self.servers.named_authorities.confirmed_at();
         _ = self.published.send_replace(Ok(Published {
+            confirmed_at: named_at.map(|at| acceptances.fold(at, Instant::min)),
+            settings,
             keys,
             proxies,
             verdicts,
@@ -363,51 +434,36 @@ impl ClientAuthorities {
         }));
     }
 
-    fn doubted_keys(&self, published: &PublishedKeys) -> BTreeSet<Key> {
-        let in_file = self.in_file.load();
-        let doubted = in_file.keys.iter().filter(|it| published.is_doubted(it));
-        doubted.cloned().collect()
-    }
-
-    /// While no kube-apiserver answers, a key keeps its `earlier` verdict.
-    async fn try_doubted(
+    /// Tries each key in `--ca` that has a probe. One that gets no answer keeps its `earlier` verdict.
+    async fn try_probes(
         &self,
         published: &PublishedKeys,
         probes: &mut Probes,
         earlier: &Verdicts,
     ) -> Verdicts {
-        let mut doubted = self.doubted_keys(published);
-        if doubted.is_empty() {
-            return Verdicts::new();
-        }
+        let mut untried = self.in_file.load().keys.clone();
         // A bare file name has an empty parent.
         probes.reload(&self.file.with_file_name("."), &self.servers.files);
         let trials = probes.all().filter_map(|probe| {
-            let key = doubted.take(published.sole_signer(&probe.chain)?)?;
+            let key = untried.take(published.sole_signer(&probe.chain)?)?;
             Some(async move {
-                let verdict = probe.is_accepted(&self.servers).await;
-                let verdict = verdict.or(earlier.get(&key).copied())?;
-                Some((key, verdict))
+                let (began, earlier) = (Instant::now(), earlier.get(&key).copied());
+                let was_accepted = matches!(earlier, Some(Trial::Accepted(_)));
+                let trial = match probe.is_accepted(&self.servers, was_accepted).await {
+                    Some(true) => Trial::Accepted(began),
+                    Some(false) => Trial::Refused,
+                    None => earlier?,
+                };
+                Some((key, trial))
             })
         });
         let verdicts = join_all(Vec::from_iter(trials)).await;
         verdicts.into_iter().flatten().collect()
     }
 
-    async fn read_published(&self) -> anyhow::Result<(Arc<PublishedKeys>, Arc<OuterProxies>)> {
-        let settings: Value = self.servers.ask(Query::get(SETTINGS, JSON)).await?.json()?;
-        let [clients, of_proxies] = ["client-ca-file", "requestheader-client-ca-file"].map(|key| {
-            let pem = settings["data"][key].as_str().unwrap_or_default();
-            PemFile::new(key.into(), pem.into())
-                .certificates()
-                .unwrap_or_default()
-        });
-        let own = self.own_chain();
-        let mut proxies = OuterProxies::new(&settings["data"], own.as_deref(), &self.proxy_names);
-        proxies.confirm(&self.servers).await;
-        Ok((
-            PublishedKeys::new(clients, &of_proxies).into(),
-            proxies.into(),
-        ))
+    async fn read_settings(&self, patience: Duration) -> anyhow::Result<Value> {
+        let asking = timeout(patience, self.servers.ask(Query::get(SETTINGS, JSON)));
+        let mut config_map: Value = asking.await.context("it does not answer")??.json()?;
+        Ok(config_map["data"].take())
     }
 }

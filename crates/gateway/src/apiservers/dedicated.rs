@@ -13,7 +13,7 @@ use hyper::client::conn::http1;
 use super::credentials::Credentials;
 use super::process::Process;
 use super::server::read_whole;
-use super::{Answer, Lane, Query, Server};
+use super::{Answer, Connection, Lane, Query, Server};
 
 pub struct Dedicated<'a> {
     pub server: &'a Server,
@@ -49,5 +49,16 @@ impl<'a> Dedicated<'a> {
         self.sender.ready().await?;
         let response = self.sender.send_request(request).await;
         response.context("the connection broke")
+    }
+}
+
+impl Server {
+    /// As [`Server::open_stream`], on an HTTP/2 connection of its own. Unlike a [`Dedicated`] one, that has pings.
+    pub async fn open_stream_alone(
+        &self,
+        query: Query<'_>,
+    ) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
+        self.open_stream_on(query, || self.new_connection(Lane::Own))
+            .await
     }
 }

@@ -1,5 +1,7 @@
 //! The headers in which a front proxy tells kube-apiserver who is calling.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use axum::body::Body;
 use futures::FutureExt;
@@ -8,6 +10,7 @@ use http::header::HOST;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use hyper::client::conn::{http1, http2};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::server::{Answer, JSON, Query, Server, exchange, own_message, read_whole};
 use crate::caller::User;
@@ -20,6 +23,8 @@ pub const USUAL_PREFIX: &str = "x-remote-";
 const NOBODY: &str = "tidemark:front-proxy-check";
 /// A path that no role grants to that user, or to the cache's own.
 pub const FORBIDDEN_PATH: &str = "/tidemark/front-proxy-check";
+/// An admission webhook that is down can hold a review, and a server's check gives a dial only 2 s.
+const REVIEW_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One connection with the front proxy's certificate, or a probe's. Behind a balancer each may lead to another process.
 pub enum Link<'a> {
@@ -64,14 +69,18 @@ impl<'a> Link<'a> {
     }
 }
 
-/// The names that kube-apiserver has published, in lower case. The first of each list is written,
-/// and all are removed from what the caller sent. A process may read [more](super::unknown_headers).
+/// The names that kube-apiserver has published, in lower case. All are removed from what the caller
+/// sent. A process may read [more](super::unknown_headers), or fewer, since no name ever leaves the list.
 #[derive(Debug)]
 pub struct IdentityHeaders {
     users: Vec<String>,
     groups: Vec<String>,
     uids: Vec<String>,
     extra_prefixes: Vec<String>,
+    /// kube-apiserver adds up the groups and the extras of all headers that it reads, so one is enough.
+    /// Unless a review has shown which, all are written: to name a group twice changes no right.
+    group_read: Option<String>,
+    extra_prefix_read: Option<String>,
 }
 
 impl IdentityHeaders {
@@ -84,11 +93,44 @@ impl IdentityHeaders {
             let settings = server.ask(Query::get(SETTINGS, JSON)).await?.json();
             let settings: Value =
                 settings.context("cannot read kube-apiserver's front proxy settings")?;
-            let names = Self::from_settings(&settings["data"])?;
-            names.confirm(&mut Link::Shared(server, sender)).await?;
+            let mut names = Self::from_settings(&settings["data"])?;
+            let mut link = Link::Shared(server, sender);
+            names.confirm(&mut link).await?;
+            names.find_those_read(&mut link).await?;
             Ok(names)
         };
         learning.boxed()
+    }
+
+    /// Fails if the process on `link` shows that it would drop every caller's groups.
+    async fn find_those_read(&mut self, link: &mut Link<'_>) -> anyhow::Result<()> {
+        let mark = |name: &str| format!("{NOBODY}:{name}:");
+        let mut marked = HeaderMap::new();
+        for (names, suffix) in [(&self.groups, ""), (&self.extra_prefixes, "key")] {
+            for name in names {
+                let header = HeaderName::try_from(format!("{name}{suffix}"))?;
+                marked.insert(header, mark(name).try_into()?);
+            }
+        }
+        marked.extend(self.as_nobody(HeaderMap::new())?);
+        let user = match timeout(REVIEW_PATIENCE, link.review(marked)).await {
+            Ok(Ok(answer)) if answer.status == StatusCode::CREATED => {
+                answer.json::<Value>()?["status"].to_string()
+            }
+            _ => return Ok(()),
+        };
+        let first_read =
+            |names: &[String]| names.iter().find(|it| user.contains(&mark(it))).cloned();
+        self.group_read = first_read(&self.groups);
+        self.extra_prefix_read = first_read(&self.extra_prefixes);
+        ensure!(
+            self.group_read.is_some(),
+            "{} reads groups from none of {:?}: it lacks --requestheader-group-headers, or has not \
+             written them to the config map extension-apiserver-authentication",
+            link.server().url,
+            self.groups
+        );
+        Ok(())
     }
 
     /// Checks that the names are honoured on `link`. If they were not, every caller would run as
@@ -161,6 +203,8 @@ impl IdentityHeaders {
             groups: list("requestheader-group-headers")?,
             uids: list("requestheader-uid-headers")?,
             extra_prefixes: list("requestheader-extra-headers-prefix")?,
+            group_read: None,
+            extra_prefix_read: None,
         };
         ensure!(
             !names.users.is_empty() && !names.groups.is_empty(),
@@ -184,26 +228,34 @@ impl IdentityHeaders {
             headers.append(HeaderName::try_from(name)?, value);
             anyhow::Ok(())
         };
-        append(&self.users[0], &user.name)?;
-        for group in &user.groups {
-            append(&self.groups[0], group)?;
+        // Of these, kube-apiserver takes the first that it finds.
+        for name in &self.users {
+            append(name, &user.name)?;
         }
-        if let Some(name) = self.uids.first().filter(|_| !user.uid.is_empty()) {
+        for name in self.uids.iter().filter(|_| !user.uid.is_empty()) {
             append(name, &user.uid)?;
         }
-        let Some(prefix) = self.extra_prefixes.first() else {
-            return Ok(());
-        };
+        for name in one_or_all(&self.group_read, &self.groups) {
+            for group in &user.groups {
+                append(name, group)?;
+            }
+        }
         for (key, values) in &user.extra {
             let key: String = form_urlencoded::byte_serialize(key.as_bytes()).collect();
             // kube-apiserver decodes it as a path, where a plus sign is no space.
             let key = key.replace('+', "%20");
-            for value in values {
-                append(&format!("{prefix}{key}"), value)?;
+            for prefix in one_or_all(&self.extra_prefix_read, &self.extra_prefixes) {
+                for value in values {
+                    append(&format!("{prefix}{key}"), value)?;
+                }
             }
         }
         Ok(())
     }
+}
+
+fn one_or_all<'a>(one: &'a Option<String>, all: &'a [String]) -> &'a [String] {
+    one.as_ref().map_or(all, std::slice::from_ref)
 }
 
 pub fn remove_headers(headers: &mut HeaderMap, is_unwanted: impl Fn(&str) -> bool) {
@@ -242,7 +294,7 @@ mod tests {
         lines.sort();
         assert_eq!(
             lines.join(" "),
-            r#"accept="forged" more-a%2fb%20c="c" teams="dev" x-remote-user="ann""#
+            r#"accept="forged" more-a%2fb%20c="c" teams="dev" who="ann" x-remote-user="ann""#
         );
     }
 }

@@ -18,9 +18,13 @@ use tokio::time::timeout;
 
 use super::credentials::Files;
 use super::front_proxy::{FORBIDDEN_PATH, Link};
-use super::{ApiServers, JSON, Query, Reach, Server};
+use super::{ApiServers, JSON, Query, Server};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the dial and all questions at one server.
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Flow control exempts it, so a busy server answers it too.
+const EXEMPT_PATH: &str = "/livez?exclude=etcd";
 
 /// A certificate that the cache can show.
 pub struct Probe {
@@ -38,17 +42,30 @@ impl Probe {
     }
 
     /// Whether every server that answers takes it for a client's certificate. `None` if none answers.
-    pub async fn is_accepted(&self, servers: &ApiServers) -> Option<bool> {
-        let running = servers.all().filter(|it| *it.reach.lock() != Reach::Gone);
-        let asking = running.map(|it| timeout(ANSWER_TIMEOUT, self.is_accepted_by(it)));
+    pub async fn is_accepted(&self, servers: &ApiServers, was_accepted: bool) -> Option<bool> {
+        let ask = |server| timeout(TRIAL_TIMEOUT, self.is_accepted_by(server, was_accepted));
+        let asking = servers.asked_about_trust().into_iter().map(ask);
         let answers = join_all(Vec::from_iter(asking)).await;
         (answers.into_iter().flatten().flatten()).reduce(|one, other| one && other)
     }
 
     /// It dials each time, because kube-apiserver closes a connection on which it finds no user.
-    async fn is_accepted_by(&self, server: &Server) -> anyhow::Result<bool> {
+    async fn is_accepted_by(&self, server: &Server, was_accepted: bool) -> anyhow::Result<bool> {
         let sender = server.connection_showing(self.identity.clone()).await?;
         let mut link = Link::Shared(server, &sender);
+        if let Ok(Ok(is_user)) = timeout(ANSWER_TIMEOUT, Self::is_a_user(&mut link)).await {
+            return Ok(is_user);
+        }
+        // This answer names no user, so it can only show whether an acceptance still holds.
+        let exempt = link.ask(Query::get(EXEMPT_PATH, "*/*"), HeaderMap::new());
+        match exempt.await?.status {
+            StatusCode::UNAUTHORIZED => Ok(false),
+            StatusCode::OK if was_accepted => Ok(true),
+            status => bail!("{EXEMPT_PATH} got {status}"),
+        }
+    }
+
+    async fn is_a_user(link: &mut Link<'_>) -> anyhow::Result<bool> {
         let forbidden = Query::get(FORBIDDEN_PATH, JSON);
         let mut answer = link.ask(forbidden, HeaderMap::new()).await?;
         // A refusal names the user. The review is for servers that refuse nothing.

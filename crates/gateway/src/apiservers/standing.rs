@@ -3,12 +3,14 @@
 //! The published list keeps a removed authority until it expires, and a handshake gives only names.
 //! So where a name is published for several keys, or for front proxies too, it does not show which
 //! key is left for clients. Such a key is *doubted*, and counts only while its probe is accepted.
+//! A refused probe counts against any key, since kube-apiserver may have failed to publish a namesake.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustls::pki_types::CertificateDer;
 use tidemark_net::pki::probe_name;
 use tidemark_net::{Authorities, Chain};
+use tokio::time::Instant;
 
 use super::Subjects;
 use super::outer_proxies::signs;
@@ -34,8 +36,14 @@ impl Key {
     }
 }
 
-/// Whether kube-apiserver accepted a key's probe when it last answered.
-pub type Verdicts = BTreeMap<Key, bool>;
+/// What kube-apiserver made of a key's probe when it last answered.
+#[derive(Clone, Copy)]
+pub enum Trial {
+    Accepted(Instant),
+    Refused,
+}
+
+pub type Verdicts = BTreeMap<Key, Trial>;
 
 type Entry = (Key, CertificateDer<'static>);
 
@@ -93,9 +101,10 @@ impl Standing {
                 continue;
             }
             match (published.is_doubted(key), verdicts.get(key)) {
-                (false, _) | (true, Some(true)) => trusted.push(entry),
+                (_, Some(Trial::Refused)) => {}
+                (false, None) | (_, Some(Trial::Accepted(_))) => trusted.push(entry),
                 (true, None) if in_file.contains(key) => untried.push(entry),
-                (true, _) => {}
+                (true, None) => {}
             }
         }
         let authorities = |entries: &[&Entry]| {

@@ -1,13 +1,14 @@
 //! Takes each request its way: from memory, on to kube-apiserver, or refused. [`route`] decides.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Response, StatusCode};
-use tidemark_net::{Account, Permit, Usage};
+use tidemark_net::{Account, Peer, Permit, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +31,7 @@ use crate::reflection::NotProven;
 use crate::refusal::Refusal;
 use crate::route::{Finding, Next, Why, route};
 use crate::visit::Visit;
+use crate::watch_timeout::Authorization;
 
 enum Outcome {
     Answered(Response<Body>),
@@ -366,7 +368,8 @@ impl Gateway {
         let mut asked = request.clone();
         asked.extensions.insert(admitted);
         if read.verb == Verb::Watch {
-            if let Some(timeout) = self.watch_timeouts.of(request) {
+            let authorization = || self.authorization(peer, request, read);
+            if let Some(timeout) = self.watch_timeouts.of(request, authorization) {
                 asked.extensions.insert(timeout);
             }
             // A child, so that the watchers of a kind do not contend for one lock at each event.
@@ -417,6 +420,22 @@ impl Gateway {
             response = response.map(|body| observed(body, move |it| _ = counter.inc_by(it as u64)));
         }
         Ok(Outcome::Answered(self.audit.follow(visit, response)))
+    }
+
+    fn authorization(&self, peer: &Peer, request: &Parts, read: &Attributes) -> Authorization {
+        let judges = (self.authorities.clone(), self.rights.clone());
+        let case = Arc::new((judges, peer.clone(), request.headers.clone(), read.clone()));
+        Arc::new(move || {
+            let case = case.clone();
+            let judging = async move {
+                let ((authorities, rights), peer, headers, read) = &*case;
+                let caller = authorities.credential(peer, headers).await.ok()?;
+                let user = rights.authenticate(&caller).await.ok()??;
+                let no_answer = async { Response::default() };
+                rights.guard(&caller, &user, read, no_answer).await.ok()?
+            };
+            Box::pin(async { judging.await.is_some() })
+        })
     }
 
     fn own_token(&self, request: &Parts) -> Option<OwnToken> {

@@ -55,6 +55,10 @@ pub struct Script {
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
+    /// The cache's user has lost the right to its first request on a connection.
+    pub hides_its_process: bool,
+    /// The watch by which the cache measures the timeout fails.
+    pub fails_measurements: bool,
     /// These requests are never answered.
     pub stalls: Option<fn(&Seen) -> bool>,
     /// The URL of a server that answers nothing.
@@ -151,7 +155,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
     match request.uri.path() {
         "/metrics" => return Response::new(script.lock().metrics.clone().into()),
         "/echo" => return Response::new(body),
-        "/metrics/slis" => {
+        "/metrics/slis" if !script.lock().hides_its_process => {
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
         PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
@@ -165,7 +169,8 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         "/api/v1/watch/events" => return expiry(&script.lock()),
         // The cache measures how long this lasts.
         "/api/v1/namespaces" if request.uri.to_string().contains("?watch=true") => {
-            return Response::default();
+            let event = "{\"type\":\"ERROR\",\"object\":{\"code\":500}}\n";
+            return Response::new(event.repeat(script.lock().fails_measurements.into()).into());
         }
         _ if request.uri.to_string().contains("?watch=true") && is_own => return silent_watch(),
         "/exec" | "/exec%" => return switch_to_echo(),

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use http_body_util::BodyExt;
 use tidemark_gateway::Gateway;
 
 use crate::apiserver::PODS;
-use crate::world::{OtherAuthority, World, eventually, get, metrics, source, until_it_goes_to};
+use crate::world::{
+    OtherAuthority, World, eventually, get, metrics, source, until_it_goes_to, within_a_minute,
+};
 
 fn bundle(world: &World, others: &[&OtherAuthority]) -> String {
     let own = std::fs::read_to_string(world.directory.path().join("ca.crt")).unwrap();
@@ -214,4 +217,101 @@ async fn the_front_proxys_certificate_is_the_probe_of_its_own_authority() {
     assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
     drop_at(&world, 0, &bundle(&world, &[]));
     until_it_goes_to(&gateway, &ann, PODS, "401").await;
+}
+
+async fn make_unready(world: &World, gateway: &Gateway) {
+    world.script.lock().is_unready = true;
+    eventually("it is not ready", || gateway.check_ready().is_err()).await;
+    // A reading that had begun is over after these.
+    let checks = world.seen("/readyz").len();
+    eventually("it stays so", || world.seen("/readyz").len() > checks + 4).await;
+}
+
+#[tokio::test]
+async fn a_kube_apiserver_that_is_not_ready_can_drop_a_key() {
+    let [kept, dropped] = &namesakes();
+    let world = trusting(1, &[kept, dropped]);
+    world.install_probe(kept);
+    world.install_probe(dropped);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, dropped).await, "memory");
+    make_unready(&world, &gateway).await;
+    drop_at(&world, 0, &dropped.pem);
+    until_it_goes_to(&gateway, &dropped.client, PODS, "401").await;
+}
+
+#[tokio::test]
+async fn a_kube_apiserver_that_is_not_ready_can_drop_a_front_proxy() {
+    let world = World::new(1);
+    world.script.lock().proxy_authorities = bundle(&world, &[]);
+    let (gateway, proxy) = (world.ready_gateway().await, world.certified("front-proxy"));
+    let answer = async || get(&gateway, &proxy, PODS, &[("x-remote-user", "ann")]).await;
+    assert_eq!(source(&answer().await), "memory");
+    let is_disbelieved = async || {
+        let body = answer().await.into_body().collect().await.unwrap();
+        String::from_utf8_lossy(&body.to_bytes()).contains("believe this front proxy")
+    };
+    make_unready(&world, &gateway).await;
+    world.script.lock().refuses_the_proxy = true;
+    within_a_minute(async {
+        while !is_disbelieved().await {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_kube_apiserver_that_refuses_the_cache_can_drop_an_authority() {
+    let retired = World::other_authority("retired");
+    let world = trusting(1, &[&retired]);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, &retired).await, "memory");
+    world.script.lock().hides_its_process = true;
+    let at_apiserver = world.directory.path().join("client-ca.crt");
+    std::fs::write(at_apiserver, bundle(&world, &[])).unwrap();
+    until_it_goes_to(&gateway, &retired.client, PODS, "401").await;
+}
+
+#[tokio::test]
+async fn a_refused_probe_counts_although_no_namesake_is_published() {
+    let replaced = World::other_authority("kubernetes");
+    let world = trusting(1, &[&replaced]);
+    world.install_probe(&replaced);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, &replaced).await, "memory");
+    drop_at(&world, 0, &replaced.pem);
+    until_it_goes_to(&gateway, &replaced.client, PODS, "401").await;
+}
+
+#[tokio::test]
+async fn trust_lapses_unless_kube_apiserver_renews_it() {
+    let [first, second] = &namesakes();
+    let world = trusting(1, &[first, second]);
+    world.install_probe(first);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, first).await, "memory");
+
+    world.script.lock().stalls =
+        Some(|seen| (seen.certificate.as_ref()).is_some_and(|name| name.contains("probe")));
+    until_it_goes_to(&gateway, &first.client, PODS, "429").await;
+    assert!(gateway.check_ready().is_err());
+    assert_eq!(metrics(&gateway, &first.client, &[]).await, 200);
+    world.script.lock().stalls = None;
+    until_it_goes_to(&gateway, &first.client, PODS, "memory").await;
+}
+
+#[tokio::test]
+async fn groups_go_in_a_published_header_that_kube_apiserver_still_reads() {
+    // If it does not say which one that is, they go in all.
+    for reviews_fail in [false, true] {
+        let world = World::new(1);
+        world.script.lock().group_headers = vec!["x-teams"];
+        world.script.lock().reviews_fail = reviews_fail;
+        let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+        get(&gateway, &ann, "/other", &[]).await;
+        let headers = &world.seen("/other")[0].headers;
+        assert!(headers.contains_key("x-teams"));
+        assert_eq!(headers.contains_key("x-remote-group"), reviews_fail);
+    }
 }

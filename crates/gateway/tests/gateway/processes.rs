@@ -180,6 +180,8 @@ async fn a_review_that_hangs_is_not_waited_for_again_and_again() {
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     const REVIEWS: &str = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
     world.script.lock().stalls = Some(|seen| seen.uri == REVIEWS);
+    // The first dial has made one, which was answered.
+    world.script.lock().seen.clear();
     for uri in ["/apart%", "/shared"] {
         let answer = get(&gateway, &ann, uri, &[("x-request-id", "1")]).await;
         assert_eq!(source(&answer), world.servers[0].url);

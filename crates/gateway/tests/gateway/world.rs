@@ -42,6 +42,7 @@ impl World {
             release: "v1.1.0".into(),
             authorities: std::fs::read_to_string(directory.path().join("ca.crt")).unwrap(),
             pods: pods(30),
+            group_headers: vec!["x-remote-group"],
             ..Script::default()
         }));
         let memory = Arc::new(FakeMemory::default());
