@@ -1,13 +1,17 @@
 # Resume across end of override
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
 **How it showed.** An informer that listed the other etcd's objects resumes from memory with no 410, and keeps objects that do not exist. It takes an operator's step (`--etcd-servers-overrides` is removed), and the other etcd's revision must be one that this etcd still has.
 
-**Cause,** with the lines of e512f444. crates/gateway/src/kinds/supplier.rs:168-186: a kind that goes from `Elsewhere` to shown keeps its `defined_at`.
+**Cause.** A kind that came from another etcd was taken to have lain in the cache's etcd all along.
 
-**Fix.** None has been tried.
+**Fix.** A cache that finds a kind in another etcd notes that in the key `tidemark%defaults-location-RESOURCE`. The first cache to find it back rewrites the note, and no watch resumes from memory before that write. A cache under another cluster's prefix writes none.
 
-**Test.** `bugs/scripts/resume_across_end_of_override.py`, which is expected to fail.
+**Test.** `TestGatewayResumesNothingFromBeforeAnOverrideEndedEvenAfterARestart` in `compat/`, and `bugs/scripts/resume_across_end_of_override.py`.
+
+**Cost.** One read of etcd when a kind's history begins.
+
+**Not built.** Remembering it only in the cache that saw it. A restart of that cache, or a resume at another, would bring the bug back.

@@ -134,14 +134,23 @@ pub async fn as_consistent_read<F: Future<Output = Result<bool, Refusal>>>(
     if !has_reached(named).await? {
         return Ok(None);
     }
+    Ok(without_revision(request))
+}
+
+/// The same list or streamed list, but of the latest state.
+pub fn without_revision(request: &Parts) -> Option<Parts> {
+    // A streamed list needs this option, and any other refuses it without a revision.
+    let is_streamed = option(request, "sendInitialEvents").is_some();
+    let is_kept =
+        |name: &str| name != "resourceVersion" && (is_streamed || name != "resourceVersionMatch");
     let options = form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes());
     let query = form_urlencoded::Serializer::new(String::new())
-        .extend_pairs(options.filter(|(name, _)| name != "resourceVersion"))
+        .extend_pairs(options.filter(|(name, _)| is_kept(name)))
         .finish();
     let uri = format!("{}?{query}", request.uri.path()).parse().ok();
-    Ok(uri.map(|uri| {
+    uri.map(|uri| {
         let mut request = request.clone();
         request.uri = uri;
         request
-    }))
+    })
 }

@@ -221,7 +221,7 @@ impl ResumePoints {
 }
 
 /// The kind of a list or a watch.
-fn kind_of(request: &Parts) -> Option<Attributes> {
+pub fn kind_of(request: &Parts) -> Option<Attributes> {
     let list = Request::get(list_of(&request.uri).0).body(()).ok()?;
     Attributes::of(&list.into_parts().0).filter(|it| it.verb == Verb::List)
 }

@@ -45,6 +45,8 @@ pub enum Showing {
     ListOffered(oneshot::Sender<()>),
     /// The list that was announced.
     Listed(List),
+    /// kube-apiserver keeps the kind in another etcd. The cache drops this once it has told later caches.
+    Elsewhere(oneshot::Sender<()>),
     /// Nothing more comes until the kind is located again.
     Lost(Loss),
 }

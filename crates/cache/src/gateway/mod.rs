@@ -2,6 +2,7 @@
 
 mod ages;
 mod defaults;
+mod location;
 mod memory;
 mod outages;
 mod own_keys;

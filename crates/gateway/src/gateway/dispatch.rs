@@ -12,6 +12,7 @@ use tidemark_net::{Account, Peer, Permit, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::old_forms::leave_old_form;
 use super::{Gateway, Withdrawn};
 use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
@@ -156,6 +157,9 @@ impl Gateway {
             true => self.continued(visit).unwrap_or_default(),
             false => self.continued(visit)?,
         };
+        if rewritten.is_none() && !why.is_denial() && !self.servers.is_api_only() {
+            rewritten = Box::pin(leave_old_form(&*self.memory, &self.routes, visit)).await?;
+        }
         if rewritten.is_none() && why.stands_in_for_memory() {
             rewritten =
                 as_consistent_read(|it| self.has_reached(visit.read, it), request, verb).await?;

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod metering;
+mod old_forms;
 
 use std::path::Path;
 use std::sync::Arc;

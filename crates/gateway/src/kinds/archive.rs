@@ -174,6 +174,8 @@ impl WatchCache for KindArchive {
         let replay = async_stream::stream! {
             let opened = match reached {
                 Some(revision) => archive.open_once_at(revision, &path).await,
+                // Any other process may keep the kind in another etcd, where it has been quiet.
+                None if archive.source.load().is_none() => return,
                 None => archive.open(&path).await,
             };
             let Some((response, _connection)) = opened.ok().filter(|(it, _)| it.status().is_success())
@@ -186,6 +188,10 @@ impl WatchCache for KindArchive {
                     archive.oldest_accepted.store(wire.oldest_accepted, Relaxed);
                 }
                 yield replayed;
+            }
+            // With its watch cache off, kube-apiserver sends no bookmark to say that it has no more.
+            if reached.is_none() && wire.has_ended_cleanly {
+                yield Replayed::Through(after);
             }
         };
         let limit = tokio::time::sleep(Duration::from_secs(REPLAY_SECONDS + 1));

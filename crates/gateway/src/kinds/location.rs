@@ -14,7 +14,7 @@ use super::reason::Reason;
 use super::wire::Wire;
 use super::{Shared, string};
 use crate::Kind;
-use crate::apiservers::{JSON, Query, Server};
+use crate::apiservers::{JSON, Pinned, Query, Server};
 use crate::memory::current_state;
 
 pub const DEFAULT_NAMESPACE_KEY: &str = "namespaces/default";
@@ -65,39 +65,42 @@ pub struct Conduct {
     pub is_large: bool,
 }
 
-/// Returns a revision that both `server` and the store have reached, and the server's conduct.
+/// Returns a revision that both `source` and the store have reached, and that server's conduct.
 pub async fn locate(
     shared: &Shared,
     kind: &Kind,
-    server: &Server,
+    source: &Pinned,
 ) -> Result<(i64, Conduct), Failure> {
-    let store_revision = async || {
-        shared
-            .memory
-            .store_revision()
-            .await
-            .map_err(Failure::Unproven)
-    };
-    let listing = async {
-        let before = store_revision().await?;
-        // With a limit and no selector, it is answered even while the server's own cache fills.
-        let path = format!("{}?limit=1", kind.list_path(None));
-        let (response, _connection) = server.open_stream(Query::get(&path, kind.accept())).await?;
-        Failure::unless_ok(response.status(), "list", server)?;
-        let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
-        let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
-        let (revision, is_large) = (page.revision, page.remaining >= LARGE_KIND_OBJECTS);
-        page.items().await?;
-        // A consistent list bears its etcd's current revision. This also holds for an empty kind.
-        match (before..=store_revision().await?).contains(&revision) {
-            true => Ok((revision, warnings, is_large)),
-            false => Err(Failure::Found(Reason::Elsewhere)),
-        }
-    };
-    let ((revision, warnings, is_large), refused_fields) =
-        tokio::try_join!(listing, refused_fields(kind, server))?;
+    let ((revision, mut conduct), refused) = tokio::try_join!(
+        find_in_store(shared, kind, source),
+        refused_fields(kind, source.server())
+    )?;
+    conduct.refused_fields = refused;
+    Ok((revision, conduct))
+}
+
+/// The same, but for the refused fields.
+pub async fn find_in_store(
+    shared: &Shared,
+    kind: &Kind,
+    source: &Pinned,
+) -> Result<(i64, Conduct), Failure> {
+    let store_revision = async || (shared.memory.store_revision().await).map_err(Failure::Unproven);
+    let before = store_revision().await?;
+    // With a limit and no selector, it is answered even while the server's own cache fills.
+    let path = format!("{}?limit=1", kind.list_path(None));
+    let (response, _connection) = source.open_stream(Query::get(&path, kind.accept())).await?;
+    Failure::unless_ok(response.status(), "list", source.server())?;
+    let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
+    let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
+    let (revision, is_large) = (page.revision, page.remaining >= LARGE_KIND_OBJECTS);
+    page.items().await?;
+    // A consistent list bears its etcd's current revision. This also holds for an empty kind.
+    if !(before..=store_revision().await?).contains(&revision) {
+        return Err(Failure::Found(Reason::Elsewhere));
+    }
     let conduct = Conduct {
-        refused_fields,
+        refused_fields: Vec::new(),
         warnings,
         is_large,
     };

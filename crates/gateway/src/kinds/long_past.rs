@@ -18,11 +18,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
 use super::archive::KindArchive;
+use super::location::find_in_store;
 use super::wire::Wire;
 use crate::apiservers::{Pinned, Query};
 use crate::showing::{Replayed, WatchCache};
 
-/// How long another kube-apiserver may take to name its defaults.
+/// How long another kube-apiserver may take to name its defaults, and to show where it keeps the kind.
 const NAMING_PATIENCE: Duration = Duration::from_secs(1);
 /// Above that of any kube-apiserver, in events a second, so that each gets a watch.
 const UNTRIED_SPEED: f64 = 1e6;
@@ -36,6 +37,8 @@ const CACHE_WATCH_SECONDS: u64 = 30;
 pub struct LongPast {
     pub(super) shared: Arc<Shared>,
     pub(super) archive: Arc<KindArchive>,
+    /// The other processes that have been found to keep the kind in our store.
+    pub(super) located: Arc<Mutex<Vec<Pinned>>>,
 }
 
 impl LongPast {
@@ -72,7 +75,7 @@ impl LongPast {
         self.shared.defaults.of(&followed).await.ok()
     }
 
-    /// The archive at one of the servers, if its process has the defaults of the followed one.
+    /// The archive at one of the servers, if its process has the defaults and the etcd of the followed one.
     async fn alike(&self, position: usize) -> Option<KindArchive> {
         let Shared {
             servers, defaults, ..
@@ -82,6 +85,15 @@ impl LongPast {
             .await
             .ok()?;
         let is_alike = defaults.of(&other).await.ok()? == defaults.of(&own).await.ok()?;
+        let located = &self.located;
+        let is_located =
+            (located.lock().iter().chain([&*own])).any(|it| it.is_same_process(&other));
+        if is_alike && !is_located {
+            find_in_store(&self.shared, &self.archive.kind, &other)
+                .await
+                .ok()?;
+            located.lock().push(other.clone());
+        }
         is_alike.then(|| {
             let archive = KindArchive::new(self.archive.kind.clone(), servers.clone());
             archive.source.store(Some(other.into()));

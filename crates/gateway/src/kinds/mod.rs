@@ -277,7 +277,9 @@ impl Surveyor {
         // One that was deleted and made again, or restored, can be in its first generation.
         let is_redefined = earlier.is_some_and(|earlier| {
             let old = earlier.plan.definition;
-            was_ever_changed || old.is_some() && old != plan.definition
+            was_ever_changed
+                || old.is_some() && old != plan.definition
+                || earlier.plan.obstacle == Some(Reason::Aggregated)
         });
         let written = self.definitions.0.get(&name.0).filter(|_| was_ever_changed);
         let defined_at = written.map_or(0, |(revision, _)| *revision);

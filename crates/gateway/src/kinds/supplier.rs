@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::archive::KindArchive;
+use super::discovery::{SERVICES_PREFIX, service_name};
 use super::listing::list;
 use super::location::{Failure, locate, shares_prefix};
 use super::reason::Reason;
@@ -27,6 +28,7 @@ use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
 use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
+use crate::memory::current_state;
 use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
@@ -38,6 +40,8 @@ const LAST_RETRIAL: Duration = Duration::from_secs(120);
 const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(3);
 /// A group's OpenAPI document can take megabytes, so it is not asked for again at once.
 const PAUSE_AFTER_OTHER_SCHEMA: Duration = Duration::from_millis(500);
+/// Reads wait meanwhile, and the kind's next trial makes up for a note that was not written.
+const NOTE_PATIENCE: Duration = Duration::from_secs(2);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// kube-apiserver itself gives up on a page after a minute.
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -149,6 +153,7 @@ impl Supplier {
                 long_past: LongPast {
                     shared: shared.clone(),
                     archive: archive.clone(),
+                    located: Arc::default(),
                 },
                 archive,
                 defined_at,
@@ -236,6 +241,8 @@ impl Run<'_> {
                     Err(Failure::Found(reason)) => {
                         if reason == Reason::NotServed {
                             shared.memory.finish(&kind.name()).await;
+                        } else if reason == Reason::Elsewhere {
+                            _ = timeout(NOTE_PATIENCE, self.note_elsewhere()).await;
                         }
                         return reason;
                     }
@@ -271,12 +278,32 @@ impl Run<'_> {
         }
     }
 
+    async fn note_elsewhere(&self) {
+        // Under another cluster's prefix, the note would end that cluster's resumes.
+        if let Ok(true) = shares_prefix(&self.supplier.shared).await {
+            let (noting, noted) = oneshot::channel();
+            self.show(Showing::Elsewhere(noting)).await;
+            _ = noted.await;
+        }
+    }
+
+    /// When a custom kind's APIService was last written. Until then it may have led to another server.
+    async fn served_locally_since(&self) -> i64 {
+        let Supplier { shared, kind, .. } = self.supplier;
+        if self.supplier.definition.is_none() {
+            return 0;
+        }
+        let service = [SERVICES_PREFIX, &service_name(&kind.group, &kind.version)].concat();
+        let state = current_state(&*shared.memory).await;
+        state.revision_of(&service).unwrap_or(0)
+    }
+
     /// Follows the kind at one process. It succeeds if that showed it for a while, and then stopped.
     async fn follow(&self, server: &Server) -> Result<(), Failure> {
         let Supplier { shared, kind, .. } = self.supplier;
         let source = in_time(Pinned::to(&shared.servers, server)).await??;
         let locating = async {
-            let location = locate(shared, kind, server).await?;
+            let location = locate(shared, kind, &source).await?;
             self.check_schema(&source).await?;
             Ok::<_, Failure>(location)
         };
@@ -384,6 +411,7 @@ impl Run<'_> {
         let name = shared.defaults.of(source).await.map_err(Failure::Refused)?;
         // Under another cluster's prefix, our defaults would come and go, and end that cluster's watches.
         self.is_prefix_right.cancelled().await;
+        let local_since = self.served_locally_since().await;
         let hold = || (name.clone(), shared.memory.hold_defaults(&name));
         let mut recording = defaults.lock().get_or_insert_with(hold).1.clone();
         loop {
@@ -394,7 +422,8 @@ impl Run<'_> {
             if let Recording::Since(since) = current
                 && let Some(announcer) = self.defined_at.lock().take()
             {
-                let defined_at = since.max(self.supplier.defined_at.get(shared).unwrap_or(0));
+                let redefined = self.supplier.defined_at.get(shared).unwrap_or(0);
+                let defined_at = since.max(redefined).max(local_since);
                 shared.routes.note_defined_at(kind, defined_at);
                 let name = name.clone();
                 _ = announcer.send((defined_at, Defaults { name, since }));

@@ -40,6 +40,8 @@ pub struct Wire<B> {
     searched: usize,
     /// The oldest revision to watch from, if the watch's refusal has named it, and otherwise zero.
     pub oldest_accepted: i64,
+    /// Whether [`Wire::replayed`] has come to the server's own end of the watch.
+    pub has_ended_cleanly: bool,
 }
 
 /// One page of a list, whose objects may still be on their way.
@@ -102,6 +104,7 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
             unread: BytesMut::new(),
             searched: 0,
             oldest_accepted: 0,
+            has_ended_cleanly: false,
         }
     }
 
@@ -169,7 +172,9 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
                 is_deletion,
             })
         };
-        match self.event().await.ok()?? {
+        let event = self.event().await.ok()?;
+        self.has_ended_cleanly = event.is_none();
+        match event? {
             Event::Written(version) => Some(change(version, false)),
             Event::Deleted(version) => Some(change(version, true)),
             Event::Bookmark(revision) => Some(Replayed::Through(revision)),

@@ -6,6 +6,7 @@ mod audit;
 mod authorities;
 mod fallback;
 mod kinds;
+mod long_past;
 mod memory;
 mod passing;
 mod processes;

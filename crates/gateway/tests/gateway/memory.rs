@@ -46,6 +46,8 @@ pub struct Contents {
     pub has_other_prefix: bool,
     /// How often it was asked to leave a revision of several changes.
     pub advances: usize,
+    /// That of the latest history.
+    pub long_past: Option<tidemark_gateway::LongPast>,
     /// That of the latest read.
     pub server_timeout: Option<tidemark_gateway::ServerTimeout>,
 }
@@ -138,6 +140,7 @@ impl Memory for FakeMemory {
     }
 
     async fn follow(&self, _: &Kind, mut supply: Supply) -> Ending {
+        self.0.lock().long_past = Some(supply.long_past);
         while let Some(showing) = supply.showings.recv().await {
             let mut contents = self.0.lock();
             contents.lists += usize::from(matches!(showing, Showing::Listed(_)));

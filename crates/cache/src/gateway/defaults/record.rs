@@ -32,6 +32,11 @@ impl Keys {
         }
     }
 
+    /// The key that notes where a resource is served from. A right to the record's keys covers it.
+    pub fn location(&self, resource: &str) -> String {
+        format!("{}-location-{resource}", self.record)
+    }
+
     pub fn holder(&self, lease: i64) -> String {
         format!("{}{lease:x}", self.holders)
     }

@@ -197,10 +197,16 @@ impl Comparisons {
             return None;
         }
         self.ticks = 0;
+        // Those who may not read secrets can read the note. One with no scope vouches for nothing, but
+        // still says when an outage began, and replaces a note that has named secrets.
+        let (scope, unlike) = match self.key.key.ends_with("-secrets") && !unlike.is_empty() {
+            true => Default::default(),
+            false => (self.key.scope.clone(), unlike.clone()),
+        };
         let comparison = Comparison {
-            scope: self.key.scope.clone(),
+            scope,
             revision: revision.0,
-            unlike: unlike.clone(),
+            unlike,
         };
         let put = PutRequest {
             key: self.key.key.clone().into(),

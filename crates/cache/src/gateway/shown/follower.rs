@@ -32,6 +32,7 @@ use super::replayer::Replayer;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Permit};
+use crate::gateway::location::{note_elsewhere, stored_here_since};
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
@@ -120,9 +121,15 @@ pub async fn follow(
 ) -> Ending {
     // The supplier may drop this at any moment.
     let shown = scopeguard::guard(shown, |shown| shown.end());
+    let location = own_keys.location(&shown.catalog.collections()[0].resource());
     let start = loop {
         match showings.recv().await {
             Some(Showing::Located(revision)) => break Revision(revision),
+            Some(Showing::Elsewhere(_noting)) => {
+                if let Err(why) = note_elsewhere(&shown.mirror, &location).await {
+                    tracing::warn!(key = location, %why, "cannot note that a kind lies in another etcd");
+                }
+            }
             Some(_) => {}
             None => return Ending::Broken,
         }
@@ -141,7 +148,16 @@ pub async fn follow(
         while excerpt.view(Age::Fresh).await.is_err() {
             sleep(TICK).await;
         }
-        let defined_at = defined_at.await.ok()?;
+        let (defined_at, defaults) = defined_at.await.ok()?;
+        let arrival = loop {
+            match stored_here_since(&mirror, &location).await {
+                Ok(0) => break 0,
+                // Without the proof, the kind's first list could bear a revision that is too old already.
+                Ok(arrival) if excerpt.view(Age::Fresh).await.is_ok() => break arrival,
+                _ => sleep(TICK).await,
+            }
+        };
+        let defined_at = (defined_at.max(arrival), defaults);
         mirror.reach_back(start).await;
         Some((defined_at, excerpt.latest()?))
     };
@@ -367,6 +383,7 @@ impl Follower {
                 self.recalling = None;
                 self.matcher.await_list(Revision(revision));
             }
+            Showing::Elsewhere(_) => return Err(Ending::Elsewhere),
             Showing::ListOffered(offer) => {
                 self.recalling = self.comparisons.as_mut().map(|comparisons| {
                     let (shown, sources) = (self.shown.clone(), self.sources.clone());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidemark_gateway::{Archive, Replay, Replayed, Unfetched, Version, replay};
+use tidemark_gateway::{Archive, Replay, Replayed, Unfetched, Version, WatchCache, replay};
 use tidemark_history::{KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Index, Mirror};
 use tidemark_net::threads::run_pooled;
@@ -310,14 +310,19 @@ impl Sources {
 
 /// Asks kube-apiserver about the revisions that the store has compacted. Its watch cache outlasts
 /// them, and a quiet kind's reaches back to its own start.
-pub async fn at_apiserver(archive: Arc<dyn Archive>, wanted: Revision, through: Revision) -> Past {
+pub async fn at_apiserver(
+    archive: Arc<dyn WatchCache>,
+    wanted: Revision,
+    through: Revision,
+) -> Past {
     // The watcher is at the second of these. The first also tells whether that revision is split,
     // but is refused if it is the one at which the server started.
     'attempts: for after in [wanted, wanted + 1] {
         // The revision that the second attempt skips may hold an event.
         let mut revisions = Vec::from_iter((after > wanted).then_some(after));
-        let mut replay = archive.replay(after.0, None);
+        let (mut replay, mut has_said_all) = (archive.replay(after.0, None), false);
         while let Some(replayed) = replay.next().await {
+            has_said_all = matches!(replayed, Replayed::Through(_));
             match replayed {
                 Replayed::TooOld => continue 'attempts,
                 Replayed::Change(it) if it.version.revision <= through.0 => {
@@ -330,7 +335,11 @@ pub async fn at_apiserver(archive: Arc<dyn Archive>, wanted: Revision, through: 
                 }
             }
         }
-        return Past::Forgotten(through);
+        if has_said_all {
+            return Past::Forgotten(through);
+        }
+        tokio::time::sleep(RETRY).await;
+        return Past::Unanswered;
     }
     Past::Forgotten(wanted + 1)
 }

@@ -88,3 +88,18 @@ async fn the_revision_that_a_second_replay_skips_may_hold_an_event() {
     quiet.note_older(Revision(1), std::iter::empty());
     assert_eq!(quiet.from, Revision(5));
 }
+
+/// A kube-apiserver whose connection is reset.
+struct Reset;
+
+impl tidemark_gateway::WatchCache for Reset {
+    fn replay(&self, _: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        futures::stream::empty().boxed()
+    }
+}
+
+#[tokio::test]
+async fn a_look_back_that_breaks_off_finds_nothing_forgotten() {
+    let found = past::at_apiserver(Arc::new(Reset), Revision(4), Revision(10)).await;
+    assert!(matches!(found, Past::Unanswered));
+}

@@ -11,6 +11,7 @@ use tidemark_kube::Catalog;
 use tidemark_mirror::{Event, Index, Record, Snapshot};
 
 use super::admit::Admitter;
+use super::comparison::Comparisons;
 use super::matcher::{
     BUSY_TICKS, LOOKAHEAD_EVENTS, MAX_GAP_EVENTS, Matcher, OVERDUE_TICKS, STALLED_TICKS, Want,
 };
@@ -730,4 +731,29 @@ fn a_gap_between_two_watches_is_fetched_only_if_that_beats_starting_over() {
     assert_eq!(matcher.check_gap(), Err(Ending::Broken));
     matcher.take_event(cluster.event(cluster.head()).unwrap());
     assert_eq!(matcher.check_gap(), Ok(()));
+}
+
+#[test]
+fn the_note_of_a_comparison_names_no_secret_and_then_vouches_for_none() {
+    for (resource, is_named) in [("pods", true), ("secrets", false)] {
+        let mut cluster = Cluster::new();
+        let mut matcher = cluster.follow_with_state();
+        let written = cluster.put("encrypted");
+        matcher.take_event(cluster.event(written).unwrap());
+        cluster.step(&mut matcher).unwrap();
+
+        let note_key = format!("/registry/tidemark%compared-{resource}");
+        let mut comparisons = Comparisons::new(note_key.clone(), "v1", HistoryId(1), Revision(0));
+        let reader = comparisons.begin();
+        let mut ticks = (0..3).map(|_| comparisons.next_note(&matcher, cluster.store.draft()));
+        let (put, _) = ticks.find_map(|due| due).unwrap();
+        let text = String::from_utf8_lossy(&put.value);
+        assert_eq!(text.contains("encrypted"), is_named, "{text}");
+        cluster.write(Record {
+            value: Value::from(&put.value[..]),
+            version: 1,
+            ..Record::tombstone(note_key.into_bytes().into(), cluster.head() + 1)
+        });
+        assert_eq!(reader.read(&cluster.store.draft().head).is_some(), is_named);
+    }
 }
