@@ -100,7 +100,7 @@ const widgetSchema = `{"type":"object","x-kubernetes-preserve-unknown-fields":tr
 
 func TestRandomWritesAreAnsweredAsForACustomResource(t *testing.T) {
 	t.Parallel()
-	etcd, collections := endpointsOf(harness.StartEtcd(t, 1)), harness.WriteFile(t, widgetCollection+"schema = '"+widgetSchema+"'")
+	etcd, collections := endpointsOf(harness.StartEtcd(t, 1)), harness.WriteFile(t, widgetCollection+"status-subresource = true\nschema = '"+widgetSchema+"'")
 	onEtcd := harness.NewCache(t, endpointsOf(harness.StartEtcd(t, 1))...)
 	onEtcd.Argv = append(onEtcd.Argv, "--anonymous-writes=local", "--collections", collections)
 	onEtcd.Launch()

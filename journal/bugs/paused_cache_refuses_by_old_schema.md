@@ -1,6 +1,6 @@
 # Paused cache refuses by old schema
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/write/swap.rs:117 returns a create's refusal without reading the record.
 
-**Fix.** None has been tried.
+**Fix.** Before it refuses a create, the cache passes the barrier and checks that its definitions are still current (`prove_definitions`). Otherwise it judges the request again by the new ones, or answers 429. Every other refusal by the schema already followed a read of the record.
 
-**Test.** `bugs/scripts/paused_cache_refuses_by_old_schema.py`, which is expected to fail.
+**Test.** `a_create_is_not_refused_by_a_schema_that_has_been_replaced` in `crates/tidemark/tests/cluster/own_platform/writes/races.rs`, and `bugs/scripts/paused_cache_refuses_by_old_schema.py`.
+
+**Cost.** One probe for each invalid create.

@@ -1,6 +1,6 @@
 # Serializable read misses http write
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of a record of clients under faults.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. Only crates/etcd/src/pass_on.rs:186 calls `Acknowledged::note`. Writes over HTTP go to the store by `Mirror::txn_for` (crates/cache/src/http/write/swap.rs:213), and the etcd front end (crates/etcd/src/kv/read.rs:274) never hears of them.
 
-**Fix.** None has been tried.
+**Fix.** The note of acknowledged writes belongs to the mirror, and the etcd front end shares it. `Mirror::txn_for`, through which every write over HTTP goes, notes each answer before it returns it.
 
-**Test.** `bugs/scripts/serializable_read_misses_http_write.py`, which is expected to fail.
+**Test.** `a_serializable_read_includes_a_write_that_the_cache_confirmed_over_http` in `crates/tidemark/tests/cluster/own_platform/writes/races.rs`, and `bugs/scripts/serializable_read_misses_http_write.py`.
+
+**Cost.** A serializable read just after a write over HTTP waits for the feed, as it does after one over etcd v3.

@@ -1,6 +1,6 @@
 # Too large for etcd is unknown
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes over HTTP.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Every write to a full etcd gets 504, where the manual says 500 (seen).
 
-**Fix.** None has been tried.
+**Fix.** gRPC's "received message larger than max" counts as a refusal, and becomes 413. A full etcd's answer stays unknown, because etcd carries out the write that takes it over its quota.
 
-**Test.** `bugs/scripts/too_large_for_etcd_is_unknown.py`, which is expected to fail.
+**Test.** `a_message_that_etcd_never_decoded_is_too_large_and_not_unknown` in `crates/tidemark/tests/cluster/own_platform/writes/sizes.rs`, and `bugs/scripts/too_large_for_etcd_is_unknown.py`.
+
+**Cost.** None.

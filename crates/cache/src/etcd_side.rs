@@ -77,6 +77,10 @@ impl Backend for EtcdSide {
         self.mirror.history()
     }
 
+    fn acknowledged(&self) -> Arc<tidemark_etcd::Acknowledged> {
+        self.mirror.acknowledged.clone()
+    }
+
     /// A cache is no member, and has no term.
     fn responder(&self) -> Responder {
         Responder::default()

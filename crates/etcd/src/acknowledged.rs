@@ -20,6 +20,7 @@ use crate::grpc::PREFIX_BYTES;
 pub const HEADER_BYTES: usize = 128;
 const LAGS: &str = "tidemark: the upstream server lacks an acknowledged write";
 
+/// The writes that a server's serializable reads must include.
 #[derive(Default)]
 pub struct Acknowledged {
     /// The latest such write, until it is settled.
@@ -42,9 +43,13 @@ impl Write {
 impl Acknowledged {
     /// Call with the start of a framed answer, before the client can have all of it.
     pub fn note(&self, era: u64, framed: &[u8]) {
-        let Some(header) = header_of(framed) else {
-            return;
-        };
+        if let Some(header) = header_of(framed) {
+            self.note_header(era, header);
+        }
+    }
+
+    /// The same for an answer that has been decoded.
+    pub fn note_header(&self, era: u64, header: ResponseHeader) {
         let (history, revision) = ((header.cluster_id, era), Revision(header.revision));
         for record in [&self.unsettled, &self.latest] {
             let mut record = record.lock();

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tonic::Status;
 
+use crate::acknowledged::Acknowledged;
 use crate::upstream::Upstream;
 
 /// A copy of the history that the front end can answer reads and watches from.
@@ -31,6 +32,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The history. Its identity is the `cluster_id` of every response, and revisions below its
     /// `compacted` are refused even while the window still holds them.
     fn history(&self) -> &Reader<Self::Indexes>;
+
+    /// Asked for once. A backend that also confirms writes through another API notes those there.
+    fn acknowledged(&self) -> Arc<Acknowledged> {
+        Arc::default()
+    }
 
     /// Who is answering, for response headers.
     fn responder(&self) -> Responder;

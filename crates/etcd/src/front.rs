@@ -95,7 +95,7 @@ pub struct Front<B> {
     pub health_watches: Queue,
     pub range_streams: Queue,
     pub unsent_calls: Queue,
-    pub acknowledged: Acknowledged,
+    pub acknowledged: Arc<Acknowledged>,
     pub known_rules: KnownRules,
     /// The last compaction that was asked for through this server. A cache has no other way to
     /// learn of one, and must refuse older revisions to the client that asked for it.
@@ -116,6 +116,7 @@ impl<B: Backend> Front<B> {
         };
         Self {
             held: backend.keys(),
+            acknowledged: backend.acknowledged(),
             authority,
             backend,
             shutdown,
@@ -138,7 +139,6 @@ impl<B: Backend> Front<B> {
             health_watches: budget(HEALTH_WATCHES),
             range_streams: budget(RANGE_STREAM_BUDGET_BYTES),
             unsent_calls: budget(UNSENT_BUDGET_BYTES),
-            acknowledged: Acknowledged::default(),
             known_rules: KnownRules::default(),
             last_compaction: Mutex::default(),
         }

@@ -36,6 +36,7 @@ mod waiting_line;
 mod watch;
 mod write_error;
 
+pub use acknowledged::Acknowledged;
 pub use backend::{Authority, Backend, Responder, RevocationGuard, StopDelay, Store};
 pub use front::budget;
 pub use routes::routes;

@@ -31,6 +31,11 @@ impl WriteError {
         status
     }
 
+    /// Whether the store takes no request of that size.
+    pub fn is_too_large(&self) -> bool {
+        Error::RequestTooLarge.is(self.status()) || exceeds_grpcs_limit(self.status())
+    }
+
     /// Judges the status with which a server has answered.
     pub(crate) fn of_answer(answer: &Status, store: StoreKind) -> Self {
         let status = Status::new(answer.code(), answer.message());
@@ -42,7 +47,9 @@ impl WriteError {
         }
         match answer.code() {
             // etcd carries out the write that takes it over its quota, and then gives this code.
-            Code::ResourceExhausted if store == StoreKind::Etcd => Self::Unknown(status),
+            Code::ResourceExhausted if store == StoreKind::Etcd && !exceeds_grpcs_limit(answer) => {
+                Self::Unknown(status)
+            }
             Code::InvalidArgument
             | Code::NotFound
             | Code::AlreadyExists
@@ -112,6 +119,13 @@ pub fn other_history() -> Status {
 
 pub fn is_other_history(refusal: &Status) -> bool {
     refusal.metadata().contains_key(OTHER_HISTORY) || refusal.message().ends_with(UNCHECKED)
+}
+
+/// gRPC refuses such a message before etcd sees it.
+fn exceeds_grpcs_limit(refusal: &Status) -> bool {
+    refusal
+        .message()
+        .starts_with("grpc: received message larger than max")
 }
 
 /// Servers of 0.5.0 have only these words for it. This goes when that release may no longer run beside this one.

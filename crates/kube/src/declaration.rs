@@ -25,7 +25,11 @@ pub struct Declaration(Vec<Declared>);
 struct Declared {
     written: Map<String, Value>,
     definition: Definition,
+    /// Whether it lacks the status subresource only because its file does not ask for one.
+    is_status_implied: bool,
 }
+
+const STATUS_KEY: &str = "status-subresource";
 
 #[derive(Serialize, Deserialize)]
 struct File {
@@ -68,6 +72,10 @@ impl Declaration {
                     Err(problem) => return Err(CatalogError::Crd { path, problem }),
                 }
             }
+            if declared.definition.leaves_status_open() {
+                declared.set_status(Some(false));
+                declared.is_status_implied = true;
+            }
             let plural = declared.definition.plural.clone();
             if lacks_owner_namespaces(&declared.definition.clone().completed()) {
                 let problem =
@@ -84,8 +92,27 @@ impl Declaration {
 
     /// The text of a file that declares the same.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
-        let collection = self.clone();
+        let mut collection = self.clone();
+        for declared in &mut collection.0 {
+            if declared.definition.leaves_status_open() {
+                declared.set_status(Some(true));
+            }
+        }
         toml::to_string(&File { collection })
+    }
+
+    /// What this file declares in the place of `recorded`. A kind keeps its status subresource unless
+    /// the file says otherwise, since its controllers write there.
+    pub fn replacing(&self, recorded: &Self) -> Self {
+        let mut all = self.0.clone();
+        for declared in all.iter_mut().filter(|it| it.is_status_implied) {
+            let mut before = recorded.0.iter().map(|it| &it.definition);
+            if let Some(before) = before.find(|it| it.resource() == declared.definition.resource())
+            {
+                declared.set_status(before.status_subresource);
+            }
+        }
+        Self(all)
     }
 
     /// Whether it leaves the default collections as they are, and adds none.
@@ -104,6 +131,12 @@ impl Declaration {
 }
 
 impl Declared {
+    fn set_status(&mut self, setting: Option<bool>) {
+        self.definition.status_subresource = setting;
+        self.written.remove(STATUS_KEY);
+        (self.written).extend(setting.map(|it| (STATUS_KEY.into(), it.into())));
+    }
+
     fn complete_from_crd(&mut self, text: &str) -> Result<Vec<String>, String> {
         let mut written = self.written.clone();
         written.remove("crd");
@@ -181,6 +214,7 @@ impl TryFrom<Map<String, Value>> for Declared {
         Ok(Self {
             written,
             definition,
+            is_status_implied: false,
         })
     }
 }

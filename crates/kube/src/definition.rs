@@ -282,7 +282,7 @@ impl Definition {
             write_rights: WriteRights::of(self)?,
             schema: self.schema.clone().map(LazySchema::new),
             has_status: self.has_status(),
-            is_custom: message.is_none() && Self::built_in(&self.group, &self.plural).is_none(),
+            is_custom: self.is_custom(),
             is_behind_gateway: self.is_behind_gateway,
             has_null_devices: self.minor_release.is_some_and(|minor| minor < 35),
             inherits_labels: (api_version.as_str(), self.kind.as_str()) == ("batch/v1", "Job"),
@@ -303,6 +303,19 @@ impl Definition {
             columns: table::complete_columns(&self.columns)?,
             converter: Converter::default(),
         })
+    }
+
+    /// Whether it is a custom kind that says nothing of its status subresource. In a file that means
+    /// none. In a record it means one, which was the default of 0.6.0.
+    pub(crate) fn leaves_status_open(&self) -> bool {
+        self.status_subresource.is_none()
+            && self.owner_writes != OwnerWrites::Status
+            && self.is_custom()
+    }
+
+    fn is_custom(&self) -> bool {
+        MessageId::of_kind(&self.api_version(&self.version), &self.kind).is_none()
+            && Self::built_in(&self.group, &self.plural).is_none()
     }
 
     /// Unless it is declared, a built-in kind has the subresource if it has a status, and any other always.

@@ -115,6 +115,12 @@ impl CollectionsRecord {
         Catalog::declared(prefix, self.collections.clone())
     }
 
+    /// Whether applying the file of `catalog` would change nothing.
+    pub fn has_collections_of(&self, catalog: &Catalog) -> bool {
+        (catalog.declaration())
+            .is_some_and(|it| it.replacing(&self.collections) == self.collections)
+    }
+
     /// No read of `catalog` goes on from before this revision.
     pub fn since(&self, catalog: &Catalog) -> Revision {
         match catalog.declaration() {
@@ -149,7 +155,10 @@ impl CollectionsRecord {
         }
         let namespaces = |it: &Self| Some(it.catalog(prefix).ok()?.meaning_of_namespaces());
         let before = namespaces(&self);
-        self.collections = catalog.declaration().cloned().unwrap_or_default();
+        let declared = catalog
+            .declaration()
+            .map(|it| it.replacing(&self.collections));
+        self.collections = declared.unwrap_or_default();
         if before.is_none() || before != namespaces(&self) {
             self.namespaces_since = THIS_WRITE;
         }

@@ -39,6 +39,8 @@ pub struct Mirror {
     pub(crate) window_lost: watch::Sender<Option<Instant>>,
     /// How this cache and its peers learn each other's load.
     pub exchange: Exchange,
+    /// The writes that this cache has confirmed, over either API.
+    pub acknowledged: Arc<tidemark_etcd::Acknowledged>,
     old_states: Arc<OldStates>,
     pub(crate) listed_namespaces: ListedNamespaces,
     first_run_id: u64,
@@ -70,6 +72,7 @@ impl Mirror {
             listed_namespaces: ListedNamespaces::default(),
             upstream,
             exchange: Exchange::default(),
+            acknowledged: Arc::default(),
             reach: Reach::default(),
             past_sharing: Mutex::default(),
             holds: Holds::default(),

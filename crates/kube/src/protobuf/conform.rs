@@ -52,10 +52,11 @@ impl UnknownMembers {
 pub(crate) fn conform(
     message: MessageId,
     object: &mut Value,
+    path: Path,
     keeps: &mut KeepsMember,
     kept: &mut UnknownMembers,
 ) -> Result<Vec<u8>, Mismatch> {
-    prune(message, object, Path::Root, keeps, kept)?;
+    prune(message, object, path, keeps, kept)?;
     let protobuf = from_json(message, object.to_string().as_bytes())?;
     Ok(checked_to_json(message, &protobuf)?.json)
 }

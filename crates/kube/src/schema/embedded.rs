@@ -4,6 +4,7 @@
 use jsonschema::{Keyword, ValidationError};
 use serde_json::Value;
 
+use crate::field_error::Path;
 use crate::protobuf::{MessageId, UnknownMembers, conform};
 
 pub(super) struct EmbeddedMetadata;
@@ -21,7 +22,13 @@ impl<'a> Keyword<'a> for EmbeddedMetadata {
             MessageId::named("meta/v1.ObjectMeta"),
             &mut UnknownMembers::default(),
         );
-        match conform(message, &mut value.clone(), &mut |_, _, _| false, kept) {
+        match conform(
+            message,
+            &mut value.clone(),
+            Path::Root,
+            &mut |_, _, _| false,
+            kept,
+        ) {
             Ok(_) => Ok(()),
             Err(why) => Err(ValidationError::custom(format!(
                 "be an object's metadata, but {why}"

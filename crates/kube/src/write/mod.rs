@@ -45,6 +45,7 @@ pub(crate) use self::body::{MAX_WARNINGS, MediaType, make_whole_numbers_integers
 pub(crate) use self::budget::Budget;
 pub use self::budget::{MAX_BUDGET, is_over_budget};
 use self::patch::Patch;
+pub use self::rules::DELETION_MARK_BYTES;
 pub use self::whole::check_intact;
 use crate::collection::Collection;
 use crate::format::{Encoding, Format, Shape};

@@ -10,13 +10,24 @@ use super::budget::{Budget, MAX_BUDGET, check_object_size, is_over_budget, size_
 use super::metadata::{self, elements};
 use super::normalize::{is_kind, normalized, prune_and_default};
 use super::stored::{Stored, encode, encoding_of};
-use super::{Access, Body, Change, Effect, Outcome, WriteVerb, events, set, text, validate};
+use super::{
+    Access, Body, Change, Effect, MAX_BODY_BYTES, Outcome, WriteVerb, events, set, text, validate,
+};
 use crate::field_error::FieldError;
 use crate::status::Status;
 
 /// Controllers search for these words.
 const MODIFIED: &str =
     "the object has been modified; please apply your changes to the latest version and try again";
+/// The most that marking an object for deletion adds to it.
+pub const DELETION_MARK_BYTES: usize = 128;
+
+impl Outcome {
+    /// Whether its object has to grow by [`DELETION_MARK_BYTES`] before it can be deleted.
+    pub fn needs_room_for_mark(&self) -> bool {
+        needs_room_for_mark(&self.object["metadata"])
+    }
+}
 
 impl Change {
     /// What it makes of the `version` that its key holds, `now` seconds after the Unix epoch.
@@ -154,6 +165,11 @@ impl Change {
         let value = encode(collection, &self.key(), object, encoding, replaced)?;
         if !is_being_deleted(&object["metadata"]) {
             check_object_size(size_of_value(object))?;
+        }
+        let most = MAX_BODY_BYTES - DELETION_MARK_BYTES;
+        if value.len() > most && needs_room_for_mark(&object["metadata"]) {
+            let why = format!("an object with finalizers may have at most {most} bytes");
+            return Err(Status::too_large(why));
         }
         Ok(value)
     }
@@ -455,6 +471,10 @@ fn raise_generation(metadata: &mut Value) {
 
 fn is_being_deleted(metadata: &Value) -> bool {
     !metadata["deletionTimestamp"].is_null()
+}
+
+fn needs_room_for_mark(metadata: &Value) -> bool {
+    has_finalizers(metadata) && !is_being_deleted(metadata)
 }
 
 fn has_finalizers(metadata: &Value) -> bool {

@@ -10,7 +10,7 @@ use super::inexact::Inexact;
 use super::{Failure, set, text};
 use crate::collection::Collection;
 use crate::decoded::{Decoded, Defect, decode_stored};
-use crate::field_error::FieldError;
+use crate::field_error::{FieldError, Path};
 use crate::format::Encoding;
 use crate::protobuf::envelope::{self, MAGIC, Type};
 use crate::protobuf::{self, KeepsMember, MessageId, Mismatch, UnknownMembers};
@@ -119,17 +119,18 @@ pub(super) fn conform(
     budget: &mut Budget,
     keeps: &mut KeepsMember,
 ) -> Result<(), Failure> {
-    let (message, part, name) = match collection.message {
-        Some(message) => (message, object, ""),
+    let (message, part, name, path) = match collection.message {
+        Some(message) => (message, object, "", Path::Root),
         None if object["metadata"].is_null() => return Ok(()),
         None => (
             MessageId::named("meta/v1.ObjectMeta"),
             &mut object["metadata"],
             "metadata",
+            Path::Member(&Path::Root, "metadata"),
         ),
     };
     let mut unknown = UnknownMembers::default();
-    let outcome = match protobuf::conform(message, part, keeps, &mut unknown) {
+    let outcome = match protobuf::conform(message, part, path, keeps, &mut unknown) {
         Ok(json) => parse_json(&json, budget).map(|conformed| *part = conformed),
         Err(why) => Err(Failure::invalid(why.within(name))),
     };

@@ -201,8 +201,7 @@ impl Definitions {
             (it, Admission::Since(since))
         });
         Self {
-            differs_from_file: (own.file())
-                .is_some_and(|it| it.declaration() != catalog.declaration()),
+            differs_from_file: (own.file()).is_some_and(|it| !record.has_collections_of(it)),
             of_all: Admission::Since(record.since(&catalog)),
             limits: without_needless(limits),
             of_namespaces: Admission::Since(record.namespaces_since()),

@@ -50,7 +50,11 @@ impl Mirror {
         flow: FlowId,
         request: TxnRequest,
     ) -> Result<TxnResponse, WriteError> {
-        self.store().txn_for(flow, request).await
+        let answer = self.store().txn_for(flow, request).await?;
+        if let Some(header) = answer.header {
+            self.acknowledged.note_header(self.era().0, header);
+        }
+        Ok(answer)
     }
 
     /// Reads a few keys from upstream.

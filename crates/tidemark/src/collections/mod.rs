@@ -207,7 +207,7 @@ impl Store {
                 write
             }
             Some(Ok(record)) if record.moved_to.is_none() => {
-                if Some(&record.collections) == catalog.declaration() {
+                if record.has_collections_of(&catalog) {
                     return Ok(format!("{prefix} has these collections already\n"));
                 }
                 if let Ok(present) = record.catalog(prefix) {

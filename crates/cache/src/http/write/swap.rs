@@ -14,7 +14,8 @@ use tidemark_etcd::WriteError;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
 use tidemark_kube::write::{
-    Access, Change, Effect, MAX_BUDGET, Outcome, Write, WriteVerb, is_over_budget,
+    Access, Change, DELETION_MARK_BYTES, Effect, MAX_BUDGET, Outcome, Write, WriteVerb,
+    is_over_budget,
 };
 use tidemark_kv::Error;
 use tidemark_mirror::Mirror;
@@ -153,13 +154,14 @@ async fn run_within_budget(
                 if !has_large_budget && outcome.spent > memory_for(bytes) {
                     memory.resize(outcome.spent);
                 }
-                match swap.send(outcome.value.take().map(Bytes::from)).await? {
+                match swap.send(&mut outcome).await? {
                     Some(revision) => (outcome, Some(revision)),
                     None => continue,
                 }
             }
             // No version could make it valid, and its key may be no object's.
             Err(refusal) if write.verb == WriteVerb::Create && swap.version.is_none() => {
+                Box::pin(call.api.prove_definitions(&call.definitions)).await?;
                 return Err(refusal);
             }
             _ if !swap.is_proven => {
@@ -214,8 +216,10 @@ impl Swap<'_> {
         self.learn(answer.map_err(|why| self.refusal(&why))?).await
     }
 
-    /// Puts `value`, or deletes the key. Returns the revision of that, or `None` if it must be decided again.
-    async fn send(&mut self, value: Option<Bytes>) -> Result<Option<Revision>, Status> {
+    /// Puts the outcome's value, or deletes the key. Returns the revision of that, or `None` if it must be decided again.
+    async fn send(&mut self, outcome: &mut Outcome) -> Result<Option<Revision>, Status> {
+        let value = outcome.value.take().map(Bytes::from);
+        let is_large_value = value.as_ref().is_some_and(|it| it.len() > SMALL_BYTES);
         let api = &self.call.api;
         // Only a write that has been allowed gets here, so nobody can hold up another's object.
         if self.turn.is_none()
@@ -235,7 +239,7 @@ impl Swap<'_> {
         let compares_value =
             !self.is_proven && self.version.is_some() && self.store.store_kind().is_etcd();
         // A value that fits in etcd by itself might not fit beside the one that it replaces.
-        if compares_value && value.as_ref().is_some_and(|it| it.len() > SMALL_BYTES) {
+        if compares_value && is_large_value {
             return self.read().await.map(|()| None);
         }
         let expires = value.is_some() && self.change.write.collection.holds_events();
@@ -257,7 +261,11 @@ impl Swap<'_> {
             compares_value,
             record: self.call.definitions.revision,
         };
-        let request = self.keys.swap(expected, value.map(|it| (it, lease)));
+        let mut request = self.keys.swap(expected, value.map(|it| (it, lease)));
+        // Only etcd knows its limit, so it is left to refuse an object that it could not mark later.
+        if is_large_value && outcome.needs_room_for_mark() && self.store.store_kind().is_etcd() {
+            request.compare.push(self.keys.padding(DELETION_MARK_BYTES));
+        }
         *self.may_have_written = true;
         let answer = self
             .store
@@ -308,7 +316,7 @@ impl Swap<'_> {
                 &self.change.write.collection,
                 &format!("the store does not let this cache write it: {why}"),
             ),
-            _ if Error::RequestTooLarge.is(status) => Status::too_large(why),
+            _ if failure.is_too_large() => Status::too_large(why),
             code if code == Code::InvalidArgument || is_refused_write(status) => {
                 Status::refused_by_store(why)
             }

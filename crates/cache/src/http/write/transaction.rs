@@ -106,6 +106,17 @@ impl Keys {
         }
     }
 
+    /// A condition that always holds, and makes a request longer by at least `bytes`.
+    pub fn padding(&self, bytes: usize) -> Compare {
+        Compare {
+            key: [&self.object[..], &vec![b'-'; bytes]].concat().into(),
+            target: CompareTarget::Mod.into(),
+            result: CompareResult::Less.into(),
+            target_union: Some(TargetUnion::ModRevision(i64::MAX)),
+            ..Compare::default()
+        }
+    }
+
     fn ranges(&self) -> Vec<RequestOp> {
         let range = |key: &Bytes, keys_only| RequestOp {
             request: Some(Request::RequestRange(RangeRequest {

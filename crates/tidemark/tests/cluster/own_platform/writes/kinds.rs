@@ -6,6 +6,39 @@ fn text() -> Value {
     json!({"type": "string"})
 }
 
+async fn keeps_status_of_create(cluster: &Cluster) -> bool {
+    serves_tasks(cluster).await;
+    let (mut sent, path) = (task(json!({})), format!("{TASKS}?dryRun=All"));
+    sent["status"] = json!({"phase": "Done"});
+    let created = cluster.caches[0].http().write("POST", &path, &sent).await;
+    expect(created, 201)["status"] == sent["status"]
+}
+
+#[tokio::test]
+async fn a_new_kind_has_no_status_subresource_unless_it_asks() {
+    let cluster = Cluster::builder().tls().start().await;
+    apply(&cluster, TASK_NAMES).await;
+    assert!(keeps_status_of_create(&cluster).await);
+    let owned = format!("{TASK_NAMES}owner = 'spec.node'\nowner-writes = 'status'");
+    apply(&cluster, &owned).await;
+    assert!(!keeps_status_of_create(&cluster).await);
+}
+
+#[tokio::test]
+async fn a_kind_that_0_6_recorded_keeps_its_status_subresource() {
+    let cluster = Cluster::builder().tls().start().await;
+    let names = json!({"group": "example.com", "version": "v1", "kind": "Task", "plural": "tasks"});
+    let record = json!({"format": 1, "collections": [names], "since": 0, "meanings": {}});
+    let key = tidemark_kube::own_keys::record_key("/registry/");
+    cluster.stores[0].etcd().put(&key, record.to_string()).await;
+    assert!(!keeps_status_of_create(&cluster).await);
+    assert!(apply(&cluster, TASK_NAMES).await.contains("already"));
+    apply(&cluster, &format!("{TASK_NAMES}short-names = ['t']")).await;
+    assert!(!keeps_status_of_create(&cluster).await);
+    apply(&cluster, &format!("{TASK_NAMES}status-subresource = false")).await;
+    assert!(keeps_status_of_create(&cluster).await);
+}
+
 #[tokio::test]
 async fn a_new_object_gets_the_default_of_its_status() {
     let mut status = object(json!({"phase": text()}));

@@ -5,6 +5,7 @@ mod commands;
 mod kinds;
 mod lossless;
 mod races;
+mod sizes;
 
 use serde_json::{Value, json};
 

@@ -4,9 +4,11 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
+use futures::StreamExt;
 use futures::future::join_all;
-use http_body_util::{BodyExt, Full};
-use tokio::sync::Barrier;
+use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
+use tidemark_proto::etcdserverpb::RangeRequest;
+use tokio::sync::{Barrier, watch};
 use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
@@ -93,4 +95,76 @@ async fn writers_in_line_send_etcd_a_large_object_only_once() {
     join_all((0..WRITERS).map(patch)).await;
     let data = http.json(MAP).await["data"].take();
     assert_eq!(data.as_object().unwrap().len(), WRITERS + 1);
+}
+
+/// The cache's feed is held up while the sender says false.
+async fn with_gated_feed() -> (Cluster, watch::Sender<bool>) {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (channel, (feed, is_open)) = (cluster.stores[0].etcd().channel, watch::channel(true));
+    start_cache_behind(&mut cluster, &LOCAL_WRITES, move |request| {
+        if !request.uri().path().ends_with("/Watch") {
+            return Continue(request);
+        }
+        let (channel, is_open) = (channel.clone(), is_open.clone());
+        let hold = move |frame| {
+            let mut is_open = is_open.clone();
+            async move {
+                _ = is_open.wait_for(|it| *it).await;
+                frame
+            }
+        };
+        Break(Box::pin(async move {
+            let answer = channel.oneshot(request).await.unwrap();
+            answer.map(|it| Body::new(StreamBody::new(BodyStream::new(it).then(hold))))
+        }))
+    })
+    .await;
+    cluster.ready().await;
+    (cluster, feed)
+}
+
+async fn with_late_feed<T>(feed: &watch::Sender<bool>, request: impl Future<Output = T>) -> T {
+    let opening = async {
+        // A request that does not wait for the feed has been answered by then.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        feed.send_replace(true);
+    };
+    tokio::join!(request, opening).0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_create_is_not_refused_by_a_schema_that_has_been_replaced() {
+    let (cluster, feed) = with_gated_feed().await;
+    let allow = async |most: u32| {
+        let schema = object(json!({"spec": {"type": "integer", "maximum": most}}));
+        apply(&cluster, &format!("{TASK_NAMES}schema = '{schema}'")).await;
+    };
+    allow(5).await;
+    serves_tasks(&cluster).await;
+    let (http, sent) = (cluster.caches[0].http(), task(json!(20)));
+    expect(http.write("POST", TASKS, &sent).await, 422);
+    feed.send_replace(false);
+    allow(50).await;
+    let reply = with_late_feed(&feed, http.write("POST", TASKS, &sent)).await;
+    assert!(matches!(reply.status, 201 | 429), "{}", reply.text());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_serializable_read_includes_a_write_that_the_cache_confirmed_over_http() {
+    let (cluster, feed) = with_gated_feed().await;
+    let (http, etcd) = (cluster.caches[0].http(), cluster.caches[0].etcd());
+    // The first write may have to wait for the record of collections.
+    let map = json!({"metadata": {"name": "a"}});
+    expect(http.write("POST", MAPS, &map).await, 201);
+    http.json(MAP).await;
+    feed.send_replace(false);
+    let patch = json!({"data": {"a": "new"}});
+    let written = revision_of(&expect(http.write("PATCH", MAP, &patch).await, 200));
+    let read = etcd.try_range(RangeRequest {
+        key: MAP_KEY.into(),
+        serializable: true,
+        ..Default::default()
+    });
+    let read = with_late_feed(&feed, read).await;
+    assert_eq!(read.unwrap().kvs[0].mod_revision, written);
 }
