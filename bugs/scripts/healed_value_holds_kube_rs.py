@@ -32,7 +32,7 @@ def check(rig):
     need(until(lambda: "set a/one" in output.read_text(), 10), "the client did not list")
     Kv(rig.stores[0]).put("/registry/pods/a/one", "junk")
     time.sleep(1)
-    rig.put("/registry/pods/a/one", good("one"))
+    rig.client("put", "--force", "/registry/pods/a/one", stdin=good("one"))
     rig.put("/registry/pods/a/two", good("two"))
     if until(lambda: "set a/two" in output.read_text(), 45):
         return []

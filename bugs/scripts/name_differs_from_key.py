@@ -24,7 +24,7 @@ def check(rig):
         status, body = get(FULL, "/api/v1/pods")
         if status != 500 or copy.encode() not in body:
             faults.append(f"a list that holds {copy} gives {status}")
-        rig.client("delete", f"/registry/pods/{copy}")
+        rig.client("delete", "--force", f"/registry/pods/{copy}")
         with begin(FULL, f"/api/v1/pods?watch=1&timeoutSeconds=2&resourceVersion={seen}") as watch:
             events = [json.loads(line) for line in watch] if watch.status == 200 else []
         deleted = [event["object"]["metadata"] for event in events if event["type"] == "DELETED"]

@@ -15,7 +15,8 @@ def check(rig):
     names = [f"c{i:05}" for i in range(16_000)]
     spec = {"nodeName": "n1", "initContainers": [{"name": it, "image": "a"} for it in names]}
     status = {"initContainerStatuses": [{"name": it, "state": {"terminated": {"exitCode": 0}}} for it in names]}
-    rig.put("/registry/pods/odd/p", json.dumps({"metadata": {"name": "p"}, "spec": spec, "status": status}, separators=(",", ":")))
+    value = json.dumps({"metadata": {"name": "p"}, "spec": spec, "status": status}, separators=(",", ":"))
+    rig.client("put", "--force", "/registry/pods/odd/p", stdin=value)
     rig.put("/registry/pods/default/small", pod("small"))
     mine = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(mine)[:2])

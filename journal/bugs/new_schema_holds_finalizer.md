@@ -10,8 +10,10 @@ Status: fixed.
 
 **The same mistake elsewhere.** A label patch raises `generation` after a new default (seen; the peer does not). dropped_field_blocks_apply has the same root.
 
-**Fix.** The stored object is pruned and defaulted, silently, before it is patched or compared, as kube-apiserver does when it reads. The result is stored even if the client changes nothing, since our reads add no defaults. A node's rights are still judged by the object as it is stored, so a default cannot give it one.
+**Fix.** What a write leaves as it is stored gets no defaults and is not pruned, so it counts as unchanged.
+
+**What failed.** The first fix pruned and defaulted the stored object, as kube-apiserver does when it reads. Our reads do not, so [writes changed what they did not name](status_write_prunes_spec.md).
 
 **Test.** `what_a_new_schema_adds_and_prunes_is_not_the_clients_change` in `crates/tidemark/tests/cluster/own_platform/writes/kinds.rs`, and `bugs/scripts/new_schema_holds_finalizer.py`.
 
-**Cost.** One more copy of the object in each update of a kind with a schema. A write at `/status` now prunes and defaults the rest too.
+**Cost.** An older object gets a new default only when a write changes the map that lacks it.

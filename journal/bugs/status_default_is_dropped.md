@@ -10,7 +10,7 @@ Status: fixed.
 
 **The same mistake elsewhere.** Rules.rs:198: a write at `/status` gives the spec none of a new schema's defaults, although "they get its defaults at their next write" (seen).
 
-**Fix.** A create applies the defaults again once it has dropped the client's status. An update puts back the status of the normalized stored object, as in [new schema holds finalizer](new_schema_holds_finalizer.md).
+**Fix.** A create applies the defaults again once it has dropped the client's status. An update leaves the stored status as it is, as in [new schema holds finalizer](new_schema_holds_finalizer.md).
 
 **Test.** `a_new_object_gets_the_default_of_its_status` in `crates/tidemark/tests/cluster/own_platform/writes/kinds.rs`, and `bugs/scripts/status_default_is_dropped.py`.
 

@@ -38,7 +38,9 @@ impl Schema {
                 find_unchanged(&self.root, [object, old], &mut unchanged);
             }
             let if_new = |error: ValidationError| {
-                path_if_changed(&error, object, &unchanged).map(|path| describe(&error, &path))
+                path_if_changed(&error, object, &unchanged)
+                    .filter(|_| !old.is_some_and(|it| was_missing_from_root(&error, it)))
+                    .map(|path| describe(&error, &path))
             };
             // The library makes all errors at once, each with its whole path.
             match budget.spend(size_of_all_errors(object, 0)) {
@@ -61,6 +63,15 @@ impl Schema {
         errors.truncate(MAX_ERRORS);
         Ok(errors)
     }
+}
+
+/// Every update changes the root, but need not add a part that the `old` object lacked too.
+fn was_missing_from_root(error: &ValidationError, old: &Value) -> bool {
+    let Kind::Required { property } = error.kind() else {
+        return false;
+    };
+    error.instance_path().as_str().is_empty()
+        && property.as_str().is_some_and(|it| old.get(it).is_none())
 }
 
 /// The memory for an error at `value`, and for one at each value inside it.

@@ -9,6 +9,9 @@ use serde_json::{Number, Value};
 use crate::decoded::Defect;
 use crate::json::Scanner;
 
+/// No 64-bit float has more significant digits.
+const MAX_FLOAT_DIGITS: usize = 767;
+
 /// The values of one JSON text that have been changed.
 #[derive(Default)]
 pub(super) struct Inexact {
@@ -34,7 +37,7 @@ impl Inexact {
             ..Self::default()
         };
         found.find_numbers(&mut Scanner::new(json), |written, parsed| {
-            (written.contains(['.', 'e', 'E']) || written == "-0") && keeps_value(written, parsed)
+            (is_float(written) || written == "-0") && keeps_value(written, parsed)
         })?;
         Ok(found)
     }
@@ -92,12 +95,17 @@ fn float_of(number: &Number) -> Option<f64> {
     number.as_f64().filter(|_| number.is_f64())
 }
 
-/// Whether `parsed` is written as the same decimal. So is a float that was printed with all its
-/// 17 digits, as C programs do: 0.10000000000000001 is their way to write 0.1.
+/// Whether `written` is `parsed`, in its shortest form or printed to as many digits as it has:
+/// 0.10000000000000001 is C's way to write 0.1. An integer is taken to mean all its digits.
 fn keeps_value(written: &str, parsed: f64) -> bool {
     let digits = significant_digits(written);
+    let decimals = digits.len().clamp(1, MAX_FLOAT_DIGITS) - 1;
     digits == significant_digits(&Value::from(parsed).to_string())
-        || digits == significant_digits(&format!("{parsed:.16e}"))
+        || (is_float(written) && digits == significant_digits(&format!("{parsed:.decimals$e}")))
+}
+
+fn is_float(written: &str) -> bool {
+    written.contains(['.', 'e', 'E'])
 }
 
 /// A number and its nearest float are never a power of ten apart, so the exponent need not be compared.

@@ -1,7 +1,5 @@
-//! Gives an object the form in which it is compared and stored. The stored object gets the same
-//! form as the client's, so that what the server adds or prunes never counts as the client's change.
-
-use std::borrow::Cow;
+//! Gives the client's object the form in which it is compared and stored. Reads neither prune nor
+//! default, so neither does a write where it leaves the stored object as it is.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -40,7 +38,8 @@ impl Change {
         if !collection.is_custom {
             set_type(collection, object);
         }
-        unknown.extend(prune_and_default(collection, object, budget)?);
+        let old = stored.map(|it| &it.object);
+        unknown.extend(prune_and_default(collection, object, old, budget)?);
         if is_kind(collection, "v1", "Secret") {
             // One that came through the etcd port may have it stored, where a patch has not named it.
             let is_inherited = matches!(self.body, Body::Patch(_))
@@ -63,28 +62,16 @@ impl Change {
     }
 }
 
-/// The stored object, which loading has conformed already, with the rest of the same steps.
-pub(super) fn normalized<'a>(
-    collection: &Collection,
-    stored: &'a Stored,
-    budget: &mut Budget,
-) -> Result<Cow<'a, Value>, Status> {
-    if collection.schema.is_none() && !holds_endpoint_slices(collection) {
-        return Ok(Cow::Borrowed(&stored.object));
-    }
-    let mut object = budget.copy(&stored.object)?;
-    prune_and_default(collection, &mut object, budget)?;
-    Ok(Cow::Owned(object))
-}
-
 /// Returns the paths of what it has pruned.
-pub(super) fn prune_and_default(
+fn prune_and_default(
     collection: &Collection,
     object: &mut Value,
+    stored: Option<&Value>,
     budget: &mut Budget,
 ) -> Result<Vec<String>, Status> {
     // kube-apiserver always fills these pointers in, so kubectl follows them without a check.
     if holds_endpoint_slices(collection)
+        && stored.is_none_or(|it| it["ports"] != object["ports"])
         && let Some(Value::Array(ports)) = object.get_mut("ports")
     {
         for port in ports.iter_mut().filter_map(Value::as_object_mut) {
@@ -94,7 +81,7 @@ pub(super) fn prune_and_default(
             }
         }
     }
-    validate::normalize(collection, object, budget)
+    validate::normalize(collection, object, stored, budget)
 }
 
 fn check_type(collection: &Collection, object: &Value) -> Result<(), Failure> {

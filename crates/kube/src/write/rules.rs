@@ -8,7 +8,7 @@ use tidemark_history::Revision;
 
 use super::budget::{Budget, MAX_BUDGET, check_object_size, is_over_budget, size_of_value};
 use super::metadata::{self, elements};
-use super::normalize::{is_kind, normalized, prune_and_default};
+use super::normalize::is_kind;
 use super::stored::{Stored, encode, encoding_of};
 use super::{
     Access, Body, Change, Effect, MAX_BODY_BYTES, Outcome, WriteVerb, events, set, text, validate,
@@ -21,6 +21,8 @@ const MODIFIED: &str =
     "the object has been modified; please apply your changes to the latest version and try again";
 /// The most that marking an object for deletion adds to it.
 pub const DELETION_MARK_BYTES: usize = 128;
+/// The budget for the body of a patch that removes finalizers.
+const RELEASE_PATCH_SIZE: usize = 64 << 10;
 
 impl Outcome {
     /// Whether its object has to grow by [`DELETION_MARK_BYTES`] before it can be deleted.
@@ -93,7 +95,6 @@ impl Change {
             Body::Object(sent) | Body::Whole(sent) => budget.copy(sent)?,
             Body::Patch(patch) => {
                 let mut object = budget.copy(&self.require_stored(stored)?.object)?;
-                prune_and_default(&self.write.collection, &mut object, budget)?;
                 if self.write.uses_events_api {
                     events::to_events_api(&mut object);
                 }
@@ -143,7 +144,19 @@ impl Change {
                 for member in ["uid", "resourceVersion"] {
                     self.require_same(member, wanted.get(member), object)?;
                 }
-                Ok(delete(&mut object["metadata"], now))
+                let effect = delete(&mut object["metadata"], now);
+                if effect == Effect::Put {
+                    // No object is marked whose finalizers no patch could afford to remove. Such a
+                    // patch also makes a copy of what has a Go type.
+                    let typed = match self.write.collection.message {
+                        Some(_) => &*object,
+                        None => &object["metadata"],
+                    };
+                    budget
+                        .clone()
+                        .spend(size_of_value(typed) + RELEASE_PATCH_SIZE)?;
+                }
+                Ok(effect)
             }
         }
     }
@@ -213,7 +226,7 @@ impl Change {
         if collection.has_status && !is_kind(collection, "v1", "Node") {
             set(object, "status", None);
             // The status may have a default.
-            validate::normalize(collection, object, budget)?;
+            validate::normalize(collection, object, None, budget)?;
         }
         let metadata = &mut object["metadata"];
         for member in [
@@ -260,15 +273,12 @@ impl Change {
         budget: &mut Budget,
     ) -> Result<Effect, Status> {
         self.require_current(text(object, "resourceVersion"), &stored.object)?;
-        let old = &*normalized(&self.write.collection, stored, budget)?;
+        let old = &stored.object;
         if self.write.is_status {
-            let status = object.get_mut("status").map(Value::take);
-            *object = budget.copy(old)?;
-            set(object, "status", status);
+            restore_members(object, old, |name| name != "status", budget)?;
         } else {
             if self.write.collection.has_status && !self.is_whole() {
-                let status = old.get("status").map(|it| budget.copy(it));
-                set(object, "status", status.transpose()?);
+                restore_members(object, old, |name| name == "status", budget)?;
             }
             let has_changed = !contents(object).eq(contents(old));
             keep_servers_metadata(&mut object["metadata"], &old["metadata"]);
@@ -282,8 +292,7 @@ impl Change {
             Some(old),
             budget,
         )?;
-        // New defaults have to be stored, since reads do not add them.
-        Ok(match *object == stored.object {
+        Ok(match *object == *old {
             _ if is_released(object, old) => Effect::Delete,
             true => Effect::Nothing,
             false => Effect::Put,
@@ -388,12 +397,18 @@ impl Change {
             let why = format!("must be {kind}");
             errors.push(FieldError::invalid("kind", object["kind"].clone(), why));
         }
-        errors.extend(validate::validate(
-            &self.write.collection,
-            object,
-            old,
-            budget,
-        )?);
+        // Unchanged values are let through anyway, and finding their errors could spend the budget.
+        if old.is_none_or(|old| {
+            !contents(object).eq(contents(old))
+                || text(object, "generateName") != text(old, "generateName")
+        }) {
+            errors.extend(validate::validate(
+                &self.write.collection,
+                object,
+                old,
+                budget,
+            )?);
+        }
         match errors.is_empty() {
             true => Ok(()),
             false => Err(self.invalid(errors)),
@@ -435,6 +450,24 @@ fn delete(metadata: &mut Value, now: i64) -> Effect {
     }
     metadata["deletionGracePeriodSeconds"] = 0.into();
     Effect::Put
+}
+
+/// Makes the members that a write has to ignore what they are in `old`. It copies only those that differ.
+fn restore_members(
+    object: &mut Value,
+    old: &Value,
+    is_ignored: fn(&str) -> bool,
+    budget: &mut Budget,
+) -> Result<(), Status> {
+    if let Value::Object(members) = object {
+        members.retain(|name, _| !is_ignored(name) || old.get(name).is_some());
+    }
+    for (name, value) in old.as_object().into_iter().flatten() {
+        if is_ignored(name) && object.get(name) != Some(value) {
+            object[name] = budget.copy(value)?;
+        }
+    }
+    Ok(())
 }
 
 /// Puts back what no client can change. Some attempts are left in, to be refused.

@@ -12,10 +12,11 @@ use crate::status::Status;
 pub(super) fn normalize(
     collection: &Collection,
     object: &mut Value,
+    stored: Option<&Value>,
     budget: &mut Budget,
 ) -> Result<Vec<String>, Status> {
     match collection.schema.as_ref().map(LazySchema::get) {
-        Some(Ok(schema)) => schema.normalize(object, budget),
+        Some(Ok(schema)) => schema.normalize(object, stored, budget),
         Some(Err(_)) | None => Ok(Vec::new()),
     }
 }

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use super::body::make_whole_numbers_integers;
 use super::budget::Budget;
 use super::stored::{Stored, encoding_of};
 use super::{Body, Change, FieldValidation, MediaType, Write, WriteVerb, text};
@@ -24,10 +25,13 @@ impl Change {
     ) -> Result<Self, Status> {
         let mut write = Write::new(collection, WriteVerb::Update, "", "");
         let Stored {
-            object, inexact, ..
+            mut object,
+            inexact,
+            ..
         } = Stored::load(&write.collection, key, value, &mut Budget(write.budget))?;
         (inexact.require_none_in(&object))
             .map_err(|why| Status::bad_request(format!("the value is refused: {why}")))?;
+        make_whole_numbers_integers(&mut object);
         [write.namespace, write.name] = ["namespace", "name"].map(|it| text(&object, it).into());
         write.field_validation = FieldValidation::Strict;
         if encoding_of(value) == Encoding::Protobuf {

@@ -20,6 +20,7 @@ mod shards;
 mod spellings;
 mod stored_versions;
 mod tables;
+mod unnamed_values;
 mod writes;
 
 use std::sync::{Arc, LazyLock};

@@ -158,6 +158,24 @@ fn check_writers_are_kept(present: &Catalog, file: &Catalog) -> anyhow::Result<(
     Ok(())
 }
 
+/// The new prefix may have a record already, if only the default one that its first cache wrote.
+fn check_move_keeps(present: &Catalog, next: &Catalog, to: &str) -> anyhow::Result<()> {
+    let with_writers = |catalog: &Catalog| -> BTreeSet<String> {
+        let guarded = (catalog.collections().iter()).filter(|it| it.write_rights.writers.is_some());
+        guarded
+            .map(|it| format!("the writers of {}", it.resource()))
+            .collect()
+    };
+    let mut lost = Vec::from_iter(&present.declared_resources() - &next.declared_resources());
+    lost.extend(&with_writers(present) - &with_writers(next));
+    ensure!(
+        lost.is_empty(),
+        "the collections of {to} lack {}, so nothing was moved: first give it yours with `tidemark collections apply FILE --prefix {to} --tenant {to}`",
+        lost.join(", ")
+    );
+    Ok(())
+}
+
 impl Store {
     async fn connect(cluster: Endpoints) -> anyhow::Result<Self> {
         Ok(Self(cluster.locate()?.connect().await?))
@@ -248,6 +266,7 @@ impl Store {
         let served = to.record().and_then(Result::ok);
         let served = served.filter(|it| it.moved_to.is_none());
         let catalog = served.as_ref().unwrap_or(&left).catalog(&to.prefix)?;
+        check_move_keeps(&left.catalog(&to.prefix)?, &catalog, &to.prefix)?;
         let record = CollectionsRecord::default().changed_to(&catalog, &to.prefix);
         let defaults = Catalog::new(&from.prefix, "")?;
         let older = CachesOf05::read(self, &defaults, &from.prefix, DEFAULT_PREFIX).await?;

@@ -37,7 +37,8 @@ use crate::refused_write::is_refused_write;
 const SMALL_BYTES: usize = 32 << 10;
 /// What a write takes shows only as it runs, so one that has spent its budget starts over with the
 /// next. The first suffices for nearly all. For the others it waits, and they count as large work.
-const BUDGETS: [usize; 3] = [2 << 20, 32 << 20, MAX_BUDGET];
+/// It holds its budget while it waits for the store, so the steps are small where writes are common.
+const BUDGETS: [usize; 6] = [2 << 20, 4 << 20, 8 << 20, 16 << 20, 32 << 20, MAX_BUDGET];
 /// So many generated names are tried, as in kube-apiserver.
 const MAX_NAMES: usize = 8;
 

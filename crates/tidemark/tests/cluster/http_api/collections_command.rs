@@ -34,6 +34,20 @@ async fn a_move_is_refused_until_the_copy_is_exact() {
 }
 
 #[tokio::test]
+async fn a_move_is_refused_if_the_new_prefix_lacks_a_declared_kind() {
+    let cluster = Cluster::start(1, 0).await;
+    apply(&cluster, "").await;
+    let mut at_blue = vec!["collections", "apply", "--prefix=/blue/", "--tenant=/blue/"];
+    cluster.cli(&at_blue).await.success();
+    let refusal = cluster.cli(&MOVE).await.failure();
+    assert!(refusal.contains("lack tasks.example.com"), "{refusal}");
+    let file = declare(&cluster, "same", "").replace("--collections=", "");
+    at_blue.push(&file);
+    cluster.cli(&at_blue).await.success();
+    cluster.cli(&MOVE).await.success();
+}
+
+#[tokio::test]
 async fn a_move_names_a_key_that_was_written_while_it_ran() {
     let cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();

@@ -61,8 +61,8 @@ async fn what_a_new_schema_adds_and_prunes_is_not_the_clients_change() {
         let (http, path) = (cluster.caches[0].http(), path + "?fieldValidation=Strict");
         let patched = expect(http.write("PATCH", &path, &json!({})).await, 200);
         assert_eq!(patched, http.json(TASK).await);
-        assert_eq!(patched["spec"], json!({"retries": 3}));
-        assert_eq!(patched["status"], json!({}));
+        assert_eq!(patched["spec"], older["spec"]);
+        assert_eq!(patched["status"], older["status"]);
         assert_eq!(patched["metadata"]["generation"], 1);
     }
 }

@@ -1,0 +1,125 @@
+//! A write changes only what it names, also in an object that predates its schema or its limits.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tidemark_history::Revision;
+use tidemark_kube::write::{Change, Effect, Outcome, Write};
+use tidemark_kube::{Catalog, Status};
+
+fn catalog() -> Catalog {
+    let object = |members| json!({"type": "object", "properties": members});
+    let (text, three) = (
+        json!({"type": "string"}),
+        json!({"type": "integer", "default": 3}),
+    );
+    let mut port = object(json!({"weight": three}));
+    port["required"] = json!(["weight"]);
+    let [ports, rows] =
+        [port, object(json!({"a": text}))].map(|it| json!({"type": "array", "items": it}));
+    let spec = object(json!({"image": text, "replicas": three, "ports": ports, "rows": rows}));
+    let status = object(json!({"load": {"type": "number"}}));
+    let mut schema = object(json!({"spec": spec, "status": status, "tier": three}));
+    schema["required"] = json!(["tier"]);
+    let names = "group = 'a.b'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'";
+    let file = format!("[[collection]]\n{names}\nstatus-subresource = true\nschema = '{schema}'");
+    Catalog::new("/", &file).unwrap()
+}
+
+fn patch(subresource: &str, body: &str, stored: &Value) -> Result<Outcome, Status> {
+    let media_type = match body.starts_with('[') {
+        true => "application/json-patch+json",
+        false => "application/merge-patch+json",
+    };
+    let path = format!("/apis/a.b/v1/namespaces/a/tasks/b{subresource}");
+    let write = Write::parse(
+        &catalog(),
+        "PATCH",
+        &path,
+        "fieldValidation=Strict",
+        "",
+        media_type,
+    )?;
+    let change = write.with_body(body.as_bytes(), 0)?;
+    change.apply(Some((stored.to_string().as_bytes(), Revision(1))), 0)
+}
+
+fn task(spec: Value) -> Value {
+    json!({"metadata": {"generation": 1}, "spec": spec})
+}
+
+#[test]
+fn a_write_of_the_status_or_a_label_leaves_an_older_spec_alone() {
+    let stored = task(json!({"note": "dropped from the schema"}));
+    for (subresource, body) in [
+        (
+            "/status",
+            r#"{"status":{"load":1},"spec":{"image":"ignored"},"tier":1}"#,
+        ),
+        ("", r#"{"metadata":{"labels":{"a":"b"}}}"#),
+    ] {
+        let object = patch(subresource, body, &stored).unwrap().object;
+        assert_eq!(object["spec"], stored["spec"]);
+        assert_eq!(object.get("tier"), None);
+        assert_eq!(object["metadata"]["generation"], 1);
+    }
+}
+
+#[test]
+fn a_patch_can_copy_or_move_a_field_that_the_schema_has_dropped() {
+    let stored = task(json!({"picture": "nginx"}));
+    for op in ["copy", "move"] {
+        let body = json!([{"op": op, "from": "/spec/picture", "path": "/spec/image"}]);
+        let object = patch("", &body.to_string(), &stored).unwrap().object;
+        assert_eq!(object["spec"]["image"], "nginx");
+        assert_eq!(object["spec"]["picture"] == "nginx", op == "copy");
+        assert_eq!(object["metadata"]["generation"], 2);
+    }
+    assert!(patch("", r#"{"spec":{"picture":"other"}}"#, &stored).is_err());
+}
+
+#[test]
+fn a_dropped_field_moves_with_its_item() {
+    let stored = task(json!({"ports": [{"note": "a"}, {"note": "b"}]}));
+    let removal = r#"[{"op":"remove","path":"/spec/ports/0"}]"#;
+    let object = patch("", removal, &stored).unwrap().object;
+    assert_eq!(object["spec"]["ports"], json!([{"note": "b", "weight": 3}]));
+}
+
+#[test]
+fn a_float_may_be_printed_with_any_number_of_digits() {
+    for (printed, float) in [
+        ("71.98999999999999", 71.99),
+        ("1799486054741.643066", 1799486054741.643),
+    ] {
+        let body = format!(r#"{{"status":{{"load":{printed}}}}}"#);
+        let object = patch("/status", &body, &task(json!({}))).unwrap().object;
+        assert_eq!(object["status"]["load"], float);
+    }
+}
+
+#[test]
+fn an_object_above_the_limit_can_lose_its_finalizer() {
+    let mut stored = task(json!({"rows": vec![json!({"a": 1}); 150_000]}));
+    stored["metadata"] =
+        json!({"finalizers": ["a/b"], "deletionTimestamp": "2026-01-01T00:00:00Z"});
+    let outcome = patch("", r#"{"metadata":{"finalizers":null}}"#, &stored);
+    assert_eq!(outcome.unwrap().effect, Effect::Delete);
+}
+
+#[test]
+fn a_status_write_of_a_medium_object_fits_in_the_smallest_budget() {
+    let stored = task(json!({"rows": vec![json!({"a": "worker-000001"}); 800]}));
+    let spent = patch("/status", r#"{"status":{"load":1}}"#, &stored)
+        .unwrap()
+        .spent;
+    assert!(spent < 2 << 20, "{spent}");
+}
+
+#[test]
+fn a_put_stores_a_whole_float_as_an_integer() {
+    let tasks = Arc::clone(catalog().find("a.b", "v1", "tasks").unwrap());
+    let change = Change::put(tasks, b"/a.b/tasks/a/b", br#"{"spec":{"replicas":2.0}}"#, 0);
+    let object = change.unwrap().apply(None, 0).unwrap().object;
+    assert_eq!(object["spec"]["replicas"].to_string(), "2");
+}
