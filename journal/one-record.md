@@ -1,5 +1,7 @@
 # One record, made once
 
+Values are [no longer packed against bases](no-shared-bases.md), which let callers read each other's bytes.
+
 **Result.** The member that takes a write packs and outlines its values, and the log, memory, snapshots, feeds, slices and copies hold those bytes (7fc16246).
 A member starts with a quarter of the processor time. **The goals for steady writes are both missed,** because most of their cost is rounds and not bytes.
 This supersedes who packs in [packed-values](packed-values.md) and [records](records.md). [rounds](rounds.md) supersedes what is said here of `--commit-delay` and the feeds' thread.

@@ -1,5 +1,7 @@
 # Holding values packed
 
+Values are [no longer packed against bases](no-shared-bases.md), which let callers read each other's bytes.
+
 [Records](records.md) has since replaced LZ4 with a code of our own. [One record](one-record.md) supersedes who packs and when, and how a base is replaced. The rest stands.
 
 ## The problem

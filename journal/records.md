@@ -1,5 +1,7 @@
 # Sending a value as it is held, with its outline
 
+Values are [no longer packed against bases](no-shared-bases.md), which let callers read each other's bytes.
+
 [One record](one-record.md) has since moved packing and outlining to the write path, and into the files. The code stands.
 
 **Result.** A member keeps an outline with each value that it packs, and a cache takes the value in without unpacking or decoding it.

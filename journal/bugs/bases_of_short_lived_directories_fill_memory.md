@@ -1,6 +1,6 @@
 # Bases of short lived directories fill memory
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, the other members, snapshots and caches (`ReceivedBases`) hold the text of each such base, up to 16 KiB, uncounted too.
 
-**Fix.** None has been tried.
+**Fix.** [Each value is packed by itself](../no-shared-bases.md), and what 0.6.0 packed against a base is packed anew as it is read. No directory gets a base, and a held value can keep none alive.
 
-**Test.** `bugs/scripts/bases_of_short_lived_directories_fill_memory.py`, which is expected to fail.
+**Test.** `a_right_guess_at_another_value_takes_as_much_room_as_a_wrong_one` in crates/mvcc/tests/machine/packed.rs failed before the fix. The test after it covers logs of 0.6.0, and crates/kv/tests/old_bases.rs its blocks and feeds. The script is `bugs/scripts/bases_of_short_lived_directories_fill_memory.py`.
+
+**Cost.** More memory, log and traffic for each value: see [the figures](../no-shared-bases.md#what-it-costs).

@@ -1,6 +1,6 @@
 # Edge keeps a base for each event
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `SliceHistory::weigh` (crates/mirror/src/slices/contents.rs) against `--slice-bytes`, for slices that arrive one by one (by reading).
 
-**Fix.** None has been tried.
+**Fix.** [Each value is packed by itself](../no-shared-bases.md), and what 0.6.0 packed against a base is packed anew as it is read. A held value has no field for a base, so it can keep none alive.
 
-**Test.** `bugs/scripts/edge_keeps_a_base_for_each_event.py`, which is expected to fail.
+**Test.** `a_right_guess_at_another_value_takes_as_much_room_as_a_wrong_one` in crates/mvcc/tests/machine/packed.rs failed before the fix. The test after it covers logs of 0.6.0, and crates/kv/tests/old_bases.rs its blocks and feeds. The script is `bugs/scripts/edge_keeps_a_base_for_each_event.py`.
+
+**Cost.** More memory, log and traffic for each value: see [the figures](../no-shared-bases.md#what-it-costs).

@@ -1,6 +1,6 @@
 # Kept values outrun the history limit
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mvcc/src/txn.rs:156 clones the old value, which copies a packed one (`Form::Packed` holds a `Box`), and crates/store/src/admission.rs:172 charges such a put only its request. So the 8 MiB of seats admit about 700 such transactions, which is 13 GB, and the leader's `Compact` and `Trim` wait behind them in the log.
 
-**Fix.** None has been tried.
+**Fix.** A packed value's bytes are shared between its versions, as a plain one's were.
 
-**Test.** `bugs/scripts/kept_values_outrun_the_history_limit.py`, which is expected to fail.
+**Test.** `a_clone_shares_the_code` in crates/history/tests/packing.rs, which was written with the fix and not run before it. The script is `bugs/scripts/kept_values_outrun_the_history_limit.py`.
+
+**Cost.** 16 bytes for each packed value.

@@ -1,6 +1,6 @@
 # Node reads others object by other metrics
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. That of `node_reads_others_object_by_metrics` (crates/kv/src/bases.rs:78). So hiding one metric, or one server's metrics, is no fix.
 
-**Fix.** None has been tried.
+**Fix.** [Each value is packed by itself](../no-shared-bases.md), and what 0.6.0 packed against a base is packed anew as it is read. No metric is hidden.
 
-**Test.** `bugs/scripts/node_reads_others_object_by_other_metrics.py`, which is expected to fail.
+**Test.** `a_right_guess_at_another_value_takes_as_much_room_as_a_wrong_one` in crates/mvcc/tests/machine/packed.rs failed before the fix. The test after it covers logs of 0.6.0, and crates/kv/tests/old_bases.rs its blocks and feeds. The script is `bugs/scripts/node_reads_others_object_by_other_metrics.py`.
+
+**Cost.** More memory, log and traffic for each value: see [the figures](../no-shared-bases.md#what-it-costs).

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use mimalloc::MiMalloc;
-use tidemark_history::{Base, History, HistoryId, Record, Revision, Snapshot};
+use tidemark_history::{History, HistoryId, Record, Revision, Snapshot};
 
 /// Counts the blocks of the servers' own allocator, which are larger than what was asked for.
 struct Counting;
@@ -50,13 +50,12 @@ fn check_charge_of_packed_values() {
         let word = move |nth: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&nth.to_le_bytes(), seed);
         (0..words).flat_map(move |nth| word(nth).to_le_bytes())
     };
-    let base = Base::new(&Vec::from_iter(noise(0, 384)));
     let mut history = History::new(HistoryId(1), Snapshot::from_sorted(Revision(0), []), ());
     let before = ALLOCATED.load(Relaxed);
     for write in 1..20_000 {
         let mut record = Arc::unwrap_or_clone(record(write % 10, Revision(write)));
-        record.value = Vec::from_iter(noise(0, 384).chain(noise(write as u64, 128)))[..].into();
-        record.value.pack(|_| base.clone());
+        record.value = Vec::from_iter(noise(write as u64, 128)).repeat(4)[..].into();
+        record.value.pack();
         history.change(Arc::new(record));
     }
     let (taken, counted) = (

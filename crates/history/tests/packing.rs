@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_history::{Base, Packed, Value, ValueRef};
+use tidemark_history::{Packed, Value, ValueRef};
 
 /// Stretches of shared text, hexadecimal digits, repeats and noise, of lengths around every limit.
 fn text() -> impl Strategy<Value = Vec<u8>> {
@@ -22,27 +22,27 @@ fn code_of(value: &Value) -> Option<Vec<u8>> {
 
 proptest! {
     #[test]
-    fn a_packed_value_reads_back_here_and_elsewhere(base in text(), text in text()) {
-        let (base, value) = (Base::new(&base), Value::from(&text[..]));
-        value.pack(|_| base.clone());
+    fn a_packed_value_reads_back_here_and_elsewhere(text in text()) {
+        let value = Value::from(&text[..]);
+        value.pack();
         let mut appended = b"before".to_vec();
         ValueRef::Value(&value).append_to(&mut appended);
         prop_assert_eq!(appended, [b"before", &text[..]].concat());
         if let Some(code) = code_of(&value) {
-            let sent = Packed::checked(&base, &code, &[]).unwrap();
+            let sent = Packed::checked(&code, &[]).unwrap();
             prop_assert_eq!(ValueRef::Packed(&sent).to_value(), value);
         }
     }
 
     #[test]
     fn a_damaged_code_is_refused_or_can_be_read(
-        base in text(), text in text(), at in 0..80_usize, flip in 1..=255_u8,
+        text in text(), at in 0..80_usize, flip in 1..=255_u8,
     ) {
-        let (base, value) = (Base::new(&base), Value::from(&text[..]));
-        value.pack(|_| base.clone());
+        let value = Value::from(&text[..]);
+        value.pack();
         let mut code = code_of(&value).unwrap_or(text);
         code.get_mut(at).into_iter().for_each(|byte| *byte ^= flip);
-        if let Some(sent) = Packed::checked(&base, &code, &[]) {
+        if let Some(sent) = Packed::checked(&code, &[]) {
             let sent = ValueRef::Packed(&sent);
             prop_assert_eq!(sent.read().len(), sent.len());
         }
@@ -53,6 +53,18 @@ proptest! {
 fn hexadecimal_digits_take_half_their_length() {
     let hash = |n: u64| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let value = Value::from(String::from_iter((1..200).map(hash)).as_bytes());
-    value.pack(|_| Base::default());
+    value.pack();
     assert!(code_of(&value).unwrap().len() < value.len() * 55 / 100);
+}
+
+#[test]
+fn a_clone_shares_the_code() {
+    let value = Value::from(&[b'x'; 2000][..]);
+    value.pack();
+    let address = |it: &Value| {
+        ValueRef::Value(it)
+            .if_packed(|packed| packed.code.as_ptr())
+            .unwrap()
+    };
+    assert_eq!(address(&value.clone()), address(&value));
 }

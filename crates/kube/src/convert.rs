@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use tidemark_history::{Base, Revision, Value, ValueRef};
+use tidemark_history::{Revision, Value, ValueRef};
 
 use crate::collection::Collection;
 use crate::decoded::{Layout, Object};
@@ -55,8 +55,6 @@ pub(crate) struct Converter([Target; 2]);
 
 #[derive(Default)]
 struct Target {
-    /// What twins are packed against, for metadata and for whole objects: the first one made.
-    bases: [OnceLock<Base>; 2],
     recent: Mutex<RecentSlots>,
     /// The failure that a reader met last. It is gone once its object has left memory.
     last_failure: Mutex<Weak<String>>,
@@ -145,11 +143,7 @@ impl Object {
                     return Ok(show(&twin));
                 }
                 Ok(twin) => {
-                    // A base outlives the object that it was taken from, which a secret must not.
-                    if !collection.secret {
-                        let base = &target.bases[position];
-                        (twin.value).pack(|own| base.get_or_init(|| Base::new(own)).clone());
-                    }
+                    twin.value.pack();
                     Ok(Box::new(twin))
                 }
                 Err(mismatch) => Err(mismatch.to_string().into()),

@@ -4,9 +4,9 @@
 //! no socket, and only [`keep_packed`] reads a clock.
 
 pub mod answer;
-mod bases;
 pub mod block;
 mod cost;
+mod directory;
 mod error;
 mod outcome;
 pub mod packed;
@@ -21,11 +21,11 @@ mod store_kind;
 mod timelines;
 pub mod validate;
 
-pub use bases::{BaseChooser, MAX_DIRECTORIES, base_directory, directory_of};
 pub use cost::Cost;
+pub use directory::directory_of;
 pub use error::Error;
 pub use outcome::{StepResult, TxnOutcome};
-pub use packing::{Packer, keep_packed};
+pub use packing::keep_packed;
 pub use protection::Protection;
 pub use store_kind::StoreKind;
 pub use timelines::{Mismatch, Position, Timeline, Timelines};

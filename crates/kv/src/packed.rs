@@ -8,10 +8,8 @@
 //! 2^31 + base number u32 | [base length u32 | base] | outline length u32 | outline | code
 //! ```
 //!
-//! A payload numbers its bases from 1, and each comes with its first use.
-//!
-//! A base is the start of an earlier value, which may have been deleted since. So a payload holds
-//! only those bytes of a base that its own values contain, with zeros in place of the rest.
+//! A payload numbers its bases from 1, and each comes with its first use. Only 0.6.0 sends any but
+//! the empty one, and its values are packed anew as they are read.
 
 use std::cell::RefCell;
 use std::hint::black_box;
@@ -69,30 +67,9 @@ pub fn compress(entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
     })
 }
 
-/// A base that a payload brings.
-struct SentBase {
-    base: Base,
-    /// Where its text lies in the payload.
-    start: usize,
-    /// For each position in it, the longest copy that some value makes from there.
-    longest_copies: Vec<u8>,
-}
-
-impl SentBase {
-    /// Writes the parts that are used over the zeros that stand for them.
-    fn reveal(&self, payload: &mut [u8]) {
-        let mut left = 0_u8;
-        let bytes = self.base.text().iter().zip(&self.longest_copies);
-        for (shown, (&byte, &copy)) in payload[self.start..].iter_mut().zip(bytes) {
-            left = left.saturating_sub(1).max(copy);
-            *shown = if left > 0 { byte } else { 0 };
-        }
-    }
-}
-
 /// Appends the payload for `entries`.
 pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
-    let mut bases = Vec::new();
+    let mut has_base = false;
     for group in entries.chunks(FETCHED_TOGETHER) {
         // The values lie all over memory, and these waits for it overlap.
         let first_bytes = |entry: &Entry<'_>| {
@@ -102,7 +79,7 @@ pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
         black_box(group.iter().map(first_bytes).fold(0, |a, b| a ^ b));
         for entry in group {
             entry.encode_with(out, |out| {
-                let code = |packed: Packed<'_>| write_code(packed, &mut bases, out);
+                let code = |packed: Packed<'_>| write_code(packed, &mut has_base, out);
                 if entry.value.if_packed(code).is_none() {
                     out.put_u32_le(0);
                     entry.value.append_to(out);
@@ -110,30 +87,16 @@ pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
             });
         }
     }
-    bases.iter().for_each(|base| base.reveal(out));
 }
 
-fn write_code(packed: Packed<'_>, bases: &mut Vec<SentBase>, out: &mut Vec<u8>) {
-    let known = bases.iter().rposition(|sent| sent.base == *packed.base);
-    let position = known.unwrap_or(bases.len());
-    out.put_u32_le((IS_CODE + position + 1) as u32);
-    if known.is_none() {
-        let length = packed.base.text().len();
-        out.put_u32_le(length as u32);
-        bases.push(SentBase {
-            base: packed.base.clone(),
-            start: out.len(),
-            longest_copies: vec![0; length + 1],
-        });
-        out.put_bytes(0, length);
+fn write_code(packed: Packed<'_>, has_base: &mut bool, out: &mut Vec<u8>) {
+    out.put_u32_le((IS_CODE + 1) as u32);
+    if !std::mem::replace(has_base, true) {
+        out.put_u32_le(0);
     }
     out.put_u32_le(packed.outline.len() as u32);
     out.extend_from_slice(packed.outline);
     out.extend_from_slice(packed.code);
-    let longest = &mut bases[position].longest_copies[..];
-    for (start, length) in Base::parts_used(packed.code) {
-        longest[start] = longest[start].max(length);
-    }
 }
 
 /// Like [`read`], for what [`compress`] gave. No bytes hold no entries.
@@ -171,7 +134,11 @@ pub fn read<T>(
         }
         let base = bases.get(position).ok_or(Malformed::Packing)?;
         let outline = take_counted(&mut sent)?;
-        let packed = Packed::checked(base, sent, outline).ok_or(Malformed::Packing)?;
+        if !base.text().is_empty() {
+            let value = Value::from_code(base, sent, outline).ok_or(Malformed::Packing)?;
+            return give(ValueRef::Value(&value));
+        }
+        let packed = Packed::checked(sent, outline).ok_or(Malformed::Packing)?;
         give(ValueRef::Packed(&packed))
     };
     block::entries(payload).map(read_one).collect()

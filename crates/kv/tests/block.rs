@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_history::{Base, ValueRef};
+use tidemark_history::ValueRef;
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::packed;
 use tidemark_proto::tidemark::v1::Block;
@@ -57,14 +57,14 @@ fn packable_records() -> impl Strategy<Value = Vec<Fields>> {
     vec((vec(any::<u8>(), 0..20), value, any::<[i64; 4]>()), 1..8)
 }
 
-/// With each value packed, if that pays, against one of the first two.
+/// With each value packed, if that pays.
 fn packed_payload(records: &[Fields]) -> Vec<u8> {
     let held: Vec<_> = records
         .iter()
         .map(|fields| entry(fields).to_record(()))
         .collect();
-    for (position, record) in held.iter().enumerate() {
-        record.value.pack(|_| Base::new(&records[position % 2].1));
+    for record in &held {
+        record.value.pack();
     }
     let mut payload = Vec::new();
     packed::write(
@@ -130,27 +130,6 @@ proptest! {
             prop_assert_eq!(raw.len(), block.raw_length as usize);
         }
     }
-}
-
-#[test]
-fn text_that_values_share_is_held_once() {
-    let shared: String = (0..400_u32)
-        .map(|n| n.wrapping_mul(2_654_435_761).to_string())
-        .collect();
-    let value = |own: u8| format!("{own}{shared}").into_bytes();
-    let records: Vec<_> = (0..10).map(|own| (vec![own], value(own), [1; 4])).collect();
-    let payload = packed_payload(&records);
-    assert!(payload.len() < 3 * shared.len());
-    let held = packed::read(&payload, |_, kept| {
-        ValueRef::Value(&kept)
-            .if_packed(|packed| packed.code.len())
-            .unwrap()
-    })
-    .unwrap();
-    assert!(
-        held.iter().all(|&held| held < shared.len() / 10),
-        "{held:?}"
-    );
 }
 
 #[test]

@@ -1,16 +1,18 @@
-//! The bases that a transaction in the log may name.
+//! The bases that a transaction from a member of 0.6.0 may name.
 //!
-//! This table is replicated state, so all members take or refuse a packed transaction alike. A value
-//! that has been applied keeps its base by itself. journal/one-record.md has the whole argument.
+//! This table is replicated state, so all members take or refuse a packed transaction alike. It only
+//! serves to read those: nothing is packed against it, and no applied value needs it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_history::{Base, BaseId, KeyRange, Snapshot};
-use tidemark_kv::MAX_DIRECTORIES;
 
 use crate::Rebase;
+
+/// Members of 0.6.0 apply the same limit, so it must never change.
+const MAX_DIRECTORIES: usize = 1024;
 
 /// The base of each directory that has one. Cloning is O(1).
 #[derive(Clone, Default)]
@@ -23,10 +25,16 @@ struct Table {
 }
 
 impl Bases {
-    /// What new values in `directory` are packed against, or `None` if it is yet to get a base.
-    pub fn of(&self, directory: &[u8]) -> Option<&Base> {
-        let is_full = self.0.by_directory.len() >= MAX_DIRECTORIES;
-        (self.0.by_directory.get(directory)).or(is_full.then(Base::empty))
+    /// The command that empties a base which still holds a client's bytes, if there is one. A member
+    /// of 0.6.0 never replaces an empty base.
+    pub fn next_erasure(&self) -> Option<Rebase> {
+        let mut all = self.0.by_directory.iter();
+        let (directory, base) = all.find(|(_, base)| !base.text().is_empty())?;
+        Some(Rebase {
+            directory: directory.clone(),
+            text: Bytes::new(),
+            replaces: Some(base.id()),
+        })
     }
 
     pub(crate) fn find(&self, id: BaseId) -> Option<&Base> {

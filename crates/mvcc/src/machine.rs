@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
-use tidemark_kv::{Error, Packer, Timelines, TxnOutcome, query};
+use tidemark_kv::{Error, Timelines, TxnOutcome, query};
 
 use crate::txn::ValueForm;
 use crate::{Bases, Command, Expiry, Lease, LeaseId, Leases, ProtectedRevoke, Vouched, snapshot};
@@ -43,7 +43,7 @@ pub struct State {
     pub view: View,
     /// The leases.
     pub leases: Leases,
-    /// What new values may be packed against.
+    /// What a member of 0.6.0 may pack new values against.
     pub bases: Bases,
     /// Whether it comes from a command or a snapshot that 0.5.0 cannot read, so that no member runs that.
     pub has_packed_log: bool,
@@ -82,8 +82,6 @@ pub struct Machine {
     pub(crate) leases: Leases,
     pub(crate) bases: Bases,
     has_packed_log: bool,
-    /// For values that come unpacked into a directory with no base. It is no part of the state.
-    pub(crate) packer: Packer,
     /// The compacted revision. Once anything is compacted it is above the window's floor, because a
     /// watch may still start at it.
     pub(crate) compacted: Revision,
@@ -126,7 +124,6 @@ impl Default for Machine {
             is_read_only: false,
             timelines: Timelines::default(),
             timeline_term: None,
-            packer: Packer::default(),
             published,
         };
         machine.publish();

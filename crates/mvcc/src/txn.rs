@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidemark_history::{KeyRange, Record, Revision, Value, View, portable};
-use tidemark_kv::{Error, StepResult, TxnOutcome, base_directory, query};
+use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
@@ -130,14 +130,6 @@ impl Machine {
         StepResult::Range { revision, read }
     }
 
-    /// Packs a value whose proposer could not, as it had no base yet or a member ran 0.5.0.
-    fn pack_late(&mut self, key: &[u8], value: &Value) {
-        match base_directory(key).and_then(|directory| self.bases.of(directory)) {
-            Some(base) => value.pack(|_| base.clone()),
-            None => self.packer.pack(key, value),
-        }
-    }
-
     fn put(
         &mut self,
         put: pb::PutRequest,
@@ -146,9 +138,8 @@ impl Machine {
         vouched: &Vouched,
     ) -> StepResult {
         let is_vouched = vouched.has(&put);
-        if value.awaits_packing() {
-            self.pack_late(&put.key, &value);
-        }
+        // Its proposer has not packed it if a member ran 0.5.0.
+        value.pack();
         let mut record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),

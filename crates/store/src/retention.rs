@@ -106,6 +106,18 @@ async fn compact_and_trim(member: &Member, limits: Limits) -> Infallible {
         if needs_write {
             advance(member).await;
         }
+        erase_a_base(member).await;
+    }
+}
+
+/// A base that 0.6.0 chose would keep the start of a value for good, however long ago that was deleted.
+async fn erase_a_base(member: &Member) {
+    let erasure = {
+        let state = member.published.state();
+        state.bases.next_erasure().filter(|_| !state.is_read_only)
+    };
+    if let Some(erasure) = erasure {
+        _ = member.propose(Command::Rebase(erasure)).await;
     }
 }
 

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use prost::encoding::int32;
-use tidemark_history::{Record, Revision, Value};
+use tidemark_history::{Record, Revision, Value, portable};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::protobuf::{
     field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
 };
-use tidemark_kv::revealed::UsedParts;
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tidemark_proto::mvccpb::event::EventType;
 use tidemark_proto::mvccpb::{Event, KeyValue};
@@ -108,22 +107,26 @@ impl<N> Change<N> {
 
 /// Gives the values of `changes` the form in which they are held, and says so in `response`. It leaves
 /// them alone if they are all short, or too many to be copied at once.
-pub fn make_portable<N>(response: &mut WatchResponse, changes: &mut [Change<N>]) -> UsedParts {
-    let mut used = UsedParts::default();
+pub fn make_portable<N>(response: &mut WatchResponse, changes: &mut [Change<N>]) {
     let is_long = |change: &Change<N>| match change {
         Change::Local { record, .. } => record.value.len() >= Value::MIN_PACKED_BYTES,
         Change::Relayed(_) => false,
     };
     if !changes.iter().any(is_long) || whole_length(response, changes).is_none() {
-        return used;
+        return;
     }
     response.portable_values = true;
-    let mut key_value = |record: &Record<N>| KeyValue {
+    let portable_form = |value: &Value| {
+        let mut bytes = Vec::with_capacity(16 + value.held_len());
+        portable::write(value, &mut bytes);
+        Bytes::from(bytes)
+    };
+    let key_value = |record: &Record<N>| KeyValue {
         key: Bytes::copy_from_slice(&record.key),
         create_revision: record.create_revision.0,
         mod_revision: record.mod_revision.0,
         version: record.version,
-        value: used.write(&record.value),
+        value: portable_form(&record.value),
         lease: record.lease,
     };
     for change in changes {
@@ -132,11 +135,10 @@ pub fn make_portable<N>(response: &mut WatchResponse, changes: &mut [Change<N>])
         };
         *change = Change::Relayed(Box::new(Event {
             kv: Some(key_value(record)),
-            prev_kv: previous.as_deref().map(&mut key_value),
+            prev_kv: previous.as_deref().map(key_value),
             ..Event::default()
         }));
     }
-    used
 }
 
 /// Sends `changes` in `response`: one message, or a run of fragments if the watch allows them.

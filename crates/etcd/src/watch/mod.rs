@@ -78,7 +78,6 @@ pub async fn watch<B: Backend>(
         progress: Progress::default(),
         groups,
         old_starts,
-        sent_bases: Default::default(),
         relay_channel: None,
         relays_refused_until: None,
     };

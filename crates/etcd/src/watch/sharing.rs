@@ -12,7 +12,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_history::{Origin, Revision};
-use tidemark_kv::revealed::UsedParts;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -44,12 +43,9 @@ pub struct Batch {
     pub last: Revision,
     pub through: Revision,
     pub events: usize,
-    /// Its maker sets it without waiting for anything in between.
-    pub message: SetOnce<Message>,
+    /// The framed response. Its maker sets it without waiting for anything in between.
+    pub message: SetOnce<Bytes>,
 }
-
-/// A framed response, and what a stream must have been sent of bases in order to read it.
-pub type Message = (Bytes, UsedParts);
 
 /// What a watch should do next.
 pub enum Next {
@@ -157,7 +153,7 @@ impl Group {
         &self,
         after: Revision,
         batch: Batch,
-        encode: impl FnOnce() -> Message,
+        encode: impl FnOnce() -> Bytes,
     ) -> Arc<Batch> {
         let (name, batch) = ((self.id, after), Arc::new(batch));
         let known = self
@@ -179,7 +175,7 @@ impl Group {
         if is_first {
             self.kept
                 .lock()
-                .account_for(name, BYTES_PER_BATCH + message.0.len() + message.1.bytes());
+                .account_for(name, BYTES_PER_BATCH + message.len());
         }
         let outcome = batch.message.set(message);
         assert!(outcome.is_ok(), "only its maker sets it");

@@ -7,7 +7,6 @@ use std::task::Waker;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, Revision};
 use tidemark_kv::Error;
-use tidemark_kv::revealed::{SentBases, UsedParts};
 use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::WatchResponse;
 use tokio::sync::SetOnce;
@@ -42,7 +41,6 @@ pub struct WatchStream<B: Backend> {
     pub progress: Progress,
     pub groups: Arc<Groups<<B::Indexes as Indexes>::Note>>,
     pub old_starts: Arc<OldStarts<B>>,
-    pub sent_bases: SentBases,
     /// Carries this stream's next watches on keys that a cache does not hold.
     pub relay_channel: Option<RelayChannel>,
     /// After upstream has left one such watch unanswered, more would keep the others waiting.
@@ -186,7 +184,7 @@ impl<B: Backend> WatchStream<B> {
         };
         let prepare = match watch.takes_portable_values {
             true => events::make_portable,
-            false => |_: &mut _, _: &mut _| UsedParts::default(),
+            false => |_: &mut _, _: &mut _| (),
         };
         if let Some(group) = watch.sharing_group()
             && let Some(length) = events::whole_length(&response, &changes)
@@ -204,8 +202,8 @@ impl<B: Backend> WatchStream<B> {
                     group.rest();
                 }
                 front.metrics.shared_batches.inc();
-                let used = prepare(&mut response, &mut changes);
-                (events::frame_for_many(&response, &changes), used)
+                prepare(&mut response, &mut changes);
+                events::frame_for_many(&response, &changes)
             });
             drop(changes);
             return self.send_shared(id, &batch).await;
@@ -213,8 +211,7 @@ impl<B: Backend> WatchStream<B> {
         watch.announce_events(first, last);
         front.metrics.watch_events.inc_by(changes.len() as u64);
         let (fragment, may_compress) = (watch.fragment, self.call.accepts_zstd);
-        let used = prepare(&mut response, &mut changes);
-        self.reveal(id, &used).await.map_err(Ending::Stream)?;
+        prepare(&mut response, &mut changes);
         let sending = events::send(&mut self.writer, response, &changes, fragment, may_compress);
         sending.await.map_err(Ending::Stream)
     }
@@ -230,27 +227,8 @@ impl<B: Backend> WatchStream<B> {
             .metrics
             .watch_events
             .inc_by(batch.events as u64);
-        let (message, used) = batch.message.wait().await;
-        self.reveal(id, used).await.map_err(Ending::Stream)?;
+        let message = batch.message.wait().await;
         (self.writer.send(message.clone()).await).map_err(Ending::Stream)
-    }
-
-    /// Sends what the stream still lacks of the bases that a watch's next response uses.
-    async fn reveal(&mut self, id: i64, used: &UsedParts) -> Result<(), Status> {
-        let Some(revealed) = self.sent_bases.reveal(used) else {
-            return Ok(());
-        };
-        let watch = &self.watches[&id];
-        let response = WatchResponse {
-            header: self
-                .call
-                .front
-                .header(watch.identity, watch.source.position()),
-            watch_id: id,
-            revealed: Some(revealed),
-            ..WatchResponse::default()
-        };
-        self.writer.put(&response).await
     }
 
     /// `oldest` is the first revision that a watch could still start from.

@@ -1,4 +1,7 @@
-//! Packs a value against a base: the text of another value of its kind.
+//! Packs a value by itself, and unpacks that or what 0.6.0 packed against a base.
+//!
+//! A code's length shows in answers and metrics. If it depended on another value, a caller could read
+//! that value by writing guesses at it. So nothing here can pack against a base.
 //!
 //! A code is a list of steps, and then the literal bytes that they consume:
 //!
@@ -8,13 +11,8 @@
 //! ```
 //!
 //! A step appends its literals, and then copies from the base or from what has been unpacked so far.
-//! It differs from LZ4 in what suits objects that are kept for long and sent in runs
-//! (journal/records.md has the figures):
-//!
-//! - Runs of hexadecimal digits, which are most of what is unique to an object, take half the room.
-//! - A source in the base is its position there, so that similar objects have equal steps, which
-//!   the compression of a run finds.
-//! - Steps have one size, so the parts of the base that a code uses can be listed without unpacking.
+//! Runs of hexadecimal digits, which are most of what is unique to an object, take half the room
+//! (journal/records.md has the figures).
 
 mod pack;
 
@@ -22,7 +20,9 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use sha2::{Digest, Sha256};
 
-/// A few kilobytes hold all that objects have in common, and a block on the network brings its bases.
+pub(crate) use self::pack::pack;
+
+/// As in 0.6.0. A base's id depends on it.
 const MAX_BASE_BYTES: usize = 16 << 10;
 /// Set in a literal length if the literals are hexadecimal digits. The length then counts pairs.
 const IS_HEX: u8 = 0x80;
@@ -31,7 +31,7 @@ const IS_OWN: u16 = 0x8000;
 /// Unpacking copies this many bytes at a time, and lets the next step overwrite the excess.
 const STRIDE: usize = 32;
 
-/// The text that packed values refer to. It lives as long as any of them.
+/// The text that a code of 0.6.0 refers to: the start of an earlier value. No held value needs one.
 #[derive(Clone)]
 pub struct Base(Arc<Text>);
 
@@ -41,20 +41,17 @@ pub type BaseId = u64;
 struct Text {
     /// It ends in [`STRIDE`] zeros that are no part of it.
     padded: Box<[u8]>,
-    /// Made when the first value is packed, which never happens to a base that came from elsewhere.
-    index: OnceLock<pack::BaseIndex>,
     id: OnceLock<BaseId>,
 }
 
 type Step = [u8; 4];
 
 impl Base {
-    /// A base for values that resemble `sample`.
+    /// The base that was taken from `sample`.
     pub fn new(sample: &[u8]) -> Self {
         let text = &sample[..sample.len().min(MAX_BASE_BYTES)];
         Self(Arc::new(Text {
             padded: [text, &[0; STRIDE]].concat().into(),
-            index: OnceLock::new(),
             id: OnceLock::new(),
         }))
     }
@@ -74,22 +71,9 @@ impl Base {
         })
     }
 
-    /// The length of the code of `value`.
-    pub fn packed_len(&self, value: &[u8]) -> usize {
-        let mut code = Vec::with_capacity(value.len());
-        self.pack(value, &mut code);
-        code.len()
-    }
-
     /// What values refer to.
     pub fn text(&self) -> &[u8] {
         &self.0.padded[..self.0.padded.len() - STRIDE]
-    }
-
-    /// Appends the code of `value`.
-    pub(crate) fn pack(&self, value: &[u8], code: &mut Vec<u8>) {
-        let index = (self.0.index).get_or_init(|| pack::BaseIndex::new(self.text()));
-        pack::pack(self.text(), index, value, code);
     }
 
     /// The length that `code` unpacks to, or `None` if it is not a code for this base.
@@ -139,16 +123,6 @@ impl Base {
         }
         assert_eq!(end, length, "a packed value was damaged in memory");
         out.truncate(start + length);
-    }
-
-    /// The start and the length of each part of the base that `code` copies. Some are empty.
-    pub fn parts_used(code: &[u8]) -> impl Iterator<Item = (usize, u8)> {
-        let steps = split(code).map_or(&[][..], |(steps, _)| steps);
-        steps.iter().map(|&step| {
-            let (_, _, copy, source, is_own) = parse(step);
-            let in_base = usize::from(!is_own);
-            (source * in_base, (copy * in_base) as u8)
-        })
     }
 }
 
@@ -200,17 +174,5 @@ fn spell_hex(pairs: &[u8], to: &mut [u8]) {
         let is_letter = (digits + ONES * 6) >> 4 & ONES;
         *to = (digits + ONES * u64::from(b'0') + is_letter * u64::from(b'a' - b'9' - 1))
             .to_le_bytes();
-    }
-}
-
-impl Default for Base {
-    fn default() -> Self {
-        Self::empty().clone()
-    }
-}
-
-impl PartialEq for Base {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.text() == other.text()
     }
 }

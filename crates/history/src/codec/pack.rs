@@ -6,75 +6,29 @@ const MAX_COPY: usize = u8::MAX as usize;
 const MAX_LITERALS: usize = !IS_HEX as usize;
 /// Fewer digits do not pay for a step of their own.
 const MIN_HEX_DIGITS: usize = 16;
-/// How many places in the base are tried for one copy. Objects repeat their member names, so the first
-/// is seldom the best.
-const CANDIDATES: usize = 8;
-const BASE_HASH_BITS: u32 = 14;
-const OWN_HASH_BITS: u32 = 11;
+const HASH_BITS: u32 = 11;
 /// The shortest copy. Shorter ones save little beside their steps, and slow unpacking down.
 const WORD: usize = size_of::<u64>();
 
-/// For each hash, a chain of the positions in a base that have it. A position counts from 1.
-pub(super) struct BaseIndex {
-    first: Box<[u16]>,
-    next: Box<[u16]>,
-}
-
-impl BaseIndex {
-    pub fn new(text: &[u8]) -> Self {
-        let (mut first, mut next) = (vec![0; 1 << BASE_HASH_BITS], vec![0; text.len()]);
-        for at in (0..text.len().saturating_sub(WORD)).rev() {
-            let slot = &mut first[hash(text, at, BASE_HASH_BITS)];
-            next[at] = std::mem::replace(slot, at as u16 + 1);
-        }
-        Self {
-            first: first.into(),
-            next: next.into(),
-        }
-    }
-}
-
-/// Some bytes of the value that occur in the base, or earlier in the value.
+/// Some bytes that occur earlier in the value.
 #[derive(Clone, Copy, Default)]
 struct Copy {
     from: usize,
     length: usize,
-    is_own: bool,
 }
 
-pub(super) fn pack(base: &[u8], index: &BaseIndex, value: &[u8], code: &mut Vec<u8>) {
+/// Appends the code of `value`.
+pub(crate) fn pack(value: &[u8], code: &mut Vec<u8>) {
     let mut writer = Writer::new(code, value.len());
-    let mut own = [0_u32; 1 << OWN_HASH_BITS];
+    let mut own = [0_u32; 1 << HASH_BITS];
     let (mut written, mut at, mut misses) = (0, 0, 0);
     while at + WORD <= value.len() {
         let mut best = Copy::default();
-        let mut candidate = index.first[hash(value, at, BASE_HASH_BITS)];
-        for _ in 0..CANDIDATES {
-            let Some(from) = usize::from(candidate).checked_sub(1) else {
-                break;
-            };
-            // Most candidates differ in the last word that a longer copy would need.
-            let last = (best.length + 1).saturating_sub(WORD);
-            let word_at = |bytes: &[u8], at: usize| bytes.get(at..)?.first_chunk::<WORD>().copied();
-            if word_at(base, from + last) == word_at(value, at + last) {
-                let length = common_length(&base[from..], &value[at..]);
-                if length > best.length {
-                    (best.from, best.length) = (from, length);
-                }
-            }
-            candidate = index.next[from];
-        }
-        let from = std::mem::replace(&mut own[hash(value, at, OWN_HASH_BITS)], at as u32) as usize;
+        let from = std::mem::replace(&mut own[hash(value, at)], at as u32) as usize;
         if at - from <= usize::from(!IS_OWN) && word(value, from) == word(value, at) {
             // A copy never overlaps its source, so that it can be made in strides.
             let length = common_length(&value[from..at], &value[at..]);
-            if length > best.length {
-                best = Copy {
-                    from,
-                    length,
-                    is_own: true,
-                };
-            }
+            best = Copy { from, length };
         }
         if best.length < WORD {
             // The longer nothing is found, the less often it looks. A copy is extended backwards anyway.
@@ -82,13 +36,8 @@ pub(super) fn pack(base: &[u8], index: &BaseIndex, value: &[u8], code: &mut Vec<
             at += 1 + misses / 8;
             continue;
         }
-        let source = if best.is_own { value } else { base };
-        let room = if best.is_own {
-            at - best.from - best.length
-        } else {
-            usize::MAX
-        };
-        let earlier = source[..best.from]
+        let room = at - best.from - best.length;
+        let earlier = value[..best.from]
             .iter()
             .rev()
             .zip(value[written..at].iter().rev());
@@ -113,8 +62,8 @@ fn word(bytes: &[u8], at: usize) -> u64 {
 
 /// Of the word at `at`.
 #[inline(always)]
-fn hash(bytes: &[u8], at: usize, bits: u32) -> usize {
-    (word(bytes, at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bits)) as usize
+fn hash(bytes: &[u8], at: usize) -> usize {
+    (word(bytes, at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - HASH_BITS)) as usize
 }
 
 #[inline(always)]
@@ -185,11 +134,8 @@ impl<'a> Writer<'a> {
 
     /// Writes the copy of the bytes at `at` in the value.
     fn copy(&mut self, at: usize, copy: Copy) {
+        let source = (at - copy.from) as u16 | IS_OWN;
         for done in (0..copy.length).step_by(MAX_COPY) {
-            let source = match copy.is_own {
-                true => (at - copy.from) as u16 | IS_OWN,
-                false => (copy.from + done) as u16,
-            };
             self.step((copy.length - done).min(MAX_COPY) as u8, source);
         }
     }

@@ -1,7 +1,4 @@
-//! A value's bytes, as they came or packed against a base that many values share.
-//!
-//! Objects of one kind repeat most of each other's text. Packed, they take under a third of the
-//! memory, and a process that fills up waits that much less for the kernel to supply it.
+//! A value's bytes, as they came or packed. No other value has a bearing on its form.
 //!
 //! The member that takes a write packs its values, and all others get them in their [`portable`]
 //! form. A value that came from elsewhere, such as etcd, is packed in place.
@@ -15,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
-use crate::Base;
+use crate::{Base, codec};
 
 /// A longer value is left for its readers to share, since each would hold an unpacked copy. Files hold
 /// codes of up to this length, so it must never fall.
@@ -35,10 +32,10 @@ enum Form {
     Fresh(Bytes),
     /// The same, but packing it did not pay.
     Plain(Bytes),
-    /// `bytes` are the outline, and then a code that unpacks to exactly the value's length.
+    /// `bytes` are the outline, and then a code that unpacks to exactly the value's length. They
+    /// are shared, because a put that keeps its key's value is admitted as if that cost nothing.
     Packed {
-        base: Base,
-        bytes: Box<[u8]>,
+        bytes: Arc<[u8]>,
         outline_length: u32,
     },
 }
@@ -46,9 +43,7 @@ enum Form {
 /// A packed value, borrowed from where it is held or from a block.
 #[derive(Clone, Copy)]
 pub struct Packed<'a> {
-    /// What the code refers to.
-    pub base: &'a Base,
-    /// See [`Base`].
+    /// It refers to nothing but itself.
     pub code: &'a [u8],
     /// What its packer learned from it, for the caches. It may be empty.
     pub outline: &'a [u8],
@@ -78,10 +73,11 @@ pub enum Contents<'a> {
 
 impl<'a> Packed<'a> {
     /// Takes a code that came from elsewhere, if it can be unpacked.
-    pub fn checked(base: &'a Base, code: &'a [u8], outline: &'a [u8]) -> Option<Self> {
-        let length = base.check(code).filter(|&it| it <= MAX_PACKED_BYTES)?;
+    pub fn checked(code: &'a [u8], outline: &'a [u8]) -> Option<Self> {
+        let length = Base::empty()
+            .check(code)
+            .filter(|&it| it <= MAX_PACKED_BYTES)?;
         Some(Self {
-            base,
             code,
             outline,
             length,
@@ -89,13 +85,19 @@ impl<'a> Packed<'a> {
     }
 
     fn append_to(self, out: &mut Vec<u8>) {
-        self.base.unpack(self.code, self.length, out);
+        Base::empty().unpack(self.code, self.length, out);
     }
 }
 
-/// Whether a code is short enough to be worth unpacking for every reader.
-fn pays(code_length: usize, value_length: usize) -> bool {
-    code_length <= value_length / 3 * 2
+/// The code of `value`, if that is shorter. Even a small saving counts, since a block brings the
+/// outlines of packed values only.
+fn code_of(value: &[u8]) -> Option<Vec<u8>> {
+    let mut code = Vec::with_capacity(value.len());
+    codec::pack(value, &mut code);
+    // The code will be the only copy, so a bug of the packer must not get past here.
+    let reads_back = |packed: Packed<'_>| *ValueRef::Packed(&packed).read() == *value;
+    (code.len() < value.len() && Packed::checked(&code, &[]).is_some_and(reads_back))
+        .then_some(code)
 }
 
 impl Value {
@@ -109,6 +111,22 @@ impl Value {
             form: RwLock::new(form),
             replaced: None,
         }
+    }
+
+    /// Takes a code that came from elsewhere, if it can be unpacked. One that needs its base is packed
+    /// anew, since its length tells of that base's text.
+    pub fn from_code(base: &Base, code: &[u8], outline: &[u8]) -> Option<Self> {
+        let length = base.check(code).filter(|&it| it <= MAX_PACKED_BYTES)?;
+        if base.text().is_empty() {
+            return Some(Self::new(length, Form::of_code(code, outline)));
+        }
+        let mut bytes = Vec::new();
+        base.unpack(code, length, &mut bytes);
+        let form = match code_of(&bytes) {
+            Some(code) => Form::of_code(&code, outline),
+            None => Form::Plain([&bytes[..], outline].concat().into()),
+        };
+        Some(Self::new(length, form))
     }
 
     /// Whether values of this length are packed.
@@ -166,25 +184,18 @@ impl Value {
         plain.unwrap_or_else(|| Bytes::copy_from_slice(&self.read()))
     }
 
-    /// Whether [`Value::pack`] would try to pack it.
-    pub fn awaits_packing(&self) -> bool {
-        Self::is_packable(self.length) && matches!(*self.form.read(), Form::Fresh(_))
-    }
-
-    /// Packs it against the base that `choose` gives for its bytes, unless it is short, has been
-    /// tried before, or would not shrink by a third. One that is being read is left as it is.
-    pub fn pack(&self, choose: impl FnOnce(&[u8]) -> Base) {
+    /// Packs it, unless it is short, has been tried before, or would not shrink. One that is being
+    /// read is left as it is.
+    pub fn pack(&self) {
         if !Self::is_packable(self.length) {
             return;
         }
         let settled = match &*self.form.read() {
             Form::Fresh(held) => {
                 let (bytes, outline) = held.split_at(self.length);
-                let (base, mut code) = (choose(bytes), Vec::with_capacity(self.length));
-                base.pack(bytes, &mut code);
-                match pays(code.len(), self.length) {
-                    true => Form::of_code(base, &code, outline),
-                    false => Form::Plain(held.clone()),
+                match code_of(bytes) {
+                    Some(code) => Form::of_code(&code, outline),
+                    None => Form::Plain(held.clone()),
                 }
             }
             Form::Plain(_) | Form::Packed { .. } => return,
@@ -216,7 +227,6 @@ impl Form {
 
     fn packed(&self, length: usize) -> Option<Packed<'_>> {
         let Self::Packed {
-            base,
             bytes,
             outline_length,
         } = self
@@ -225,7 +235,6 @@ impl Form {
         };
         let (outline, code) = bytes.split_at(*outline_length as usize);
         Some(Packed {
-            base,
             code,
             outline,
             length,
@@ -256,14 +265,13 @@ impl Form {
             (Self::Plain(bytes), _) => Self::Plain(joined(bytes)),
             (_, packed) => {
                 let packed = packed.expect("it is packed");
-                Self::of_code(packed.base.clone(), packed.code, outline)
+                Self::of_code(packed.code, outline)
             }
         }
     }
 
-    fn of_code(base: Base, code: &[u8], outline: &[u8]) -> Self {
+    fn of_code(code: &[u8], outline: &[u8]) -> Self {
         Self::Packed {
-            base,
             bytes: [outline, code].concat().into(),
             outline_length: outline.len() as u32,
         }
@@ -337,7 +345,7 @@ impl<'a> ValueRef<'a> {
     pub fn to_value(self) -> Value {
         match self {
             Self::Slice(bytes) => bytes.into(),
-            Self::Packed(it) => Value::new(it.length, Form::of_code(it.base.clone(), it.code, &[])),
+            Self::Packed(it) => Value::new(it.length, Form::of_code(it.code, &[])),
             Self::Value(it) => Value::new(it.length, it.form.read().with_outline(it.length, &[]))
                 .replacing(it.replaced.clone()),
         }

@@ -5,11 +5,11 @@
 //! kind u8 | outline length u32 | outline | base id u64 | code
 //! ```
 //!
-//! An empty value has no bytes at all. Whatever holds these also has to bring their bases.
+//! An empty value has no bytes at all. Only 0.6.0 named any base but the empty one.
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{Form, Packed, Value, pays};
+use super::{Form, Value, code_of};
 use crate::{Base, BaseId};
 
 /// The kinds, which are those of [`Form`].
@@ -17,38 +17,25 @@ const FRESH: u8 = 0;
 const PLAIN: u8 = 1;
 const PACKED: u8 = 2;
 
-/// The portable form of a new value. Without a `base`, its readers are left to pack it.
-pub fn make(value: &[u8], outline: &[u8], base: Option<&Base>) -> Vec<u8> {
+/// The portable form of a new value.
+pub fn make(value: &[u8], outline: &[u8]) -> Vec<u8> {
     if value.is_empty() {
         return Vec::new();
     }
     let mut out = Vec::with_capacity(16 + outline.len() + value.len());
-    let base = base.filter(|_| Value::is_packable(value.len()));
-    if let Some(base) = base {
+    let is_packable = Value::is_packable(value.len());
+    if is_packable && let Some(code) = code_of(value) {
         begin(&mut out, PACKED, outline);
-        out.put_u64_le(base.id());
-        let start = out.len();
-        base.pack(value, &mut out);
-        // The code will be the only copy, so a bug of the packer must not get past here.
-        let reads_back = |packed: Packed<'_>| {
-            let mut unpacked = Vec::new();
-            packed.append_to(&mut unpacked);
-            unpacked == value
-        };
-        let code = &out[start..];
-        if pays(code.len(), value.len()) && Packed::checked(base, code, &[]).is_some_and(reads_back)
-        {
-            return out;
-        }
-        out.clear();
+        put_code(&mut out, &code);
+    } else {
+        begin(&mut out, if is_packable { PLAIN } else { FRESH }, outline);
+        out.extend_from_slice(value);
     }
-    begin(&mut out, base.map_or(FRESH, |_| PLAIN), outline);
-    out.extend_from_slice(value);
     out
 }
 
-/// Appends the portable form of `value`. If it is packed, `uses` is shown what was written.
-pub fn write(value: &Value, out: &mut Vec<u8>, uses: impl FnOnce(Packed<'_>)) {
+/// Appends the portable form of `value`.
+pub fn write(value: &Value, out: &mut Vec<u8>) {
     if value.is_empty() {
         return;
     }
@@ -60,11 +47,7 @@ pub fn write(value: &Value, out: &mut Vec<u8>, uses: impl FnOnce(Packed<'_>)) {
     };
     begin(out, kind, form.outline(length));
     match form.packed(length) {
-        Some(packed) => {
-            out.put_u64_le(packed.base.id());
-            out.extend_from_slice(packed.code);
-            uses(packed);
-        }
+        Some(packed) => put_code(out, packed.code),
         None => form.append_to(length, out),
     }
 }
@@ -85,11 +68,7 @@ pub fn read<'a>(mut bytes: &[u8], find: impl FnOnce(BaseId) -> Option<&'a Base>)
                 id if id == Base::empty().id() => Base::empty(),
                 id => find(id)?,
             };
-            let length = Packed::checked(base, bytes, outline)?.length;
-            Some(Value::new(
-                length,
-                Form::of_code(base.clone(), bytes, outline),
-            ))
+            Value::from_code(base, bytes, outline)
         }
         _ => None,
     }
@@ -99,4 +78,9 @@ fn begin(out: &mut Vec<u8>, kind: u8, outline: &[u8]) {
     out.push(kind);
     out.put_u32_le(outline.len() as u32);
     out.extend_from_slice(outline);
+}
+
+fn put_code(out: &mut Vec<u8>, code: &[u8]) {
+    out.put_u64_le(Base::empty().id());
+    out.extend_from_slice(code);
 }

@@ -6,10 +6,11 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use prost::Message;
+use rayon::prelude::*;
 use tidemark_history::{Base, BaseId, History, HistoryId, Record, Revision, Value, portable};
+use tidemark_kv::Timelines;
 use tidemark_kv::block::{self, Malformed, take_counted, take_number};
 use tidemark_kv::replaced::NoteReader;
-use tidemark_kv::{Packer, Timelines};
 
 use super::{Header, PACKED_FORMAT, PLAIN_FORMAT, check, damaged, rebuild};
 use crate::{Bases, Lease, Leases};
@@ -94,14 +95,14 @@ fn read_versions(
     if entries.bases.is_some() {
         return (0..count).map(|_| entries.require()).collect();
     }
-    let (mut versions, mut packer) = (Vec::new(), Packer::default());
+    let mut versions = Vec::new();
     let (mut packed, mut unpacked_bytes) = (0, 0);
     for left in (0..count).rev() {
         let version = entries.require()?;
         unpacked_bytes += version.bytes();
         versions.push(version);
         if unpacked_bytes >= PACK_EVERY_BYTES || left == 0 {
-            packer.pack_all(versions[packed..].iter().map(|version| &**version));
+            versions[packed..].par_iter().for_each(|it| it.value.pack());
             (packed, unpacked_bytes) = (versions.len(), 0);
         }
     }

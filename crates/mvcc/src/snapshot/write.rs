@@ -1,12 +1,12 @@
 //! Cuts a state into chunks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
-use tidemark_history::{Base, BaseId, Record, Revision, Tree, ValueRef, portable};
+use tidemark_history::{Record, Revision, Tree, ValueRef, portable};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::replaced::NoteWriter;
 
@@ -31,7 +31,7 @@ impl State {
 
     /// The live keys and the leases, without history. A store that starts from them takes writes.
     ///
-    /// They are plain, because a base may hold bytes that only deleted values had.
+    /// They are plain, and lack the bases, which may hold bytes that only deleted values had.
     pub fn chunks_of_head(mut self) -> impl Iterator<Item = Bytes> + Send {
         self.is_read_only = false;
         (self.bases, self.timelines, self.timeline_term) = Default::default();
@@ -83,7 +83,6 @@ impl State {
                 records_written: 0,
                 events: events.map(|event| event.record.clone()).collect(),
                 is_packed: format == PACKED_FORMAT,
-                bases_written: bases.iter().map(|(_, base)| base.id()).collect(),
                 raw: Vec::new(),
             };
             iter::once(header.into()).chain(iter::from_fn(move || blocks.next_block()))
@@ -101,7 +100,6 @@ struct Blocks {
     records_written: usize,
     events: VecDeque<Arc<Record>>,
     is_packed: bool,
-    bases_written: BTreeSet<BaseId>,
     raw: Vec<u8>,
 }
 
@@ -111,20 +109,15 @@ impl Blocks {
         raw.clear();
         let mut notes = NoteWriter::default();
         let mut has_room = true;
-        let mut new_bases = NewBases::default();
         let mut add = |entry: Entry<'_>| {
             match entry.value {
                 ValueRef::Value(value) if self.is_packed => entry.encode_with(raw, |raw| {
-                    portable::write(value, raw, |packed| {
-                        if self.bases_written.insert(packed.base.id()) {
-                            new_bases.push(packed.base);
-                        }
-                    });
+                    portable::write(value, raw);
                 }),
                 _ => entry.encode(raw),
             }
             notes.push(&entry);
-            raw.len() + notes.bytes() + new_bases.texts.len() < block::TARGET_BYTES
+            raw.len() + notes.bytes() < block::TARGET_BYTES
         };
         let mut leases = self.leases.slice(self.leases_written..usize::MAX);
         while has_room && let Some(lease) = leases.next() {
@@ -146,28 +139,13 @@ impl Blocks {
         (length > 0).then(|| {
             let mut chunk = length.to_le_bytes().to_vec();
             if self.is_packed {
-                chunk.put_u32_le(new_bases.count);
-                chunk.extend(new_bases.texts);
+                // The number of bases that it brings.
+                chunk.put_u32_le(0);
             }
             chunk.extend(block::compress(raw));
             notes.append_to(&mut chunk);
             chunk.into()
         })
-    }
-}
-
-/// The bases that one chunk brings.
-#[derive(Default)]
-struct NewBases {
-    count: u32,
-    texts: Vec<u8>,
-}
-
-impl NewBases {
-    fn push(&mut self, base: &Base) {
-        self.count += 1;
-        self.texts.put_u32_le(base.text().len() as u32);
-        self.texts.extend_from_slice(base.text());
     }
 }
 

@@ -1,6 +1,6 @@
-//! No confirmed value ever lacks its base.
+//! What 0.6.0 packed against a base stays readable, and no value's size depends on another's bytes.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{Base, HistoryId, Revision, ValueRef, portable};
@@ -12,12 +12,30 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 const DIRECTORY: &str = "/registry/pods/";
 const OUTLINE: &[u8] = b"an outline";
 
-/// Only a base with the same text can pack it.
+/// By itself it packs to under a tenth, and against a base with the same text to far less.
 fn text(seed: u64) -> Vec<u8> {
+    noise(seed)[..100].repeat(20)
+}
+
+fn noise(seed: u64) -> Vec<u8> {
     StdRng::seed_from_u64(seed)
         .random_iter()
         .take(2000)
         .collect()
+}
+
+/// The portable form that 0.6.0 gave to the first `length` bytes of a base.
+fn copy_of_base(base: &[u8], length: u16) -> Vec<u8> {
+    let mut held = vec![2];
+    held.put_u32_le(OUTLINE.len() as u32);
+    held.put_slice(OUTLINE);
+    held.put_u64_le(Base::new(base).id());
+    held.put_u32_le(length.div_ceil(255).into());
+    for start in (0..length).step_by(255) {
+        held.put_slice(&[0, (length - start).min(255) as u8]);
+        held.put_u16_le(start);
+    }
+    held
 }
 
 fn txn(requests: impl IntoIterator<Item = Request>) -> pb::TxnRequest {
@@ -40,10 +58,9 @@ fn put(name: &str, value: Vec<u8>) -> Request {
 
 /// Puts each text, packed against a base that is the same text.
 fn packed(puts: &[(&str, u64)]) -> Command {
-    Command::PackedTxn(txn(puts.iter().map(|&(name, seed)| {
-        let base = Base::new(&text(seed));
-        put(name, portable::make(&text(seed), OUTLINE, Some(&base)))
-    })))
+    Command::PackedTxn(txn(puts
+        .iter()
+        .map(|&(name, seed)| put(name, copy_of_base(&text(seed), 2000)))))
 }
 
 fn delete(name: &str) -> Command {
@@ -157,11 +174,15 @@ fn beside_an_older_member_values_are_packed_in_memory_and_snapshots_stay_plain()
 
 #[test]
 fn a_backup_holds_nothing_of_a_deleted_value_that_became_a_base() {
-    let (base, half) = (Base::new(&text(1)), &text(1)[..1500]);
-    let keeps_half = Command::PackedTxn(txn([put("b", portable::make(half, &[], Some(&base)))]));
+    let half = &noise(1)[..1500];
+    let keeps_half = Command::PackedTxn(txn([put("b", copy_of_base(&noise(1), 1500))]));
     let machine = after([
-        rebase(None, 1),
-        packed(&[("a", 1)]),
+        Command::Rebase(Rebase {
+            directory: DIRECTORY.into(),
+            text: noise(1).into(),
+            replaces: None,
+        }),
+        Command::PackedTxn(txn([put("a", copy_of_base(&noise(1), 2000))])),
         keeps_half,
         delete("a"),
     ]);
@@ -173,7 +194,7 @@ fn a_backup_holds_nothing_of_a_deleted_value_that_became_a_base() {
     block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut all).unwrap();
     all.extend_from_slice(header);
     let holds = |part: &[u8]| all.windows(part.len()).any(|it| it == part);
-    assert!(holds(half) && !holds(&text(1)[1600..1616]));
+    assert!(holds(half) && !holds(&noise(1)[1600..1616]));
 }
 
 #[test]
@@ -182,4 +203,45 @@ fn ids_and_codes_are_read_alike_in_every_version() {
     let held = b"\x02\x01\0\0\0o\xba\x78\x16\xbf\x8f\x01\xcf\xea\x02\0\0\0\x01\x02\x01\0\x81\x02\x05\x80x\xf0";
     let value = portable::read(held, |id| (id == base.id()).then_some(&base)).unwrap();
     assert_eq!(*value.read(), *b"xbc0fxb");
+}
+
+fn held_len(machine: &Machine, name: &str) -> usize {
+    let key = format!("{DIRECTORY}{name}");
+    machine.head().get(key.as_bytes()).unwrap().value.held_len()
+}
+
+#[test]
+fn a_right_guess_at_another_value_takes_as_much_room_as_a_wrong_one() {
+    let sizes_beside = |seed| {
+        let write = |name, seed| Command::Txn(txn([put(name, text(seed))]));
+        let machine = after([write("a", seed), write("guess", 1)]);
+        let from_backup = restored(machine.state().chunks_of_head());
+        [machine, from_backup].map(|it| held_len(&it, "guess"))
+    };
+    assert_eq!(sizes_beside(1), sizes_beside(2));
+}
+
+#[test]
+fn a_base_of_an_earlier_release_shapes_neither_old_values_nor_new_ones() {
+    let write = || Command::Txn(txn([put("new", text(1))]));
+    let alone = held_len(&after([rebase(None, 2), write()]), "new");
+    let upgraded = after([rebase(None, 1), packed(&[("old", 1)]), write()]);
+    assert_eq!(
+        ["old", "new"].map(|it| held_len(&upgraded, it)),
+        [OUTLINE.len() + alone, alone]
+    );
+}
+
+#[test]
+fn an_erased_base_is_in_no_snapshot_and_its_values_stay() {
+    let mut machine = after([rebase(None, 1), packed(&[("a", 1)])]);
+    let has_base = |machine: &Machine| {
+        let (header, text) = (machine.state().chunks().next().unwrap(), text(1));
+        header.windows(16).any(|it| it == &text[..16])
+    };
+    assert!(has_base(&machine));
+    let erasure = machine.state().bases.next_erasure().unwrap();
+    apply(&mut machine, Command::Rebase(erasure)).unwrap();
+    assert!(!has_base(&machine) && machine.state().bases.next_erasure().is_none());
+    assert_packed(&restored(machine.state().chunks()), "a", 1);
 }

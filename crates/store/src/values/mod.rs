@@ -11,11 +11,10 @@ mod packing;
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_consensus::Patience;
-use tidemark_kv::{BaseChooser, Error, TxnOutcome};
+use tidemark_kv::{Error, TxnOutcome};
 use tidemark_mvcc::{Command, Outcome};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tokio::time::Instant;
@@ -40,7 +39,6 @@ const REMEDY: &str = "mend its writer, or the collection with `tidemark collecti
 #[derive(Default)]
 pub(crate) struct ValueGate {
     collections: Collections,
-    chooser: Mutex<BaseChooser>,
     pub refused: Counter,
     warned_at: Mutex<Option<Instant>>,
     last_refusal: Mutex<Option<(Instant, String)>>,
@@ -71,30 +69,16 @@ impl ValueGate {
         request: TxnRequest,
         outlines: Outlines,
     ) -> Result<TxnOutcome, Status> {
-        let state = member.published.state();
-        let may_pack =
-            state.has_packed_log || member.status.borrow().lowest_version >= PACKED_LOG_VERSION;
+        let may_pack = member.published.state().has_packed_log
+            || member.status.borrow().lowest_version >= PACKED_LOG_VERSION;
         if !may_pack && names_writers(&request) {
             return Err(Status::failed_precondition(WRITERS_TOO_EARLY));
         }
-        let packed =
-            may_pack.then(|| packing::pack(&request, outlines, &state.bases, &self.chooser));
-        drop(state);
-        if let Some((txn, rebases)) = packed {
-            let writing = run(member, patience, txn);
-            let reply = if rebases.is_empty() {
-                writing.await?
-            } else {
-                // This transaction names the bases that these retire, so it goes first.
-                let rebasing = join_all(rebases.into_iter().map(|it| member.propose(it)));
-                Box::pin(join(writing, rebasing)).await.0?
-            };
-            // That failure is committed and has changed nothing, so the write is not applied twice.
-            if !matches!(reply, Err(Error::RetiredBase)) {
-                return Ok(reply?);
-            }
-        }
-        Ok(run(member, patience, Command::Txn(request)).await??)
+        let txn = match may_pack {
+            true => packing::pack(request, outlines),
+            false => Command::Txn(request),
+        };
+        Ok(run(member, patience, txn).await??)
     }
 
     fn decide(&self, member: &Member, request: &TxnRequest) -> Decision {
