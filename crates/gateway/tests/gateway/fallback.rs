@@ -357,6 +357,29 @@ async fn nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_i
 }
 
 #[tokio::test]
+async fn only_creations_and_nodes_leases_are_written_while_revisions_are_reused() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.memory.0.lock().doubt = Some(Doubt {
+        why: "restored",
+        are_reused: true,
+    });
+    let (pod, passed_on) = ("/api/v1/namespaces/a/pods/b", &*world.servers[0].url);
+    let lease = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/n1";
+    for (method, uri, way) in [
+        ("PUT", pod, "429"),
+        ("PATCH", pod, "429"),
+        ("DELETE", pod, "429"),
+        ("POST", "/api/v1/namespaces/a/pods", passed_on),
+        ("PUT", lease, passed_on),
+    ] {
+        let write = http::Request::builder().method(method).uri(uri);
+        let write = write.body(Default::default()).unwrap();
+        assert_eq!(source(&gateway.respond(&ann, write).await), way, "{method}");
+    }
+}
+
+#[tokio::test]
 async fn a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
