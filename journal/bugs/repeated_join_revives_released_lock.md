@@ -10,7 +10,7 @@ Status: fixed.
 
 **The same mistake elsewhere.** Campaign (a candidate that has resigned leads again); `insist_on(claim)` can overwrite a later Proclaim (both by reading).
 
-**Fix.** A join whose outcome is unknown is not sent again: the call fails, as at etcd. The write by which a retry claims its key is still repeated, but now compares the key's last write, so a late copy cannot undo a Proclaim.
+**Fix.** A join that got no answer is not sent again: the call fails, as at etcd. One whose answer came and was withheld is over, and is repeated. The first fix repeated neither, and failed two tests in `late_answers.rs`. The write by which a retry claims its key is still repeated, but now compares the key's last write, so a late copy cannot undo a Proclaim.
 
 **Test.** `etcd_api::late_calls::a_lock_is_not_granted_while_its_first_join_may_yet_take_effect`. The script is `bugs/scripts/repeated_join_revives_released_lock.py`.
 

@@ -31,6 +31,9 @@ const MAX_MISLED: usize = 16;
 /// After so long with such servers, a small call takes the connection for probes.
 const MISLED_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// See [`was_answered`].
+const ANSWERED: &str = "tidemark-answered";
+
 /// The start of an answer that is no refusal.
 pub type Answer = http::Response<Body>;
 
@@ -173,12 +176,19 @@ impl<'a> Delivery<'a> {
         };
         guard.check_answer(channel, header).await.map_err(|why| {
             let why = why.message();
-            WriteError::Unknown(unreachable(format_args!(
-                "{why}, so its answer is withheld"
-            )))
+            let mut failure = unreachable(format_args!("{why}, so its answer is withheld"));
+            if header.is_some() {
+                failure.metadata_mut().insert(ANSWERED, 1.into());
+            }
+            WriteError::Unknown(failure)
         })?;
         outcome
     }
+}
+
+/// Whether a call of unknown outcome is over: it may have taken effect, but cannot do so later.
+pub fn was_answered(failure: &Status) -> bool {
+    failure.metadata().contains_key(ANSWERED)
 }
 
 pub fn no_server() -> WriteError {

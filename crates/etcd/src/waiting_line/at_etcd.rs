@@ -29,6 +29,7 @@ use super::{branch, puts_key, written_at};
 use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
+use crate::delivery::was_answered;
 use crate::route::Route;
 use crate::upstream::{Lane, TXN_PATH, Upstream};
 
@@ -164,9 +165,16 @@ impl<B: Backend> LineStore for AtEtcd<B> {
         })
     }
 
-    /// A second copy of a join would hide that the first may yet take effect, even after the Unlock.
+    /// A join is repeated only if the first is over. Otherwise a success would hide that the first
+    /// may yet take effect, even after the Unlock.
     async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        self.txn(request).await
+        let first = self.txn(request.clone()).await;
+        if !first.as_ref().is_err_and(was_answered) {
+            return first;
+        }
+        self.upstream.find_another().await;
+        // A refusal says nothing about the attempt before it.
+        self.txn(request).await.or(first)
     }
 
     async fn position(&self, keys: &Keys, joined: Revision, _: bool) -> Result<Position, Status> {
