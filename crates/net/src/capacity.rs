@@ -18,6 +18,9 @@ const MOST_DESCRIPTORS: u64 = 1 << 20;
 /// Descriptors kept from clients: half for files and outgoing connections, and half for
 /// connections over the limit.
 const RESERVED: usize = 384;
+/// The first half is no smaller under a low limit. An idle member holds about 40, and each of a port's
+/// queues one more while it waits for a slot.
+const LEAST_FOR_OWN_USE: usize = 64;
 /// How many of the second half are for other members of the store. Each needs a few, and as many
 /// again while those of its last run time out.
 const FOR_MEMBERS: usize = 48;
@@ -70,7 +73,8 @@ pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
         .current
         .unwrap_or(MOST_DESCRIPTORS) as usize;
     let reserved = RESERVED.min(descriptors / 2);
-    let limit = descriptors - reserved;
+    let for_own_use = (reserved / 2).max(LEAST_FOR_OWN_USE.min(descriptors / 2));
+    let limit = descriptors - for_own_use - reserved / 2;
     let for_members = FOR_MEMBERS.min(reserved / 4);
     Capacity {
         limit,

@@ -40,11 +40,9 @@ async fn unread_lists_of_leases_take_bounded_memory() {
             "{} were refused",
             refusals.len()
         );
-        assert!(
-            refusals
-                .iter()
-                .all(|status| Error::TooManyRequests.is(status))
-        );
+        for status in refusals {
+            assert!(Error::TooManyRequests.is(status), "{}: {status}", node.name);
+        }
         // Holding every list would take 960 MB.
         let growth = node.peak_memory_bytes() - before;
         assert!(growth < 400 << 20, "{} grew by {growth}", node.name);
