@@ -40,7 +40,7 @@ const UNSENT_BUDGET_BYTES: usize = 256 << 20;
 /// Each holds about 2 MiB.
 const LARGE_READS: usize = 64;
 /// Lists of leases and of their keys. In front of etcd a renewal may need one, so they wait behind no read.
-const LEASE_LISTS: usize = 128;
+const LEASE_LISTS: usize = LARGE_READS;
 /// Scans have slots of their own, so that a filling cache never waits behind other reads. Each
 /// holds about 2 MiB.
 const SCANS: usize = 512;
