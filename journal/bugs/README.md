@@ -68,7 +68,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Revocation deletes guarded object](revocation_deletes_guarded_object.md)
 - [Revocation at cache deletes guarded object](revocation_at_cache_deletes_guarded_object.md)
 - [Foreign key ends guarded lease](foreign_key_ends_guarded_lease.md)
-- [Undeclared status is dropped](undeclared_status_is_dropped.md) (**open**)
+- [Undeclared status is dropped](undeclared_status_is_dropped.md)
 - [Prefix delete skips finalizer](prefix_delete_skips_finalizer.md)
 - [Patch repairs stored bytes](patch_repairs_stored_bytes.md)
 - [Moved item loses newer field](moved_item_loses_newer_field.md)
@@ -104,6 +104,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of gets through a cache ends another client's renewed lease](burst_of_gets_ends_others_lease.md)
 - [Behind two caches in front of etcd, a client's large reads end its own renewed lease](slow_reads_end_chained_lease.md)
 - [Clearing an imported etcd 3.5's space alarm let it take writes](cleared_space_alarm_lifts_fence.md)
+- [A JSON patch that copies a renamed field gets 200, and the value is gone from both fields](patch_copies_null_from_dropped_field.md)
+- [After a change of the schema, a node's write at /status deletes and adds fields of the spec, with no new generation](status_write_prunes_spec.md)
+- [After etcd was rolled back, a cache takes an update from a version that it calls too old, and a confirmed write is lost](revision_below_floor_passes_precondition.md) (**open**)
+- [After an unseen restore of etcd, a cache in front of kube-apiserver passes on an update from the lost history](gateway_passes_write_after_unseen_restore.md) (**open**)
 
 ## Wrong answer
 
@@ -237,7 +241,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Any writer could change the note on restores and the record of defaults](writer_changes_caches_records.md)
 - [After a change of collections, an edge's slice missed events for good](outdated_read_spoils_slice.md)
 - [Namespaces ignore least revision](namespaces_ignore_least_revision.md)
-- [Serializable read misses http write](serializable_read_misses_http_write.md) (**open**)
+- [Serializable read misses http write](serializable_read_misses_http_write.md)
 - [New cache resumes after crd change](new_cache_resumes_after_crd_change.md)
 - [Write after crd change spares informer](write_after_crd_change_spares_informer.md)
 - [Put keeps string data](put_keeps_string_data.md)
@@ -254,7 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Long watch at late apiserver](long_watch_at_late_apiserver.md)
 - [Reopened watch at late apiserver](reopened_watch_at_late_apiserver.md)
 - [Replay from late apiserver](replay_from_late_apiserver.md)
-- [Paused cache refuses by old schema](paused_cache_refuses_by_old_schema.md) (**open**)
+- [Paused cache refuses by old schema](paused_cache_refuses_by_old_schema.md)
 - [Late page under old definition](late_page_under_old_definition.md)
 - [Namespaces resume across definition](namespaces_resume_across_definition.md)
 - [Apply drops omitted kinds](apply_drops_omitted_kinds.md)
@@ -267,10 +271,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Upgrade step accepts lost history](upgrade_step_accepts_lost_history.md)
 - [Idle entries hide etcd restore](idle_entries_hide_etcd_restore.md)
 - [Third restore repeats revisions](third_restore_repeats_revisions.md)
-- [Resume across end of aggregation](resume_across_end_of_aggregation.md) (**open**)
-- [Forwarded resume keeps old defaults](forwarded_resume_keeps_old_defaults.md) (**open**)
-- [New group header drops callers groups](new_group_header_drops_callers_groups.md) (**open**)
-- [Resume across end of override](resume_across_end_of_override.md) (**open**)
+- [Resume across end of aggregation](resume_across_end_of_aggregation.md)
+- [Forwarded resume keeps old defaults](forwarded_resume_keeps_old_defaults.md)
+- [New group header drops callers groups](new_group_header_drops_callers_groups.md)
+- [Resume across end of override](resume_across_end_of_override.md)
 - [Managed cache keeps old defaults](managed_cache_keeps_old_defaults.md)
 - [Managed cache misses etcd restore](managed_cache_misses_etcd_restore.md)
 - [New apiservice leaves old objects](new_apiservice_leaves_old_objects.md)
@@ -285,12 +289,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md)
 - [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md)
 - [Range stream read is rolled back](range_stream_read_is_rolled_back.md)
-- [Replay from other etcd](replay_from_other_etcd.md) (**open**)
+- [Replay from other etcd](replay_from_other_etcd.md)
 - [Restore by slow clock reuses revisions](restore_by_slow_clock_reuses_revisions.md) (**open**)
 - [Dotted key skips validation](dotted_key_skips_validation.md)
 - [Exact namespaces change with definition](exact_namespaces_change_with_definition.md)
 - [After a short network cut, a Lock call that was given up takes the released lock again, and blocks everybody](cut_off_waiter_revives_released_lock.md)
 - [An export lets the Go client's read-write lock through, which then has two holders](export_misses_read_write_lock.md) (**open**)
+- [`collections move` drops every declared kind and its writers if a cache has once served the new prefix](move_drops_declared_kinds.md)
+- [With only the API, consistent lists keep a lost history after a restore of etcd, if the old kube-apiserver froze](frozen_apiserver_hides_etcd_restore.md) (**open**)
+- [With only the API and a balancer that ends TLS, consistent lists keep old defaults after a rolling restart](http_balancer_hides_other_defaults.md) (**open**)
+- [With only the API, consistent lists give the old objects for seconds after an APIService takes a built-in group](new_apiservice_leaves_built_in_objects.md) (**open**)
+- [With only the API, watchers never get the deletions of a deleted CRD's objects if one connection pauses for 3 s](deleted_crd_drops_held_deletions.md) (**open**)
+- [A cache that starts right after a rollback of etcd later resumes a watch from the lost history](prompt_cache_resumes_across_rollback.md) (**open**)
+- [A cache with the address of one of etcd's three members resumes a watch across a rollback](cache_with_one_address_misses_rollback.md) (**open**)
+- [A cache that was cut off during a rollback of etcd keeps later caches from noticing it](cut_off_cache_vouches_for_rollback.md) (**open**)
+- [After a rollback of etcd, a cache in front of kube-apiserver serves later pages and exact lists from the other history](passed_on_page_crosses_rollback.md) (**open**)
+- [After a cache in front of etcd was cut off for two seconds, a Lock call that was given up takes the released lock again](cut_off_cache_revives_released_lock.md) (**open**)
+- [A Lock call whose member is cut off just as its turn comes takes the lock again after the retry has released it](cut_off_claim_revives_released_lock.md) (**open**)
+- [After a Lock call has failed at a cache in front of etcd, calling again and unlocking can leave the lock held](failed_join_revives_released_lock.md) (**open**)
 
 ## Security
 
@@ -338,7 +354,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Writer with secrets changes collections](writer_with_secrets_changes_collections.md)
 - [Lock makes guarded listing](lock_makes_guarded_listing.md)
 - [Planted load report moves watchers](planted_load_report_moves_watchers.md)
-- [Broken link prolongs revoked watch](broken_link_prolongs_revoked_watch.md) (**open**)
+- [Broken link prolongs revoked watch](broken_link_prolongs_revoked_watch.md)
 - [Revoked reader reviewed at cut off apiserver](revoked_reader_reviewed_at_cut_off_apiserver.md)
 - [Starting member lets writer delete record](starting_member_lets_writer_delete_record.md)
 - [Paused cache lets former writer in](paused_cache_lets_former_writer_in.md)
@@ -348,11 +364,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Writer deletes marks of waiters](writer_deletes_marks_of_waiters.md)
 - [Late page aborts cache](late_page_aborts_cache.md)
 - [Second event kind aborts cache](second_event_kind_aborts_cache.md)
-- [Unready apiserver keeps dropped authority](unready_apiserver_keeps_dropped_authority.md) (**open**)
-- [Refused cache keeps dropped authority](refused_cache_keeps_dropped_authority.md) (**open**)
-- [Unpublished namesake keeps replaced authority](unpublished_namesake_keeps_replaced_authority.md) (**open**)
-- [Comparison note names secrets](comparison_note_names_secrets.md) (**open**)
-- [Unready apiserver keeps dropped proxy](unready_apiserver_keeps_dropped_proxy.md) (**open**)
+- [Unready apiserver keeps dropped authority](unready_apiserver_keeps_dropped_authority.md)
+- [Refused cache keeps dropped authority](refused_cache_keeps_dropped_authority.md)
+- [Unpublished namesake keeps replaced authority](unpublished_namesake_keeps_replaced_authority.md)
+- [Comparison note names secrets](comparison_note_names_secrets.md)
+- [Unready apiserver keeps dropped proxy](unready_apiserver_keeps_dropped_proxy.md)
 - [One accent in a comment voided the file of denied names](latin_comment_voids_revocation.md)
 - [Moved secrets are unguarded](moved_secrets_are_unguarded.md)
 - [After the upgrade, a tunnel to a loopback port could write](tunnel_writes_after_upgrade.md)
@@ -361,9 +377,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An edge took answers from a full cache whose name it denied](edge_trusts_denied_full_cache.md)
 - [Writers recorded beside old member](writers_recorded_beside_old_member.md)
 - [etcd port ignores files writers](etcd_port_ignores_files_writers.md)
-- [Node reads others object by metrics](node_reads_others_object_by_metrics.md) (**open**)
-- [Deleted value is recovered](deleted_value_is_recovered.md) (**open**)
-- [Node reads others object by other metrics](node_reads_others_object_by_other_metrics.md) (**open**)
+- [Node reads others object by metrics](node_reads_others_object_by_metrics.md)
+- [Deleted value is recovered](deleted_value_is_recovered.md)
+- [Node reads others object by other metrics](node_reads_others_object_by_other_metrics.md)
 - [SETTINGS frames stopped a member](settings_frames_stop_the_store.md)
 - [SETTINGS frames stopped a cache](settings_frames_stop_a_cache.md)
 - [A port without TLS lent the cache's certificate to local programs](etcd_port_lends_caches_certificate.md)
@@ -372,6 +388,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Refused thread aborts server](refused_thread_aborts_server.md) (**open**)
 - [An enormous duration aborted a server](endless_period_aborts_cache.md)
 - [A proxy that named no client could write](visible_proxy_may_write.md)
+- [A cache that had lost its rights kept trusting a dropped authority](unbound_cache_keeps_dropped_authority.md)
+- [With `--goaway-chance` at kube-apiserver, a revoked user's watch of secrets outlives `--min-request-timeout`](goaway_prolongs_revoked_watch.md)
+- [With only the API, a revoked user is shown newer objects for a second after the reviewing kube-apiserver loses etcd](revocation_missed_until_readyz_fails.md) (**open**)
+- [Eight paused readers of a forwarded RangeStream take 1.5 GiB of a cache's memory](forwarded_range_streams_fill_memory.md) (**open**)
 
 ## Outage or memory
 
@@ -547,9 +567,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Edges crowded one member, and then moved in the middle of a storm](edges_crowd_one_member.md)
 - [A controller waited for the slowest full cache](controller_waits_for_slowest_cache.md)
 - [Clients that left a cache with a bad link were sent back to it](clients_leave_before_balancer_knows.md)
-- [Edge keeps a base for each event](edge_keeps_a_base_for_each_event.md) (**open**)
-- [Bases of short lived directories fill memory](bases_of_short_lived_directories_fill_memory.md) (**open**)
-- [Kept values outrun the history limit](kept_values_outrun_the_history_limit.md) (**open**)
+- [Edge keeps a base for each event](edge_keeps_a_base_for_each_event.md)
+- [Bases of short lived directories fill memory](bases_of_short_lived_directories_fill_memory.md)
+- [Kept values outrun the history limit](kept_values_outrun_the_history_limit.md)
 - [Late pages keep uncounted indexes](late_pages_keep_uncounted_indexes.md) (**open**)
 - [Edge resets long namespace list](edge_resets_long_namespace_list.md)
 - [Forwarded ranges use up ports](forwarded_ranges_use_up_ports.md) (**open**)
@@ -618,6 +638,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Turning on etcd's authentication stops a running cache whose prefix is still empty](enabled_auth_stops_empty_cache.md) (**open**)
 - [A cache that was given another etcd user's certificate stays down once the old user is deleted](cache_keeps_deleted_etcd_user.md) (**open**)
 - [After the way back from an import, a cache that kept running refused consistent reads](way_back_strands_running_cache.md)
+- [A cache sends only ten of a client's writes at a time if the objects have about 20 KB of small maps](medium_writes_go_ten_at_a_time.md)
+- [With only the API, a kube-apiserver that freezes during a comparison leaves watchers without changes for 73 s, and then they get 410](freeze_during_comparison_silences_watchers.md) (**open**)
+- [With only the API, a full priority level holds back the events of custom resources while the cache stays ready](busy_level_silences_custom_watchers.md) (**open**)
+- [With only the API, a resource whose list takes 90 s is listed again and again if it changes once a second](slow_list_of_changing_kind_never_ends.md) (**open**)
 
 ## Needless "too old"
 
@@ -674,7 +698,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A crowd that was catching up had to list again when its cache died](backlog_rests_at_split_revision.md)
 - [Long past expires short resume](long_past_expires_short_resume.md) (**open**)
 - [Edge behind cache expires resume](edge_behind_cache_expires_resume.md) (**open**)
-- [Late range stream breaks connection](late_range_stream_breaks_connection.md) (**open**)
+- [A forwarded RangeStream that ran out of time broke its client's connection](late_range_stream_breaks_connection.md)
 - [Compacted replay expires other resumes](compacted_replay_expires_other_resumes.md) (**open**)
 - [Old resume expires reflected kind](old_resume_expires_reflected_kind.md)
 - [Idle cache expires resume after changed crd](idle_cache_expires_resume_after_changed_crd.md)
@@ -697,6 +721,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a change that takes over a second to arrive stops its resource for 30 s, and then gives its watchers 410](large_change_restarts_long_watch.md)
 - [With only the API, 3 s without new connections make a restarted cache refuse resumes that kube-apiserver serves](interrupted_look_back_expires_reflected_kind.md)
 - [When a renewed cache's old certificate expires, its clients lose their places at locks, and their forwarded watches](renewed_certificate_drops_lock_waiter.md) (**open**)
+- [One reset connection expired a quiet kind's resumes](unanswered_look_back_expires_quiet_kind.md)
+- [After an interrupted `collections move`, the next start of a cache makes resumes fail with 410](interrupted_move_expires_watches.md) (**open**)
+- [With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them](compaction_expires_moved_watch.md) (**open**)
+- [When etcd and one cache restart together, the clients of a cache that kept running have to list again](starting_cache_expires_witnessed_revisions.md) (**open**)
 
 ## Smaller
 
@@ -799,7 +827,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Embedded metadata is not checked](embedded_metadata_is_not_checked.md)
 - [Marking for deletion drops lease](marking_for_deletion_drops_lease.md)
 - [Unicode class in pattern](unicode_class_in_pattern.md)
-- [Too large for etcd is unknown](too_large_for_etcd_is_unknown.md) (**open**)
+- [Too large for etcd is unknown](too_large_for_etcd_is_unknown.md)
 - [Observe misses short leadership](observe_misses_short_leadership.md) (**open**)
 - [Watch at lagging member starts early](watch_at_lagging_member_starts_early.md) (**open**)
 - [Late shard probe forwards for good](late_shard_probe_forwards_for_good.md) (**open**)
@@ -820,12 +848,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Limited reader reads by scan](limited_reader_reads_by_scan.md) (**open**)
 - [Record text forges log and status](record_text_forges_log_and_status.md)
 - [Odd boolean makes an authority](odd_boolean_makes_an_authority.md) (**open**)
-- [Full status blocks deletion](full_status_blocks_deletion.md) (**open**)
+- [Full status blocks deletion](full_status_blocks_deletion.md)
 - [Node freezes its object](node_freezes_its_object.md)
 - [Commented block breaks kubeconfig](commented_block_breaks_kubeconfig.md)
 - [Dropped field blocks apply](dropped_field_blocks_apply.md)
 - [`tidemark member replace` exits with 0 and leaves the old member, if nobody reads its output](closed_output_halves_replacement.md)
 - [A watch that was forwarded because its review failed stays at kube-apiserver until another read is reviewed](failed_review_keeps_watch_forwarded.md) (**open**)
+- [A write is refused for an ordinary 64-bit float that C printed with %f or %.16g](printed_double_is_refused.md)
+- [A large object can be marked for deletion, but its finalizer can then never be removed](large_object_keeps_finalizer.md)
+- [`tidemark put` refuses 3.0 for an integer, which a write over HTTP stores as 3](put_refuses_whole_float.md)
+- [When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place](lost_read_drops_lock_waiter.md) (**open**)
 
 ## Tests
 

@@ -1,0 +1,45 @@
+"""Right: when a restarted kube-apiserver shows objects otherwise, a cache with only the API lists them again (docs/managed-kubernetes.md).
+
+The cluster's address is HAProxy, which ends TLS and deals out requests. A second kube-apiserver starts with a gate that gives stateful sets
+a new default, and the first stops gracefully. Within 20 s the cache's consistent list must show what the only running kube-apiserver
+shows. CONTROL=1 has HAProxy pass TCP on.
+"""
+
+from api_only import *
+
+SETS = "/apis/apps/v1/namespaces/default/statefulsets"
+GATE = "--feature-gates=MaxUnavailableStatefulSet="
+
+
+def start_balancer(rig):
+    for name in ("server.crt", "server.key"):
+        rig.append(name, to="server.pem")
+    mode, front, back = ("tcp", "", "") if CONTROL else ("http", "ssl crt server.pem alpn h2,http/1.1", "ssl")
+    lines = ["global", "nbthread 2", "maxconn 200", "listen cluster", f"mode {mode}", f"bind 127.0.0.1:{BALANCER} {front}"]
+    lines += ["timeout connect 5s", "timeout client 1h", "timeout server 1h", "option redispatch 1", "option httpchk GET /readyz"]
+    lines += [f"server api-{port} 127.0.0.1:{port} check check-ssl ca-file ca.crt inter 500 {back}" for port in APIS[:2]]
+    (rig.dir / "haproxy.cfg").write_text("\n".join(lines) + "\n")
+    rig.wait_ready("haproxy", rig.spawn("haproxy", "haproxy", "-f", "haproxy.cfg"), lambda: read(rig, BALANCER, "/readyz"))
+
+
+def check(rig):
+    start_cluster(rig, GATE + "false", "--shutdown-watch-termination-grace-period=2s", "--shutdown-delay-duration=4s")
+    template = {"metadata": {"labels": {"a": "b"}}, "spec": {"containers": [{"name": "c", "image": "i"}]}}
+    rig.write(SETS, {"metadata": {"name": "s"}, "spec": {"selector": {"matchLabels": {"a": "b"}}, "template": template}})
+    start_balancer(rig)
+    start_cache(rig, CACHE, BALANCER)
+    from_memory(rig, CACHE, SETS)
+    start_api(rig, APIS[1], GATE + "true")
+    keep_writing(rig, APIS[1])
+    time.sleep(2)
+    before = from_memory(rig, CACHE, SETS)["items"]
+    rig.api.terminate()
+    rig.api.wait(70)
+    right = read(rig, APIS[1], SETS).json()["items"]
+    need(before != right, "the gate changes nothing")
+    differences = lambda: diff(from_memory(rig, CACHE, SETS)["items"], right)
+    until(lambda: not differences(), 20, 1)
+    return [f"20 s after the old kube-apiserver has gone, {it}" for it in differences()]
+
+
+main(check)

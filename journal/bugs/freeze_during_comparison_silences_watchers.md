@@ -1,0 +1,14 @@
+# With only the API, a kube-apiserver that freezes during a comparison leaves watchers without changes for 73 s, and then they get 410
+
+Status: open.
+
+**Found by** a model tester of caches with only the Kubernetes API.
+
+**How it showed.** The manual says that informers resume after kube-apiservers freeze, and list again after 30 s without a watch. A cache lost its long watch's
+connection, and the next one stopped after 1 MB, while all others worked. Its watcher got no change for 45 s, and in a longer run 410 after 73 s. `/readyz` gave
+200 throughout. It showed in 3 of 3 runs, on 1.34 and 1.37. The changes came after 2 s without the freeze, and after 6 s on 0.6.0 with it.
+
+**Cause.** The list of `crates/gateway/src/kinds/reflector/feed.rs:145` has only the 70 s of `crates/gateway/src/kinds/listing.rs:25`, and no limit on silence.
+After that `PATIENCE` has passed, so no other connection is tried.
+
+**Test.** `bugs/scripts/freeze_during_comparison_silences_watchers.py`, which is expected to fail.

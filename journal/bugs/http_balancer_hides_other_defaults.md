@@ -1,0 +1,15 @@
+# With only the API and a balancer that ends TLS, consistent lists keep old defaults after a rolling restart
+
+Status: open.
+
+**Found by** a model tester of caches with only the Kubernetes API.
+
+**How it showed.** The manual says that a cache lists again when a restarted kube-apiserver shows objects otherwise. The cluster's address was HAProxy in HTTP
+mode, which checked `/readyz`. A kube-apiserver with another feature gate started, and the old one drained and ended its watches gracefully. 20 s after it had
+gone, consistent lists still lacked a default that the only kube-apiserver showed. It showed in 3 of 3 runs on 1.34, and on 0.6.0 too. It passed with HAProxy in
+TCP mode.
+
+**Cause.** `crates/gateway/src/kinds/reflector/feed.rs:111` leaves out a built-in kind's comparison if the connection is the same. Behind such a balancer one
+connection leads to several processes. By reading, the release is not asked again either. The manual does not rule such balancers out.
+
+**Test.** `bugs/scripts/http_balancer_hides_other_defaults.py`, which is expected to fail.

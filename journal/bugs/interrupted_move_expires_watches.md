@@ -1,0 +1,11 @@
+# After an interrupted `collections move`, the next start of a cache makes resumes fail with 410
+
+Status: open.
+
+**Found by** a model tester of changes to the collections.
+
+**How it showed.** The default collections were served, with no record. A move, which prints nothing for 5 s, got SIGTERM after 2 s, and had moved nothing. A client then listed pods, and a second cache started. Its resume got 410 "may have been served under another definition of pods" at both caches (2 runs of 2). The manual promises 410 only if a definition has changed. 0.6.0 has no such wait.
+
+**Cause.** `rule_out` in crates/tidemark/src/collections/caches_of_0_5.rs writes both meanings to the key of 0.5.0, and nothing takes that back if the command ends early. `of_0_5` in crates/kube/src/record.rs dates every name with two meanings at the first record, which the next cache writes.
+
+**Test.** `bugs/scripts/interrupted_move_expires_watches.py`.

@@ -1,0 +1,11 @@
+# When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place
+
+Status: open.
+
+**Found by** a model tester of restores of etcd, forwarded reads and locks.
+
+**How it showed.** A client waited for a lock at a cache, and read 30 MB outside the prefix on the same connection. The member that answered was killed. The cache reset the client's connection, and the waiter's key was deleted. [The manual](../../docs/etcd-api.md#locks-and-elections) says that a waiting call survives the loss of a member. [An earlier bug](late_range_stream_breaks_connection.md) names this case. It showed in 2 of 2 runs, and not if the read had ended. 0.6.0 has it too.
+
+**Cause.** `crates/etcd/src/pass_on.rs:187` aborts the whole connection at any error of upstream's body.
+
+**Test.** `bugs/scripts/lost_read_drops_lock_waiter.py`, which is expected to fail.

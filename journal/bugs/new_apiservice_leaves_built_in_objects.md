@@ -1,0 +1,13 @@
+# With only the API, consistent lists give the old objects for seconds after an APIService takes a built-in group
+
+Status: open.
+
+**Found by** a model tester of caches with only the Kubernetes API.
+
+**How it showed.** A consistent list must equal kube-apiserver's. `policy/v1` was moved to an aggregated server while one connection of the cache was 0.7 s
+late. After kube-apiserver had begun to list the new server's objects, two consistent lists at the cache gave the old ones, and the first right one came after
+about 3 s. It showed in 3 of 3 runs, on 1.34 and 1.37, and not in a run with 20 ms of delay. On 0.6.0 it lasted 27 s.
+
+**Cause.** A built-in group relies on the survey that `crates/gateway/src/kinds/reflector/survey.rs:54` starts, and its barrier does not wait for that.
+
+**Test.** `bugs/scripts/new_apiservice_leaves_built_in_objects.py`, which is expected to fail.

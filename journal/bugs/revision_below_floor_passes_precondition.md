@@ -1,0 +1,11 @@
+# After etcd was rolled back, a cache takes an update from a version that it calls too old, and a confirmed write is lost
+
+Status: open.
+
+**Found by** a model tester of restores of etcd, forwarded reads and locks.
+
+**How it showed.** etcd started from an older copy of its disk while no cache ran. A confirmed write to a config map got the number of a lost version. A new cache answered a watch from that number with 410, but an update from the lost version with 200, and the confirmed write was gone. A precondition must keep a writer from replacing a version that it has not seen. It showed in 3 of 3 runs, and not if a cache kept running. 0.6.0 has it too.
+
+**Cause.** `crates/cache/src/http/write/swap.rs:70` asks for the verdict on `i64::MAX`, so the floor never applies to a write. By reading, `crates/etcd/src/old_revisions.rs:76` does the same for transactions, and `crates/gateway/src/named_revision.rs:21` ignores the floor too. Refusing every precondition below the floor would not do, since each unchanged object has such a version.
+
+**Test.** `bugs/scripts/revision_below_floor_passes_precondition.py`, which is expected to fail.
