@@ -9,7 +9,7 @@ from pathlib import Path
 
 
 def flag(argv: list[str], name: str) -> str:
-    words = [part for word in argv for part in (word.split("=", 1) if word.startswith("--") else [word])]
+    words = [part for word in map(str, argv) for part in (word.split("=", 1) if word.startswith("--") else [word])]
     return words[words.index(name) + 1] if name in words else ""
 
 

@@ -108,7 +108,8 @@ def check(rig):
     show(rig)
     # As its message says: "take the others out of --members".
     rig.kill(*processes.values())
-    rig.founder.order(spawn(rig, 1, {1: 1}), "found", "--from-disk")
+    spawn(rig, 1, {1: 1})
+    rig.founder.order(processes[1], "found", "--from-disk")
     final = until(lambda: listed(1), 8, 0.3)
     print("s1 with --members corrected:", state(1), final)
     if not final and tm(1, "overrule", "--accept-data-loss"):

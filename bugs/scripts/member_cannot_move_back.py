@@ -136,7 +136,8 @@ def check(rig):
 
     rig.kill(*processes.values())
     last = members[3] = 5 if CONTROL else 3
-    spawn(rig, 1, members), spawn(rig, 2, members), spawn(rig, last, members, 3)
+    spawn(rig, 1, members), spawn(rig, 2, members)
+    rig.founder.order(spawn(rig, last, members, 3), "member", "disk-lost")
     final = until(lambda: listed(1), 20, 0.3)
     for n in (1, 2, last):
         print(f"machine {n}: {state(n)}")

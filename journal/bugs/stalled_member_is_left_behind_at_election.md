@@ -1,6 +1,6 @@
 # Stalled member is left behind at election
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/consensus/src/engine/lagging.rs:41 leaves the probing state only when the follower reports an entry of the new term, and a probe of 1 MiB never reaches one.
 
-**Fix.** None has been tried.
+**Fix.** A stalled member no longer serves on the others' syncs, and [refuses at once](../showing-what-is-written.md). It is still sent entries slowly, but no client waits for them.
 
-**Test.** `bugs/scripts/stalled_member_is_left_behind_at_election.py`, which is expected to fail.
+**Test.** `bugs/scripts/stalled_member_is_left_behind_at_election.py`, and `own_disk::a_stalled_member_refuses_at_once_while_the_others_serve_and_returns_with_its_disk`.
+
+**Cost.** Its clients must use another member.
