@@ -1,6 +1,7 @@
 //! Joins a cache's three parts: the mirror, the hand-off and the HTTP API.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -29,6 +30,8 @@ pub struct Cache {
     pub shedding: Shedding,
     /// Empty unless the cache stands in front of kube-apiserver.
     pub(crate) shown_kinds: ShownKinds,
+    /// Whether its etcd port has yet to learn where secrets lie. Until then no reader is served without the store.
+    pub(crate) awaits_rules: AtomicBool,
     http: Arc<HttpApi>,
 }
 
@@ -121,6 +124,7 @@ impl Cache {
             reflected_kinds,
             store,
             hand_off,
+            awaits_rules: false.into(),
             shedding,
             shown_kinds: ShownKinds::default(),
             http: Arc::new(http),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use axum::Router;
@@ -212,6 +213,14 @@ impl Backend for EtcdSide {
     fn unrecorded_collections(&self) -> Vec<Arc<Collection>> {
         let file = self.mirror.definitions().unrecorded_file();
         file.map_or_else(Vec::new, |it| it.collections().to_vec())
+    }
+
+    fn awaits_rules(&self) -> bool {
+        self.cache.awaits_rules.load(Relaxed)
+    }
+
+    fn note_rules_known(&self) {
+        self.cache.awaits_rules.store(false, Relaxed);
     }
 
     fn policy(&self) -> Option<&dyn Policy> {

@@ -1,6 +1,7 @@
 //! Puts a cache on its sockets.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use axum::extract::Request;
@@ -127,6 +128,10 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Exporter(cache.clone())));
     oversight.register(&mut registry);
+    let checks_etcd_callers = etcd_listener.is_some() && options.security.cert.is_some();
+    cache
+        .awaits_rules
+        .store(checks_etcd_callers && cache.mirror.is_some(), Relaxed);
     let etcd_routes = cache.etcd_routes(
         options.etcd_advertise_urls.clone(),
         &mut registry,
@@ -317,6 +322,9 @@ async fn check_ready(
     cache.shedding.check_ready()?;
     if let Some(mirror) = &cache.mirror {
         check_mirror(mirror, cache.http().serves_etcd()).await?;
+    }
+    if cache.awaits_rules.load(Relaxed) {
+        return Err("the cache has yet to read the store's records of all prefixes".to_owned());
     }
     gateway.map_or(Ok(()), |gateway| gateway.check_ready())
 }

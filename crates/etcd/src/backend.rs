@@ -180,6 +180,14 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether it is not ready until the front end has read where secrets lie, and who may write what.
+    fn awaits_rules(&self) -> bool {
+        false
+    }
+
+    /// Ends that wait.
+    fn note_rules_known(&self) {}
+
     /// The operator's say in each call.
     fn policy(&self) -> Option<&dyn Policy> {
         None

@@ -18,7 +18,7 @@ const MILLION: f64 = 1e6;
 
 pub(crate) async fn exchange<B: Backend>(mut call: Call<B>, board: Arc<Mutex<Board>>) -> Reply {
     // A false report could move a whole fleet, so it takes the rights of a cache.
-    access::require(call.peer.caller.may_write() && call.peer.caller.speaks_for_others())?;
+    access::require(call.peer.caller.may_write() && call.peer.caller.may_be_cache())?;
     let request: LoadReports = call.request().await?;
     let askers = BTreeMap::from_iter(request.reports.iter().map(|it| (it.pool, it.id)));
     let reports = {

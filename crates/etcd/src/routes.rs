@@ -31,6 +31,9 @@ pub fn routes<B: Backend>(
 ) -> Router {
     let front = Arc::new(Front::new(backend, registry, shutdown));
     waiting_line::start_sweeping(front.clone());
+    if front.backend.awaits_rules() {
+        front.start_following_rules();
+    }
     let frames = Arc::new(refill::SharedFrames::default());
     let groups = Arc::new(watch::Groups::default());
     let slices = slices::Slices::start(front.clone(), frames.clone());

@@ -200,6 +200,11 @@ impl Caller {
         self.has(Role::Cache) || self.is_member() || self.is_admin()
     }
 
+    /// Could be a cache. kubeadm gives kube-apiserver's certificate no group, and the cache beside it shows that too.
+    pub fn may_be_cache(&self) -> bool {
+        self.speaks_for_others() || self.name() == KUBE_APISERVER
+    }
+
     fn has(&self, role: Role) -> bool {
         self.roles & role.bit() != 0
     }

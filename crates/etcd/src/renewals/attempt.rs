@@ -6,7 +6,6 @@ use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse
 use tokio::time::Instant;
 use tonic::{Code, Status};
 
-use super::rights::may_renew;
 use super::{KEEP_ALIVE, Outcome};
 use crate::backend::{Backend, Store};
 use crate::call::Call;
@@ -74,12 +73,9 @@ impl<'a, B: Backend> Attempt<'a, B> {
     }
 
     pub(super) async fn renew(&self, request: LeaseKeepAliveRequest) -> Result<Outcome, Status> {
-        if self.upstream.store_kind().is_etcd() && !Box::pin(may_renew(self, request.id)).await? {
-            return Ok(Outcome::Denied(request.id));
-        }
         self.call.method.passed_on.inc();
         // A refusal of the stream itself concerns this server's rights, and not the lease.
-        let (answer, _target) = self.send(KEEP_ALIVE, request).await?;
+        let (answer, _target) = self.send(self.route, KEEP_ALIVE, request).await?;
         match self.read(answer).await {
             // Only a server whose history is known to be the cache's may say that a lease has ended.
             Ok(LeaseKeepAliveResponse { ttl: ..=0, .. })
@@ -91,23 +87,28 @@ impl<'a, B: Backend> Attempt<'a, B> {
         }
     }
 
-    /// Makes a small unary call, once.
+    /// Makes a unary call, once. The caller never sees its answer, which may therefore name secrets.
     pub async fn ask<A: Message + Default>(
         &self,
         method: &'static str,
         request: impl Message,
     ) -> Result<A, Status> {
-        let (answer, _target) = self.send(method, request).await?;
+        let route = Route {
+            spares_secrets: false,
+            ..self.route
+        };
+        let (answer, _target) = self.send(route, method, request).await?;
         self.read(answer).await
     }
 
     async fn send(
         &self,
+        route: Route,
         method: &'static str,
         request: impl Message,
     ) -> Result<(Answer, Target), Status> {
         let mut delivery = Delivery::new(self.upstream, self.lane, method, &request)?;
-        let sending = delivery.attempt(self.route, Instant::now(), |_| std::future::pending());
+        let sending = delivery.attempt(route, Instant::now(), |_| std::future::pending());
         Ok(sending.await?)
     }
 

@@ -39,6 +39,7 @@ pub struct Renewals {
     seats: Queue,
     /// The path upstream that a cache tries first: the one that last answered.
     first_path: AtomicUsize,
+    verdicts: rights::Verdicts,
 }
 
 impl Default for Renewals {
@@ -46,6 +47,7 @@ impl Default for Renewals {
         Self {
             seats: budget(RENEWALS),
             first_path: 0.into(),
+            verdicts: rights::Verdicts::default(),
         }
     }
 }
@@ -119,7 +121,7 @@ async fn start<B: Backend>(
     let task = AbortOnDropHandle::new(tokio::spawn(Box::pin(async move {
         let _seat = renewals.seats.wait_for(call.flow, 1).await;
         _ = note_seat.send(());
-        resend::until_answered(&call, &renewals.first_path, request).await
+        resend::until_answered(&call, &renewals, request).await
     })));
     _ = has_seat.await;
     task

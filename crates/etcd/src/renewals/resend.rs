@@ -11,11 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::LeaseKeepAliveRequest;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Code, Status};
 
-use super::Outcome;
 use super::attempt::{Attempt, renew_locally};
+use super::rights::may_renew;
+use super::{Outcome, Renewals};
 use crate::backend::{Authority, Backend, Store};
 use crate::call::Call;
 use crate::delivery::DELIVERY_TIMEOUT;
@@ -33,11 +34,11 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(20);
 
 pub async fn until_answered<B: Backend>(
     call: &Call<B>,
-    first_path: &AtomicUsize,
+    renewals: &Renewals,
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
     match &call.front.authority {
-        Authority::Upstream(upstream) => at_cache(call, &**upstream, first_path, request).await,
+        Authority::Upstream(upstream) => at_cache(call, &**upstream, renewals, request).await,
         Authority::Local(store) => at_member(call, store, request).await,
     }
 }
@@ -45,9 +46,42 @@ pub async fn until_answered<B: Backend>(
 async fn at_cache<B: Backend>(
     call: &Call<B>,
     upstream: &dyn Upstream,
+    renewals: &Renewals,
+    request: LeaseKeepAliveRequest,
+) -> Result<Outcome, Status> {
+    let (first_path, id) = (&renewals.first_path, request.id);
+    let share = || renewals.verdicts.share(id, call.route.rights());
+    let verdict = call.renewal_needs_keys().then(share);
+    if let Some(verdict) = &verdict {
+        let judging = by_any_path(call, upstream, first_path, |attempt| async move {
+            may_renew(&attempt, id).await
+        });
+        let allowing = Box::pin(timeout(DELIVERY_TIMEOUT, verdict.allows(judging)));
+        if !allowing.await.or(Err(Error::Timeout))?? {
+            return Ok(Outcome::Denied(id));
+        }
+    }
+    renew_at(call, upstream, first_path, request).await
+}
+
+async fn renew_at<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
     first_path: &AtomicUsize,
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
+    by_any_path(call, upstream, first_path, |attempt| async move {
+        attempt.renew(request).await
+    })
+    .await
+}
+
+async fn by_any_path<'a, B: Backend, T, F: Future<Output = Result<T, Status>>>(
+    call: &'a Call<B>,
+    upstream: &'a dyn Upstream,
+    first_path: &AtomicUsize,
+    send: impl Fn(Attempt<'a, B>) -> F + Copy,
+) -> Result<T, Status> {
     let (first, servers) = (first_path.load(Relaxed), upstream.server_count());
     let path_count = servers * RENEWAL_CONNECTIONS;
     let mut paths = (first..first + path_count).cycle();
@@ -59,7 +93,7 @@ async fn at_cache<B: Backend>(
                 upstream.find_another().await;
                 return Err(crate::delivery::no_server().into());
             };
-            let outcome = attempt.renew(request).await?;
+            let outcome = send(attempt).await?;
             first_path.fetch_max(path, Relaxed);
             Ok(outcome)
         }
@@ -78,7 +112,7 @@ async fn at_member<B: Backend>(
         && call.route.hops == 0
         && let Some(others) = store.other_members()
     {
-        return Box::pin(at_cache(call, &*others, &AtomicUsize::new(0), request)).await;
+        return Box::pin(renew_at(call, &*others, &AtomicUsize::new(0), request)).await;
     }
     let mut attempts = 0..;
     race(call, 1, || {
@@ -101,11 +135,11 @@ async fn at_member<B: Backend>(
 
 /// Begins another attempt whenever the latest has failed or is late, and returns the first success.
 /// It gives up early only after as many failures as there are `servers`.
-async fn race<B: Backend, F: Future<Output = Result<Outcome, Status>>>(
+async fn race<B: Backend, T, F: Future<Output = Result<T, Status>>>(
     call: &Call<B>,
     servers: usize,
     mut attempt: impl FnMut() -> F,
-) -> Result<Outcome, Status> {
+) -> Result<T, Status> {
     let began = Instant::now();
     let deadline = began + DELIVERY_TIMEOUT;
     let mut under_way = FuturesUnordered::new();

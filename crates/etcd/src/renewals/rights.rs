@@ -1,19 +1,88 @@
 //! Who may renew a lease in front of etcd. Our store checks a lease's keys itself.
+//!
+//! etcd can only list all of a lease's keys, which may take megabytes. So a caller's renewals of one lease
+//! that are under way together share that list.
+
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use tidemark_proto::etcdserverpb::{
     LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, RangeRequest, RangeResponse,
 };
+use tokio::time::Instant;
 use tonic::{Code, Status};
 
 use super::attempt::Attempt;
 use crate::backend::Backend;
 use crate::lease::TIME_TO_LIVE;
-use crate::rights::ReadRange;
+use crate::rights::{ReadRange, Rights};
+
+#[derive(Clone, Copy)]
+struct Verdict {
+    is_allowed: bool,
+    began: Instant,
+}
+
+/// It is locked while a renewal finds out.
+type Latest = Arc<tokio::sync::Mutex<Option<Verdict>>>;
+
+/// The verdicts on the renewals that are under way, by lease and caller, each with the number of those.
+#[derive(Default)]
+pub struct Verdicts(Mutex<HashMap<(i64, Rights), (Latest, usize)>>);
+
+impl Verdicts {
+    pub fn share(&self, id: i64, rights: Rights) -> SharedVerdict<'_> {
+        let mut all = self.0.lock();
+        let (latest, renewals) = all.entry((id, rights)).or_default();
+        *renewals += 1;
+        SharedVerdict {
+            all: self,
+            key: (id, rights),
+            latest: latest.clone(),
+        }
+    }
+}
+
+/// One renewal's hold on a verdict, which is forgotten with the last.
+pub struct SharedVerdict<'a> {
+    all: &'a Verdicts,
+    key: (i64, Rights),
+    latest: Latest,
+}
+
+impl SharedVerdict<'_> {
+    /// Runs `judging` unless another renewal has. A refusal ends a lease, so none from before this call counts.
+    pub async fn allows(
+        &self,
+        judging: impl Future<Output = Result<bool, Status>>,
+    ) -> Result<bool, Status> {
+        let asked_at = Instant::now();
+        let mut latest = self.latest.lock().await;
+        if let Some(verdict) = latest.filter(|it| it.is_allowed || it.began > asked_at) {
+            return Ok(verdict.is_allowed);
+        }
+        let began = Instant::now();
+        let is_allowed = judging.await?;
+        *latest = Some(Verdict { is_allowed, began });
+        Ok(is_allowed)
+    }
+}
+
+impl Drop for SharedVerdict<'_> {
+    fn drop(&mut self) {
+        let mut all = self.all.0.lock();
+        match all.get_mut(&self.key) {
+            Some((_, renewals @ 2..)) => *renewals -= 1,
+            _ => _ = all.remove(&self.key),
+        }
+    }
+}
 
 pub async fn may_renew<B: Backend>(attempt: &Attempt<'_, B>, id: i64) -> Result<bool, Status> {
     let call = attempt.call;
-    if !call.route.rights().are_limited() {
+    if !call.renewal_needs_keys() {
         return Ok(true);
     }
     let request = LeaseTimeToLiveRequest { id, keys: true };

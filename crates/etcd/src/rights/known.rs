@@ -29,6 +29,8 @@ use crate::upstream::{Lane, Upstream};
 
 /// Reads have no conditions, so this is how long they may overlook the secrets of a new prefix.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+/// Between attempts at the first reading, for which a cache's readiness waits.
+const FIRST_READING_PAUSE: Duration = Duration::from_millis(100);
 /// Each further attempt takes another change of the records, which only an administrator makes.
 const MAX_ATTEMPTS: usize = 8;
 
@@ -143,15 +145,12 @@ impl<'a, B: Backend> Judging<'a, B> {
 }
 
 impl<B: Backend> Call<B> {
-    /// Has the server follow the rules from its first caller with a certificate on, and waits for them if
-    /// this call needs them.
+    /// Has the server follow the rules from its first caller with a certificate on at the latest, and
+    /// waits for them if this call needs them.
     pub async fn learn_rules(&self) -> Result<(), Status> {
         let front = &self.front;
         if self.route.spares_secrets || !self.peer.caller.is_anonymous() {
-            front.known_rules.following.call_once(|| {
-                let (shutdown, following) = (front.shutdown.clone(), front.clone().follow_rules());
-                threads::pool().spawn(shutdown.run_until_cancelled_owned(following));
-            });
+            front.start_following_rules();
         }
         match self.method.names_keys() {
             true => self.locate_secrets().await,
@@ -185,6 +184,13 @@ impl<B: Backend> Call<B> {
 }
 
 impl<B: Backend> Front<B> {
+    pub fn start_following_rules(self: &Arc<Self>) {
+        self.known_rules.following.call_once(|| {
+            let (shutdown, following) = (self.shutdown.clone(), self.clone().follow_rules());
+            threads::pool().spawn(shutdown.run_until_cancelled_owned(following));
+        });
+    }
+
     /// Refuses a range that could hold a secret, whether or not it does: a count, an error or a
     /// compare's outcome would give one away as surely as its value.
     pub fn check_secrets(&self, rights: Rights, keys: &KeyRange) -> Result<(), Error> {
@@ -196,7 +202,7 @@ impl<B: Backend> Front<B> {
     }
 
     /// The rules at hand. A cache has none at first.
-    fn rules(&self) -> Option<Arc<Rules>> {
+    pub(super) fn rules(&self) -> Option<Arc<Rules>> {
         match self.is_cache() {
             true => self.known_rules.get(),
             false => Some(self.rules_in_view(false)),
@@ -297,6 +303,11 @@ impl<B: Backend> Front<B> {
             {
                 _ = self.fresh_rules(None).await;
             }
+            if self.rules().is_none() {
+                sleep(FIRST_READING_PAUSE).await;
+                continue;
+            }
+            self.backend.note_rules_known();
             sleep(FOLLOW_INTERVAL).await;
         }
     }

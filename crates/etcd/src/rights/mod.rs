@@ -30,7 +30,7 @@ use crate::front::Front;
 use crate::upstream::{Lane, TXN_PATH, Target, Upstream};
 
 /// What the first caller and every server that has passed its call on are all allowed.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Rights {
     pub writer: Writer,
     pub has_secrets: bool,
@@ -54,7 +54,13 @@ impl<B: Backend> Call<B> {
     /// Refuses a write that the caller may not make, whatever the store holds.
     pub fn authorize_write(&self, footprint: &Footprint) -> Result<(), Status> {
         self.authorize_all(footprint)?;
-        footprint.own_keys.authorize(self.route.rights())?;
+        // In front of etcd, a cache that follows this one runs its callers' locks, and has refused their own
+        // writes of marks. Nothing evicts a key by its mark there.
+        let is_from_line =
+            self.front.upstream_if_etcd().is_some() && self.peer.caller.speaks_for_others();
+        let mut own_keys = footprint.own_keys;
+        own_keys.has_mark &= !is_from_line;
+        own_keys.authorize(self.route.rights())?;
         for closed in self.closed_by_file() {
             footprint
                 .written_keys()

@@ -13,14 +13,17 @@ use tidemark_proto::etcdserverpb::{Compare, PutRequest};
 use tonic::Status;
 
 use super::Rights;
+use crate::waiting_line::MARKS;
 
 pub static ALL_LISTINGS: LazyLock<KeyRange> =
     LazyLock::new(|| KeyRange::prefix(LISTINGS.as_bytes()));
 
 /// What a request could do to those keys.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct OwnKeyWrites {
     pub(super) needs_cache: bool,
+    /// It names a waiter's mark, which needs a cache too.
+    pub(super) has_mark: bool,
     pub(super) needs_administrator: bool,
 }
 
@@ -33,7 +36,7 @@ impl OwnKeyWrites {
                 && (it.target(), it.result()) == (CompareTarget::Mod, CompareResult::Equal)
                 && it.target_union == Some(TargetUnion::ModRevision(0))
         };
-        self.needs_cache |= is_reserved(&put.key);
+        self.add_name(&put.key);
         if declares_collections(&put.key) {
             let creates = ALL_LISTINGS.contains(&put.key) || conditions.iter().any(says_absent);
             self.needs_administrator |= !creates || put.lease != 0;
@@ -44,7 +47,7 @@ impl OwnKeyWrites {
     /// them, only the [rules](super::rules) can say.
     pub fn add(&mut self, keys: &KeyRange) {
         if let Some(key) = keys.single_key() {
-            self.needs_cache |= is_reserved(key);
+            self.add_name(key);
             self.needs_administrator |= declares_collections(key);
             return;
         }
@@ -54,13 +57,20 @@ impl OwnKeyWrites {
         self.needs_administrator |= keys.overlaps(&ALL_LISTINGS);
     }
 
+    fn add_name(&mut self, key: &[u8]) {
+        match key.starts_with(MARKS.as_bytes()) && !key.contains(&b'/') {
+            true => self.has_mark = true,
+            false => self.needs_cache |= is_reserved(key),
+        }
+    }
+
     pub fn authorize(&self, rights: Rights) -> Result<(), Status> {
         if self.needs_administrator && !rights.is_administrator {
             return Err(Status::permission_denied(
                 "tidemark: only an administrator may change or delete a record of collections, at the store itself, with `tidemark collections`",
             ));
         }
-        if self.needs_cache && !rights.writer.keeps_own_keys() {
+        if (self.needs_cache || self.has_mark) && !rights.writer.keeps_own_keys() {
             return Err(Status::permission_denied(
                 "tidemark: only an administrator or a cache, with the group tidemark:caches, may write or delete the keys whose names start with `tidemark_` or `tidemark%`",
             ));

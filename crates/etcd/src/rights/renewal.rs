@@ -3,6 +3,8 @@
 //! Any writer can put a key on any lease. So if one closed key were enough for a refusal, it could end
 //! another's lease, and with it objects that it may not delete.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tonic::Status;
 
@@ -25,7 +27,16 @@ impl<B: Backend> Call<B> {
         self.judge_renewal(Judging::new(&self.front), has_key).await
     }
 
-    /// The same for a lease of etcd's with these `keys`. The `reader` must not wait for the cache's proof.
+    /// Whether a renewal has to list the lease's keys at etcd. A caller who may write every object is spared that.
+    pub fn renewal_needs_keys(&self) -> bool {
+        let rights = self.route.rights();
+        let is_open = |rules: Arc<Rules>| rules.any_closed_to(rights.writer).is_none();
+        rights.are_limited()
+            && self.front.upstream_if_etcd().is_some()
+            && !(rights.has_secrets && self.front.rules().is_some_and(is_open))
+    }
+
+    /// Judges a lease of etcd's with these `keys`. The `reader` must not wait for the cache's proof.
     pub async fn authorize_renewal_at_etcd(
         &self,
         reader: &dyn ReadRange,

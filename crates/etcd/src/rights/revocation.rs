@@ -27,11 +27,7 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
         if front.upstream_if_etcd().is_some() {
             front.backend.barrier_for_watches().await?;
         }
-        if let Some(closed) = call.closed_by_file().next() {
-            return Err(closed.refusal(
-                " in this cache's file, so it can revoke no lease here until that file is applied",
-            ));
-        }
+        check_file(&call).await?;
         if let Some(etcd) = front.upstream_if_etcd() {
             check_at_etcd(&call, &*etcd, request.id).await?;
         }
@@ -40,6 +36,23 @@ pub async fn revoke<B: Backend>(mut call: Call<B>) -> Reply {
         revoke_at_member(&front, &*store, rights, request).await
     })
     .await
+}
+
+/// The store judges by its records alone, so those must close all that the cache's file closes.
+async fn check_file<B: Backend>(call: &Call<B>) -> Result<(), Status> {
+    let (closed, writer) = (Vec::from_iter(call.closed_by_file()), call.route.writer);
+    if closed.is_empty() {
+        return Ok(());
+    }
+    let judge = |rules: &Rules| {
+        match closed.iter().find(|it| !rules.close(it, writer)) {
+        Some(only_here) => Err(only_here.refusal(
+            " in this cache's file, so it can revoke no lease here while the store's record is less strict",
+        )),
+        None => Ok(()),
+    }
+    };
+    Judging::new(&call.front).afresh().next(judge).await
 }
 
 async fn revoke_at_member<B: Backend>(

@@ -145,6 +145,7 @@ impl Prefix {
         let has_record = self.record_revision > Some(Revision(0));
         let own_keys = OwnKeyWrites {
             needs_cache: keys.overlaps(&self.own_keys),
+            has_mark: false,
             // One key has been judged by its name, and by how it is written.
             needs_administrator: has_record
                 && keys.single_key().is_none()
@@ -171,6 +172,12 @@ impl Rules {
     pub fn any_closed_to(&self, writer: Writer) -> Option<&Guarded> {
         let mut prefixes = self.prefixes.iter();
         prefixes.find_map(|it| it.closed_to(writer).next())
+    }
+
+    /// Whether the records keep `writer` from every key of `collection`.
+    pub fn close(&self, collection: &Guarded, writer: Writer) -> bool {
+        let mut closed = self.prefixes.iter().flat_map(|it| it.closed_to(writer));
+        closed.any(|it| it.keys.covers(&collection.keys))
     }
 
     /// Refuses a write, or says what allowing it rests on.

@@ -17,8 +17,9 @@ pub enum Writer {
 }
 
 impl Writer {
-    /// A server of 0.5.0, or any of its clients. It is on no list, but must keep its own keys.
-    const OLD_SERVER: Self = Self::Named(0);
+    /// A server of 0.5.0 or any of its clients, or a cache with kube-apiserver's certificate. It is on no
+    /// list, but must keep its own keys.
+    const UNLISTED_SERVER: Self = Self::Named(0);
 
     pub fn named(name: &str) -> Self {
         let digest = Sha256::digest(name);
@@ -46,14 +47,17 @@ impl Writer {
     pub fn claimed_by(self, caller: &Caller) -> Option<Self> {
         match self {
             Self::Unstated if caller.is_admin() => Some(Self::Exempt),
-            Self::Unstated if caller.speaks_for_others() => Some(Self::OLD_SERVER),
+            Self::Unstated if caller.speaks_for_others() => Some(Self::UNLISTED_SERVER),
             Self::Unstated => Some(Self::named(caller.name())),
+            Self::Exempt if caller.may_be_cache() && !caller.speaks_for_others() => {
+                Some(Self::UNLISTED_SERVER)
+            }
             claim => caller.speaks_for_others().then_some(claim),
         }
     }
 
     /// Whether it may change the keys that Tidemark's servers keep.
     pub fn keeps_own_keys(self) -> bool {
-        self == Self::Exempt || self == Self::OLD_SERVER
+        self == Self::Exempt || self == Self::UNLISTED_SERVER
     }
 }

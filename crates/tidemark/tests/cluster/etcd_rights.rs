@@ -344,17 +344,22 @@ async fn only_a_cache_changes_the_records_that_caches_keep() {
     ];
     let singles = keys.into_iter().flat_map(|key| [put(key), delete(key, "")]);
     let writers = doors(&cluster, &Subject::client("w", &[Role::Writer]));
+    let vaults = doors(
+        &cluster,
+        &Subject::client("v", &[Role::Writer, Role::Secrets]),
+    );
     let caches = doors(&cluster, &Subject::cache("c", &[]));
     for txn in singles.chain(ranges).flat_map(hiding_places) {
-        for (writer, cache) in writers.iter().zip(&caches) {
+        for ((writer, vault), cache) in writers.iter().zip(&vaults).zip(&caches) {
             cache.put(keys[0], "{}").await;
             cache.put(keys[1], "{}").await;
             cluster.caches[0].etcd().get(keys[1]).await.unwrap();
             assert_denied(writer.kv().txn(txn.clone()).await);
+            assert_denied(vault.kv().txn(txn.clone()).await);
             cache.kv().txn(txn.clone()).await.unwrap();
         }
     }
-    for writer in writers {
+    for writer in writers.iter().chain(&vaults) {
         assert_denied(writer.try_put(keys[0], "{}").await);
         let [own, ..] = hiding_places(delete("tidemark/", "tidemark0"));
         writer.kv().txn(own).await.unwrap();

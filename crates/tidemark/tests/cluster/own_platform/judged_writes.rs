@@ -19,12 +19,12 @@ use tonic::{Code, Status};
 
 use crate::harness::*;
 
-const MAP: &str = "/registry/configmaps/default/plan";
+pub(super) const MAP: &str = "/registry/configmaps/default/plan";
 const BLUE_MAP: &str = "/blue/configmaps/default/plan";
-const WITH_SECRETS: &[Role] = &[Role::Writer, Role::Secrets];
+pub(super) const WITH_SECRETS: &[Role] = &[Role::Writer, Role::Secrets];
 
 /// A store, a cache of it, and a cache to which it looks like etcd, and for which it judges nothing.
-async fn cluster() -> Cluster {
+pub(super) async fn cluster() -> Cluster {
     cluster_whose_etcd(Arc::default()).await
 }
 
@@ -45,12 +45,12 @@ async fn cluster_whose_etcd(is_down: Arc<AtomicBool>) -> Cluster {
     cluster
 }
 
-fn client(cluster: &Cluster, node: &Node, name: &str, roles: &[Role]) -> Etcd {
+pub(super) fn client(cluster: &Cluster, node: &Node, name: &str, roles: &[Role]) -> Etcd {
     let credentials = cluster.credentials(&Subject::client(name, roles));
     Etcd::new(&credentials, &node.etcd_url)
 }
 
-fn file_naming(cluster: &Cluster, writer: &str) -> String {
+pub(super) fn file_naming(cluster: &Cluster, writer: &str) -> String {
     let path = cluster.path().join(format!("{writer}.toml"));
     let text = format!("[[collection]]\nplural = 'configmaps'\nwriters = ['{writer}']");
     std::fs::write(&path, text).unwrap();
@@ -58,14 +58,14 @@ fn file_naming(cluster: &Cluster, writer: &str) -> String {
 }
 
 /// Makes `writer` the only one of the config maps under `prefix`.
-async fn name_writer(cluster: &Cluster, prefix: &str, writer: &str) {
+pub(super) async fn name_writer(cluster: &Cluster, prefix: &str, writer: &str) {
     let file = file_naming(cluster, writer);
     let (prefix, tenant) = (format!("--prefix={prefix}"), format!("--tenant={prefix}"));
     let arguments = ["collections", "apply", &file, &prefix, &tenant];
     cluster.cli(&arguments).await.success();
 }
 
-fn put(key: &str, lease: i64) -> PutRequest {
+pub(super) fn put(key: &str, lease: i64) -> PutRequest {
     PutRequest {
         key: key.to_owned().into(),
         value: "{}".into(),
@@ -104,13 +104,13 @@ fn create_or_get(key: &str, lease: i64) -> TxnRequest {
     }
 }
 
-async fn revoke(etcd: &Etcd, id: i64) -> Result<(), Status> {
+pub(super) async fn revoke(etcd: &Etcd, id: i64) -> Result<(), Status> {
     let request = LeaseRevokeRequest { id };
     etcd.lease().lease_revoke(request).await.map(drop)
 }
 
 #[track_caller]
-fn assert_denied<T: std::fmt::Debug>(outcome: Result<T, Status>) {
+pub(super) fn assert_denied<T: std::fmt::Debug>(outcome: Result<T, Status>) {
     let status = outcome.unwrap_err();
     assert_eq!(status.code(), Code::PermissionDenied, "{status}");
 }

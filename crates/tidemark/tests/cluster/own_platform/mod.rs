@@ -2,6 +2,7 @@
 
 mod denied;
 mod judged_writes;
+mod lawful_calls;
 mod namespaces;
 mod nodes;
 mod put;

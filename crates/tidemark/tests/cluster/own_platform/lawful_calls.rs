@@ -1,0 +1,191 @@
+//! The checks of rights refuse no call that is allowed, and make none costly.
+
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use futures::future::join_all;
+use tidemark_net::Role;
+use tidemark_proto::etcdserverpb::LeaseTimeToLiveResponse;
+use tidemark_proto::v3lockpb::lock_client::LockClient;
+use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+
+use super::judged_writes::{
+    MAP, WITH_SECRETS, assert_denied, client, cluster, file_naming, name_writer, put, revoke,
+};
+use crate::harness::*;
+
+/// Its last cache follows one that stands in front of etcd.
+async fn chain() -> Cluster {
+    let mut cluster = cluster().await;
+    let first = cluster.caches[1].etcd_url.clone();
+    cluster.add_cache(&first, &[]).start();
+    cluster.ready().await;
+    cluster
+}
+
+/// A writer who is not the config maps' revokes a lease at `node`, unless that holds one.
+async fn assert_revocations_go_by_keys(cluster: &Cluster, node: &Node) {
+    let other = client(cluster, node, "other", &[Role::Writer]);
+    let administrator = node.patient_etcd();
+    let (own, guarded) = (
+        administrator.grant(600).await,
+        administrator.grant(600).await,
+    );
+    other.kv().put(put("/locks/mine", own)).await.unwrap();
+    administrator.kv().put(put(MAP, guarded)).await.unwrap();
+    revoke(&other, own).await.unwrap();
+    assert_denied(revoke(&other, guarded).await);
+}
+
+#[tokio::test]
+async fn a_burst_of_renewals_has_etcd_list_the_leases_keys_at_most_once() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    let (lists, all_sent) = (Arc::new(AtomicUsize::new(0)), CancellationToken::new());
+    let (answered, gate) = (lists.clone(), all_sent.clone());
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let (answered, gate) = (answered.clone(), gate.clone());
+        match request.uri().path() {
+            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            path if path.ends_with("/LeaseTimeToLive") => Break(Box::pin(async move {
+                answered.fetch_add(1, SeqCst);
+                gate.cancelled().await;
+                answer_with(LeaseTimeToLiveResponse::default())
+            })),
+            _ => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let (cache, id) = (
+        &cluster.caches[0],
+        cluster.stores[0].etcd().grant(600).await,
+    );
+    let writer = client(&cluster, cache, "writer", &[Role::Writer]);
+    let opening = async {
+        let renewals = "tidemark_etcd_requests_total{method=\"LeaseKeepAlive\"}";
+        until("the whole burst", async || {
+            cache.metric(renewals).await == 100.0
+        })
+        .await;
+        all_sent.cancel();
+    };
+    let (ttls, ()) = tokio::join!(join_all((0..100).map(|_| writer.renew(id))), opening);
+    assert_eq!(ttls, [Some(600); 100]);
+    // The one list is asked for again twice a second while it is held back, for up to 10 s.
+    let listed = lists.load(SeqCst);
+    assert!(listed <= 25, "{listed} lists");
+
+    let vault = client(&cluster, cache, "vault", WITH_SECRETS);
+    for _ in 0..30 {
+        assert_eq!(vault.renew(id).await, Some(600));
+    }
+    assert!(
+        lists.load(SeqCst) <= 25,
+        "one who may write every object needs no list"
+    );
+}
+
+#[tokio::test]
+async fn a_writer_takes_its_turn_at_a_lock_behind_two_caches_in_front_of_etcd() {
+    let cluster = chain().await;
+    let writer = client(&cluster, &cluster.caches[2], "writer", &[Role::Writer]);
+    let locks = || LockClient::new(writer.channel.clone());
+    let lock = async |lease| {
+        let name = "/locks/a".into();
+        locks()
+            .lock(LockRequest { name, lease })
+            .await
+            .unwrap()
+            .into_inner()
+            .key
+    };
+    let (key, second) = (lock(writer.grant(600).await).await, writer.grant(600).await);
+    let unlocking = async {
+        let waiter = format!("/locks/a/{second:x}");
+        until("the second call waits", async || {
+            writer.get(&waiter).await.is_some()
+        })
+        .await;
+        locks().unlock(UnlockRequest { key }).await.unwrap();
+    };
+    tokio::join!(lock(second), unlocking);
+    for node in cluster.nodes() {
+        let writer = client(&cluster, node, "writer", WITH_SECRETS);
+        assert_denied(writer.try_put("tidemark_waiting_0", "").await);
+    }
+}
+
+#[tokio::test]
+async fn a_foreign_secret_ends_no_lease_behind_two_caches_in_front_of_etcd() {
+    let cluster = chain().await;
+    let writer = client(&cluster, &cluster.caches[2], "writer", &[Role::Writer]);
+    let id = writer.grant(600).await;
+    for key in ["/own", "/registry/secrets/default/a"] {
+        cluster.stores[0]
+            .etcd()
+            .kv()
+            .put(put(key, id))
+            .await
+            .unwrap();
+    }
+    assert_eq!(writer.renew(id).await, Some(600));
+}
+
+#[tokio::test]
+async fn a_file_that_lacks_a_recorded_kind_holds_no_revocation_up() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    let (file, longer) = (
+        file_naming(&cluster, "scheduler"),
+        cluster.path().join("longer.toml"),
+    );
+    let text = std::fs::read_to_string(&file).unwrap() + "\n[[collection]]\nplural = 'pods'";
+    std::fs::write(&longer, text).unwrap();
+    cluster
+        .cli(&["collections", "apply", longer.to_str().unwrap()])
+        .await
+        .success();
+    let url = cluster.stores[0].url.clone();
+    cluster.add_cache(&url, &["--collections", &file]).start();
+    cluster.ready().await;
+    assert_revocations_go_by_keys(&cluster, &cluster.caches[0]).await;
+}
+
+#[tokio::test]
+async fn a_cache_with_kubeadms_certificate_keeps_its_own_keys_and_speaks_for_nobody() {
+    let cluster = Cluster::builder().tls().caches(0).start().await;
+    name_writer(&cluster, "/registry/", "scheduler").await;
+    let cache = client(
+        &cluster,
+        &cluster.stores[0],
+        "kube-apiserver-etcd-client",
+        &[],
+    );
+    let write = async |key, claim: &str| {
+        let mut request = tonic::Request::new(put(key, 0));
+        (request.metadata_mut()).insert("tidemark-writer", claim.parse().unwrap());
+        cache.kv().put(request).await
+    };
+    write("tidemark_advance_key", "exempt").await.unwrap();
+    write("/registry/tidemark%defaults", "exempt")
+        .await
+        .unwrap();
+    assert_denied(write("/registry/tidemark%collections", "exempt").await);
+    assert_denied(write(MAP, "exempt").await);
+    assert_denied(write("/own", "7").await);
+}
+
+#[tokio::test]
+async fn a_ready_cache_serves_its_first_reader_without_the_store() {
+    let cluster = Cluster::builder().tls().start().await;
+    cluster.stores[0].kill();
+    let reader = client(&cluster, &cluster.caches[0], "reader", &[Role::Reader]);
+    let request = tidemark_proto::etcdserverpb::RangeRequest {
+        key: MAP.into(),
+        serializable: true,
+        ..Default::default()
+    };
+    assert_eq!(reader.kv().range(request).await.unwrap().get_ref().count, 0);
+}
