@@ -391,7 +391,11 @@ impl<B: Backend> Call<B> {
             tokio::select! {
                 biased;
                 status = closing => status,
-                true = leaderless, if may_end => Error::NoLeader.into(),
+                true = leaderless, if may_end => match needs_leader {
+                    true => Error::NoLeader.into(),
+                    // etcd's Go client resumes its watches after this, and ends them after the other.
+                    false => not_serving("its disk has stalled"),
+                },
             }
         }
     }

@@ -198,7 +198,11 @@ impl Members {
             Err(_) => {}
             Ok(reply) => self.note_stray(member, reply.vote.as_ref(), probe),
         }
-        if reply.is_err() && (member.control.lock().is_none() || self.is_at_learner(member)) {
+        if let Err(error) = &reply
+            && (member.control.lock().is_none()
+                || is_out_of_service(error)
+                || self.is_at_learner(member))
+        {
             self.try_elsewhere(member);
         }
         reply
@@ -318,4 +322,10 @@ impl Members {
         round_trips[0] = reply.answer.round_trip;
         reply.answer
     }
+}
+
+/// Such a member keeps its connections, but is of no more use than one that is down.
+fn is_out_of_service(error: &anyhow::Error) -> bool {
+    let refusal = error.downcast_ref::<tonic::Status>();
+    refusal.is_some_and(|it| it.message().starts_with(tidemark_net::NOT_SERVING))
 }
