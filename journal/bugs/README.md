@@ -108,6 +108,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a change of the schema, a node's write at /status deletes and adds fields of the spec, with no new generation](status_write_prunes_spec.md)
 - [After etcd was rolled back, a cache takes an update from a version that it calls too old, and a confirmed write is lost](revision_below_floor_passes_precondition.md) (**open**)
 - [After an unseen restore of etcd, a cache in front of kube-apiserver passes on an update from the lost history](gateway_passes_write_after_unseen_restore.md) (**open**)
+- [A burst of renewals of a lease with many keys takes gigabytes of etcd's memory](renewals_of_large_lease_fill_etcd.md)
+- [A cache with one member's address stays there when that member's disk stalls, and renewed leases end](stalled_member_keeps_its_cache.md)
 
 ## Wrong answer
 
@@ -307,6 +309,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a cache in front of etcd was cut off for two seconds, a Lock call that was given up takes the released lock again](cut_off_cache_revives_released_lock.md) (**open**)
 - [A Lock call whose member is cut off just as its turn comes takes the lock again after the retry has released it](cut_off_claim_revives_released_lock.md) (**open**)
 - [After a Lock call has failed at a cache in front of etcd, calling again and unlocking can leave the lock held](failed_join_revives_released_lock.md) (**open**)
+- [An informer keeps the old defaults if its watch is being forwarded when an upgrade ends](open_forwarded_watch_keeps_old_defaults.md) (**open**)
+- [A forwarded resume keeps the objects of another etcd](forwarded_resume_crosses_end_of_override.md) (**open**)
+- [An informer keeps the objects of another etcd whose revision was ahead](resume_from_other_etcd_that_was_ahead.md) (**open**)
+- [An informer keeps the objects of another etcd if the override ends with the upgrade from 0.6.0](upgraded_cache_resumes_across_end_of_override.md) (**open**)
 
 ## Security
 
@@ -392,6 +398,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With `--goaway-chance` at kube-apiserver, a revoked user's watch of secrets outlives `--min-request-timeout`](goaway_prolongs_revoked_watch.md)
 - [With only the API, a revoked user is shown newer objects for a second after the reviewing kube-apiserver loses etcd](revocation_missed_until_readyz_fails.md) (**open**)
 - [Eight paused readers of a forwarded RangeStream take 1.5 GiB of a cache's memory](forwarded_range_streams_fill_memory.md) (**open**)
+- [A replaced CA with no probe stays trusted while kube-apiserver cannot publish its successor](unprobed_authority_outlives_replacement.md) (**open**)
 
 ## Outage or memory
 
@@ -597,11 +604,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Brief lag keeps cache unready](brief_lag_keeps_cache_unready.md) (**open**)
 - [Dead first address hides the rest](dead_first_address_hides_the_rest.md) (**open**)
 - [Sick cache sheds to full peer](sick_cache_sheds_to_full_peer.md) (**open**)
-- [Stalled member is left behind at election](stalled_member_is_left_behind_at_election.md) (**open**)
+- [Stalled member is left behind at election](stalled_member_is_left_behind_at_election.md)
 - [Leader behind shared uplink stays](leader_behind_shared_uplink_stays.md) (**open**)
 - [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md) (**open**)
 - [Catching up holds two histories](catching_up_holds_two_histories.md) (**open**)
-- [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md) (**open**)
+- [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md)
 - [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
 - [New owner fails running caches](new_owner_fails_running_caches.md)
 - [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
@@ -642,6 +649,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a kube-apiserver that freezes during a comparison leaves watchers without changes for 73 s, and then they get 410](freeze_during_comparison_silences_watchers.md) (**open**)
 - [With only the API, a full priority level holds back the events of custom resources while the cache stays ready](busy_level_silences_custom_watchers.md) (**open**)
 - [With only the API, a resource whose list takes 90 s is listed again and again if it changes once a second](slow_list_of_changing_kind_never_ends.md) (**open**)
+- [Behind two caches in front of etcd, a writer's Lock and Campaign are refused](chained_cache_refuses_locks.md)
+- [After a kind is added, a cache refuses a writer's revocation of its own lease](new_kind_forbids_revocations.md)
+- [After `member add`, a writer cannot revoke its own lease](added_member_forbids_revocations.md) (**open**)
+- [When every disk is slow, members take their own for stalled and refuse their clients](slow_disks_stop_followers.md) (**open**)
+- [One follower's slow disk stops the reads of caches that have no object yet](slow_follower_stops_empty_cache.md) (**open**)
+- [`backup --history` can choose the member whose disk has stalled, and waits for that disk](copy_of_history_waits_for_stalled_disk.md) (**open**)
+- [While etcd is full, a resource that has returned from another etcd cannot be listed](full_etcd_holds_returned_kind.md) (**open**)
+- [While an admission webhook is down, a new group header costs callers their groups](failed_review_drops_callers_groups.md) (**open**)
 
 ## Needless "too old"
 
@@ -725,6 +740,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an interrupted `collections move`, the next start of a cache makes resumes fail with 410](interrupted_move_expires_watches.md) (**open**)
 - [With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them](compaction_expires_moved_watch.md) (**open**)
 - [When etcd and one cache restart together, the clients of a cache that kept running have to list again](starting_cache_expires_witnessed_revisions.md) (**open**)
+- [With kubeadm's etcd certificate on Tidemark's store, a watch from a list is too old](kubeadm_certificate_stops_advance.md)
+- [A stalled disk cancels the watches of Go clients that have every member's address](stalled_disk_cancels_go_watches.md)
+- [After a change of its CRD, a new `kubectl get -w` ends at once as expired](changed_crd_expires_new_forwarded_watch.md) (**open**)
 
 ## Smaller
 
@@ -858,6 +876,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A large object can be marked for deletion, but its finalizer can then never be removed](large_object_keeps_finalizer.md)
 - [`tidemark put` refuses 3.0 for an integer, which a write over HTTP stores as 3](put_refuses_whole_float.md)
 - [When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place](lost_read_drops_lock_waiter.md) (**open**)
+- [A cache that has lost the store fails a reader's serializable get, if that is its first call](cut_off_cache_refuses_first_reader.md)
+- [A follower with a slow disk refuses each write, which the manual does not say](slow_disk_refuses_writes.md) (**open**)
 
 ## Tests
 

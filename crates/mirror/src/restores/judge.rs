@@ -175,8 +175,8 @@ pub struct Judge {
     has_lost_writes: bool,
     /// As in [`Note::floor`].
     floor: i64,
-    /// From then on the cache itself is the witness of what etcd does.
-    has_read_processes: bool,
+    /// Those that it read last. From the first on, the cache itself is the witness of what etcd does.
+    processes: Option<Processes>,
 }
 
 impl Judge {
@@ -248,14 +248,14 @@ impl Judge {
         };
         // A backup knows nothing of the restores after it, so even a proper bump may repeat one of theirs.
         let was_restored_unseen = is_restored && self.mark.is_none();
-        let was_restarted_unseen = !self.has_read_processes
+        let was_restarted_unseen = self.processes.is_none()
             && (sound.zip(reading.processes))
                 .is_some_and(|(it, now)| it.processes.have_all_ended(now));
         self.floor = match was_restored_unseen || was_restarted_unseen {
             true => reading.revision,
             false => (self.floor.max(sound.map_or(0, |it| it.floor))).min(reading.revision),
         };
-        self.has_read_processes |= reading.processes.is_some();
+        self.processes = reading.processes.or(self.processes);
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
         self.acceptances = reading.note.map_or(0, |it| it.acceptances);
@@ -298,7 +298,9 @@ impl Judge {
             is_renewed: true,
             acceptances: self.acceptances,
             floor: self.floor,
-            processes: (reading.processes.or(sound.map(|it| it.processes))).unwrap_or_default(),
+            processes: (reading.processes.or(sound.map(|it| it.processes)))
+                .or(self.processes)
+                .unwrap_or_default(),
         })
     }
 }

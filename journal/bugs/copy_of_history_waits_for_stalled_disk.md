@@ -1,0 +1,12 @@
+# `backup --history` can choose the member whose disk has stalled, and waits for that disk
+
+Status: open.
+
+**Found by** a model tester of the store's changes since 0.6.0.
+
+**How it showed.** A follower's file system was frozen while the store took writes, and the command was given all three addresses. A copy of one key had not ended after 15 s, although two members served.
+It takes some tries, and showed in 3 runs of 4. 0.6.0 made 300 copies of 300.
+
+**Cause.** `best_of` in `crates/tidemark/src/resolve.rs:139` takes the longest log as of each member's last heartbeat, and a stalled member's counts entries that it has not synced. Its copy then queues behind those entries.
+
+**Test.** `bugs/scripts/copy_of_history_waits_for_stalled_disk.py`, which shows it only sometimes.

@@ -1,0 +1,11 @@
+# An informer keeps the objects of another etcd whose revision was ahead
+
+Status: open.
+
+**Found by** a model tester of caches in front of kube-apiserver.
+
+**How it showed.** The manual promises 410 for a watch from before its resource's return from another etcd. An informer that had listed the other etcd's objects resumed with no 410, and kept two objects that a list lacks. It takes an operator's step (an override is removed), and the cache's etcd must pass the informer's revision between the resource's return and the resume. It showed in 2 of 2 runs, and not in the control. 0.6.0 has it too.
+
+**Cause.** The bound is the revision at which the note was rewritten (`stored_here_since` in `crates/cache/src/gateway/location.rs:25`). The note does not say how far the other etcd had come, so its higher revisions pass for this etcd's.
+
+**Test.** `bugs/scripts/resume_from_other_etcd_that_was_ahead.py`, which is expected to fail.

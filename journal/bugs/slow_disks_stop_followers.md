@@ -1,0 +1,12 @@
+# When every disk is slow, members take their own for stalled and refuse their clients
+
+Status: open.
+
+**Found by** a model tester of the store's changes since 0.6.0.
+
+**How it showed.** The journal says that a cluster whose disks are all slow never stops serving for a stall. With every sync taking 1 to 2 s, each of three members refused reads, from 6 of 158 to 124 of 174,
+in 2 runs of 2. With syncs of exactly 1 s it showed in 1 run of 2, where both followers refused nearly half of their reads. 0.6.0 answers every read.
+
+**Cause.** `crates/consensus/src/engine/own_disk.rs:35` counts a member as stalled whenever its sync ends an election timeout after the majority's. If each sync takes longer than that, this needs only that the syncs are out of step.
+
+**Test.** `bugs/scripts/slow_disks_stop_followers.py`.
