@@ -657,6 +657,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backup --history` can choose the member whose disk has stalled, and waits for that disk](copy_of_history_waits_for_stalled_disk.md) (**open**)
 - [While etcd is full, a resource that has returned from another etcd cannot be listed](full_etcd_holds_returned_kind.md) (**open**)
 - [While an admission webhook is down, a new group header costs callers their groups](failed_review_drops_callers_groups.md) (**open**)
+- [An upgraded member takes several times `--history-bytes`, far past the sizing rule](upgrade_inflates_history.md) (**open**)
 
 ## Needless "too old"
 
@@ -878,6 +879,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place](lost_read_drops_lock_waiter.md) (**open**)
 - [A cache that has lost the store fails a reader's serializable get, if that is its first call](cut_off_cache_refuses_first_reader.md)
 - [A follower with a slow disk refuses each write, which the manual does not say](slow_disk_refuses_writes.md) (**open**)
+- [After `collections move`, a kind that 0.6.0 recorded has no status subresource, and updates erase its status](move_drops_status_subresource.md) (**open**)
+- [An older object gets no new default at its top level, even a required one beside the field that a write changes](update_skips_top_level_default.md) (**open**)
+- [A write of only the metadata is not checked against the schema's rules for labels](label_patch_skips_schema.md) (**open**)
+- [After a stricter schema with a new default, an old item of a list blocks the addition of a valid one](new_default_freezes_list.md) (**open**)
+- [An item that one write both moves and changes loses a field that the schema has dropped](moved_item_loses_dropped_field.md) (**open**)
+- [An update that sends a stored `1.0` back counts as a change, so a stricter schema holds the finalizer](whole_float_holds_finalizer.md) (**open**)
 
 ## Tests
 

@@ -1,0 +1,11 @@
+# An upgraded member takes several times `--history-bytes`, far past the sizing rule
+
+Status: open.
+
+**Found by** a model tester of upgrades from 0.6.0.
+
+**How it showed.** A store of 0.6.0 with `--history-bytes 128MiB` and 2 MB of live data took 48,640 rewrites of one value of 16 KB, base64 like a bundle of certificates. Restarted, 0.6.0 peaked at 85 MiB. This release peaked at 847 to 849 MiB before it served, in 3 runs of 3. With unrelated values the peaks were 190 and 199 MiB. An upgraded follower of a leader of 0.6.0 also grew to 828 MiB under that load, beside 79 and 66 MiB (2 runs of 2). Once all were upgraded, the metric of the history fell to the limit, but the idle members still had that memory 36 s later. The changelog says that the sizing rules stand, and that the history holds fewer events. At the default of 2 GiB the same ratio would give 13 GiB where the rule gives 3 GB (not run). Every start needs that memory, and 0.6.0 refuses an upgraded directory. 0.6.0 does not have this bug.
+
+**Cause.** 0.6.0 counts such a value as an eighth of its length. `Value::from_code` (crates/history/src/value/mod.rs:118) now holds it whole, for all of the history in the snapshot and the log. Only the leader compacts, by its own count, and only once it has loaded everything (crates/store/src/retention.rs:75).
+
+**Test.** `bugs/scripts/upgrade_inflates_history.py`, which is expected to fail.
