@@ -48,7 +48,14 @@ def check(rig):
 
     def start_cache():
         cache = rig.spawn(
-            FULL, "cache", "--upstream", SECURE, "--upstream-ca=pki/ca.crt", "--upstream-cert=cache.crt", "--upstream-key=cache.key"
+            FULL,
+            "cache",
+            "--upstream",
+            SECURE,
+            "--upstream-ca=pki/ca.crt",
+            "--insecure",
+            "--upstream-cert=cache.crt",
+            "--upstream-key=cache.key",
         )
         rig.ready(FULL)
         need(names(FULL) == ["first"], "the cache does not list the first pod")

@@ -47,7 +47,14 @@ def check(rig):
     if CONTROL:
         etcdctl(rig, "auth", "enable")
     rig.spawn(
-        FULL, "cache", "--upstream", SECURE, "--upstream-ca=pki/ca.crt", "--upstream-cert=pki/cache.crt", "--upstream-key=pki/cache.key"
+        FULL,
+        "cache",
+        "--upstream",
+        SECURE,
+        "--upstream-ca=pki/ca.crt",
+        "--insecure",
+        "--upstream-cert=pki/cache.crt",
+        "--upstream-key=pki/cache.key",
     )
     rig.ready(FULL)
     need(names(FULL) == [], "the cache does not serve its empty prefix")

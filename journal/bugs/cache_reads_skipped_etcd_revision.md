@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/proof.rs:104: only our store names its skipped revision, so the window reaches one below etcd's first.
 
-**Fix.** None has been tried.
+**Narrowed.** A cache that starts after the restore now refuses all earlier revisions. One that runs throughout still serves that one, as the script's case `running` shows.
 
 **Test.** `bugs/scripts/cache_reads_skipped_etcd_revision.py`, which is expected to fail.
