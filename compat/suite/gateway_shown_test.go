@@ -390,7 +390,8 @@ func TestGatewayServesAKindOfSeveralPagesFromMemory(t *testing.T) {
 		_, err := etcd.Txn(t.Context()).Then(puts...).Commit()
 		require.NoError(t, err)
 	}
-	z.expectFromMemory(inDefault + "configmaps")
+	// A list of one namespace is passed on if the kind takes over 0.5 s to load. A wider one has to wait.
+	z.expectFromMemory("/api/v1/configmaps?fieldSelector=metadata.namespace!=kube-system", inDefault+"configmaps")
 }
 
 func TestGatewayFollowsAKindAtAnotherKubeAPIServerWhenItsOwnFreezes(t *testing.T) {
