@@ -13,6 +13,7 @@ mod capacity;
 mod chunked;
 mod coarse;
 mod connection;
+mod dedicated_pool;
 mod denied;
 mod dialer;
 mod dials;
@@ -60,6 +61,7 @@ pub use caller::{Caller, Role};
 pub use capacity::{Descriptor, raise_open_file_limit};
 pub use coarse::CoarseClock;
 pub use connection::{Connection, Peer, State};
+pub use dedicated_pool::DedicatedPool;
 pub use dialer::{ConnectRule, Dialer, endpoint};
 pub use duration::parse_duration;
 pub use fair::{

@@ -15,6 +15,9 @@ use crate::{Caller, Chain, Connection, HOPS, Peer, Responding, Service, Steering
 /// Requests that began while a certificate was trusted get at least this long to finish.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(8);
 
+/// A cache is sent away this long before its reset. It then moves its clients' calls to a new connection.
+const NOTICE: Duration = Duration::from_secs(4);
+
 /// A client's certificate, and whose rules it must go on satisfying.
 pub(crate) struct Credentials {
     pub caller: Caller,
@@ -38,7 +41,17 @@ pub(crate) async fn reset_untrusted(port: Steering) {
             // After a change of authorities, each of these verifies a signature.
             tokio::task::consume_budget().await;
         }
-        tokio::time::sleep(SWEEP_INTERVAL).await;
+        tokio::time::sleep(SWEEP_INTERVAL - NOTICE).await;
+        for connection in &untrusted {
+            let client = connection.shared.client.get();
+            if client.is_some_and(|it| it.caller.speaks_for_others() && !it.caller.is_member())
+                && !is_trusted(connection)
+            {
+                connection.close_gracefully();
+            }
+            tokio::task::consume_budget().await;
+        }
+        tokio::time::sleep(NOTICE).await;
         for connection in untrusted {
             if !is_trusted(&connection) {
                 connection.abort();

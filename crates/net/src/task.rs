@@ -9,6 +9,7 @@ use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,6 +39,8 @@ pub(crate) struct News {
     pub aborted: Vec<u32>,
     /// Those that are to be reset and counted if they have been stalled for so long.
     pub suspected: Vec<(u32, Duration, Counter)>,
+    /// The answers that want a ping sent, and to hear of its acknowledgement.
+    pub round_trips: Vec<oneshot::Sender<()>>,
     /// The bits of the turns that have come.
     pub granted: u64,
 }
@@ -133,6 +136,13 @@ impl Connection {
             aborted.inc();
             self.abort();
         }
+    }
+
+    /// Waits until an HTTP/2 client has read all that has been framed so far. False if it has gone.
+    pub async fn round_trip(&self) -> bool {
+        let (tell, told) = oneshot::channel();
+        self.post(|mailbox| mailbox.news.round_trips.push(tell));
+        told.await.is_ok()
     }
 
     /// Leaves something for the task, and wakes it.

@@ -31,12 +31,20 @@ pub struct WaitingConnection {
 }
 
 impl WaitingConnection {
+    pub(crate) fn new(channel: Channel, descriptor: Option<Descriptor>) -> Arc<Self> {
+        Arc::new(Self {
+            channel,
+            is_retired: false.into(),
+            _descriptor: descriptor,
+        })
+    }
+
     /// Gives it no more calls, as it may be full or lead to a wrong server. Those that it has stay.
     pub fn retire(&self) {
         self.is_retired.store(true, Relaxed);
     }
 
-    fn takes_calls(&self) -> bool {
+    pub(crate) fn takes_calls(&self) -> bool {
         !self.is_retired.load(Relaxed)
     }
 }
@@ -45,13 +53,7 @@ impl WaitingPool {
     /// A connection with room for a call. A further one counts among `caller`'s descriptors. If there
     /// is none left, the first takes the call, and it is up to the server whether that has room.
     pub fn take(&mut self, caller: &Caller, dial: impl Fn() -> Channel) -> Arc<WaitingConnection> {
-        let open = |descriptor| {
-            Arc::new(WaitingConnection {
-                channel: dial(),
-                is_retired: false.into(),
-                _descriptor: descriptor,
-            })
-        };
+        let open = |descriptor| WaitingConnection::new(dial(), descriptor);
         self.first.take_if(|it| !it.takes_calls());
         self.further.retain(|it| it.strong_count() > 0);
         let first = self.first.get_or_insert_with(|| open(None));

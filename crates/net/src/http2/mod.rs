@@ -10,6 +10,7 @@ mod headers;
 mod hpack;
 mod huffman;
 mod liveness;
+mod round_trips;
 mod session;
 mod stream;
 mod upload;
@@ -170,6 +171,10 @@ impl Driver {
         let session = &mut self.session;
         let mut news = session.peer.connection.take_news(&mut session.woken);
         self.may_read |= news.is_socket_ready;
+        if !news.round_trips.is_empty() {
+            let payload = (session.round_trips).begin(news.round_trips, session.streams.len());
+            session.sender.put(frame::PING, 0, 0, &payload);
+        }
         for (id, limit, aborted) in news.suspected {
             let stalls = (session.streams.get(&id)).map(|it| [it.stalled_since, self.stuck_since]);
             if (stalls.into_iter().flatten().flatten()).any(|since| since.elapsed() >= limit) {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::frame::{self, Frame};
 use super::headers::{Fields, Unacceptable};
 use super::hpack::Decoder;
+use super::round_trips::RoundTrips;
 use super::stream::{Sender, Stream};
 use super::upload::{Backlog, FIRST_WINDOW_BYTES, Unread, Upload};
 use crate::dials::RequestCounter;
@@ -67,6 +68,7 @@ pub struct Session {
     /// The streams that may have something new to send. Some may be gone.
     pub woken: VecDeque<u32>,
     pub sender: Sender,
+    pub round_trips: RoundTrips,
     /// The window that the client gives each new stream.
     first_send_window: i64,
     /// How many streams' windows its settings have changed in this read.
@@ -123,6 +125,7 @@ impl Session {
             streams: BTreeMap::new(),
             woken: VecDeque::new(),
             sender,
+            round_trips: RoundTrips::default(),
             first_send_window: frame::DEFAULT_WINDOW,
             window_changes: 0,
         }
@@ -245,7 +248,7 @@ impl Session {
             frame::SETTINGS => self.handle_settings(frame)?,
             frame::PING => match (frame.exactly()?, frame.has(frame::ACK)) {
                 (GOODBYE, true) => self.refuse_further_streams(),
-                (_, true) => {}
+                (payload, true) => self.round_trips.acknowledge(payload),
                 (payload, false) => self.sender.put(frame::PING, frame::ACK, 0, &payload),
             },
             frame::WINDOW_UPDATE => self.handle_window_update(frame)?,
