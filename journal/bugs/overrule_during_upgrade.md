@@ -16,4 +16,4 @@ Status: fixed.
 
 **Tried and failed.** Nothing.
 
-**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/overrule_during_upgrade.py` runs 0.5.0 in its place.

@@ -25,4 +25,4 @@ B writes nothing in either run, so A gets the same request on the same store. If
 
 The other corrections cannot be told even before the first record. Whether a field held a list or an object, or a pod did not convert, depends on versions that may be compacted. Refusing all of them would make every client of a declared field list again at the upgrade. A field that is declared by its alias now has Kubernetes' own meaning, which no cache records.
 
-**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/upgrade_resumes_across_new_selection.py` runs 0.5.0 in its place.

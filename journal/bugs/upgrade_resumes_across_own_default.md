@@ -17,4 +17,4 @@ The script is `bugs/scripts/upgrade_resumes_across_own_default.py`.
 
 **Tried and failed.** Nothing.
 
-**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the script and the tests that needed one are deleted.
+**Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/upgrade_resumes_across_own_default.py` runs 0.5.0 in its place.
