@@ -332,6 +332,7 @@ class Cluster:
         backends = [f"{server.host}:{server.port}" for server in self.edges or self.caches]
         shipped = run(ROOT / "scripts/haproxy-config", f"127.0.0.1:{BASE}", *backends)
         (self.dir / "haproxy.cfg").write_text("global\n    nbthread 2\n" + shipped)
+        run("sysctl", "--load=" + str(ROOT / "deploy/haproxy-sysctl.conf"))  # It applies only to this network namespace.
         process = self.spawn("haproxy", "haproxy", "-db", "-f", "haproxy.cfg")
         time.sleep(2)  # Its checks have to pass a few times.
         need(process.poll() is None, f"HAProxy did not start: {self.log('haproxy')[-300:]}")

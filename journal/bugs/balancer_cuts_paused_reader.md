@@ -1,6 +1,6 @@
-# Balancer cuts paused reader
+# The shipped balancer cut a session whose client was slow to read
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Haproxy-control-plane.cfg:8. By reading, it also cuts `--watch-stall-timeout` (10 min) to 50 s for an HTTP/1.1 watcher behind the balancer, undoing `allow_pause` (crates/net/src/socket.rs:263).
 
-**Fix.** None has been tried.
+**Fix.** [As on the caches' side](balancer_cuts_paused_upload.md). Keepalives still drop a dead client after 50 s.
 
-**Test.** `bugs/scripts/balancer_cuts_paused_reader.py`, which is expected to fail.
+**Test.** The script, which `.ci/run` runs.
+
+**Cost.** A client that acknowledges nothing while data is under way is dropped after 25 s, where it had 50.

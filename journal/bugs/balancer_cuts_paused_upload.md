@@ -1,6 +1,6 @@
-# Balancer cuts paused upload
+# The shipped balancer cut a session whose command was slow to read
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** deploy/kubernetes/haproxy-control-plane.cfg:18-27, the administrators' port 6444 (seen once, the same). docs/deployment.md asks the same of other balancers.
 
-**Fix.** None has been tried.
+**Fix.** `tcp-ut` is gone from both files. `deploy/haproxy-sysctl.conf` sets `tcp_retries2` instead, which limits only retransmissions and unanswered probes. [Dead caches](silent_behind_balancer.md) are still found.
 
-**Test.** `bugs/scripts/balancer_cuts_paused_upload.py`, which is expected to fail.
+**Test.** The script, which `.ci/run` runs together with `silent_behind_balancer`.
+
+**Cost.** One more file to install, which applies to the balancer's whole machine. A request to a cache that has just died fails after 25 s, where it took 11.
+
+**Tried and failed.** Only by reasoning: cutting the sessions of a server that is marked down. A server has one check, and that one must react within half a second to a cache that is only unready.

@@ -21,3 +21,5 @@ Status: fixed.
 **Cost.** One more probe every 5 s on each quiet connection. A cache that takes no byte of an upload for 11 s loses that connection.
 
 **Tried and failed.** `default-server tcp-ut`, in `defaults` or in a backend. HAProxy 2.6.12 accepts it, but `strace` showed that it does not set the option on the servers' connections.
+
+**Since 0.7.0,** a limit on retransmissions [takes the place of `tcp-ut`](balancer_cuts_paused_upload.md).
