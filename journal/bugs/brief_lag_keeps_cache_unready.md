@@ -1,6 +1,6 @@
-# Brief lag keeps cache unready
+# A brief lag kept a cache unready for 40 s
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/load/src/shed/weight.rs:147 and 177: 1.5 s of evidence cuts the weight to 0, and a rest of 30 s follows whatever the cause, although a feed's lag can be measured with no clients.
 
-**Fix.** None has been tried.
+**Fix.** A late feed shows without clients, so it needs no trial. A cache whose feed alone was late gets its whole weight back once that has kept up for 3 s. A relapse rests as before.
 
-**Test.** `bugs/scripts/brief_lag_keeps_cache_unready.py`, which is expected to fail.
+**Test.** `a_cache_whose_feed_lagged_once_wants_clients_again_within_seconds` in `crates/load/tests/shedder.rs`, and the script.
+
+**Cost.** A link that keeps failing gets its clients back once more before the rests begin.

@@ -1,6 +1,6 @@
-# Dead first address hides the rest
+# A name's dead first address hid the others
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, every dial goes this way: --upstream, --members, --full-caches, --endpoints, and a dual-stack name whose IPv6 route drops packets. With --source-address only the first address is tried even if it refuses (:243).
 
-**Fix.** None has been tried.
+**Fix.** Every dial tries the next address after 250 ms, or at once after a refusal, and keeps the first that answers (`crates/net/src/first_to_answer.rs`).
 
-**Test.** `bugs/scripts/dead_first_address_hides_the_rest.py`, which is expected to fail.
+**Test.** `an_address_that_refuses_or_never_answers_does_not_hide_the_next` there, and the script.
+
+**Cost.** None measured.

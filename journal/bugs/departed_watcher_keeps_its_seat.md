@@ -1,6 +1,6 @@
-# Departed watcher keeps its seat
+# A watcher that had left kept its seat
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** In front of kube-apiserver, forwarded watches over HTTP/1.1 too (seen: 8 of 8 stayed in CLOSE-WAIT), with their streams at kube-apiserver.
 
-**Fix.** None has been tried.
+**Fix.** While hyper is not reading a connection, the port asks the kernel every 4 s whether the client has closed it (`crates/net/src/http1_client.rs`).
 
-**Test.** `bugs/scripts/departed_watcher_keeps_its_seat.py`, which is expected to fail.
+**Test.** `one_that_sent_a_byte_too_many_and_left_is_noticed` in `crates/net/tests/http1_clients.rs`, and the script.
+
+**Cost.** A timer on those connections only.

@@ -1,6 +1,6 @@
-# Limit on bytes burns cores
+# A limit on bytes burned cores
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** crates/etcd/src/grpc/writer.rs:189, by reading.
 
-**Fix.** None has been tried.
+**Fix.** Paused answers stand in one line for each rate. Only the first sleeps until the debt is paid. It then pays for its chunk, and the next takes its place.
 
-**Test.** `bugs/scripts/limit_on_bytes_burns_cores.py`, which is expected to fail.
+**Test.** `paused_answers_go_on_in_the_order_in_which_they_asked` in `crates/clients/src/limits/mod.rs`, which uses the new interface and so never ran on the old code, and the script.
+
+**Cost.** A paused answer holds its next chunk and a small task.
+
+**Tried and failed.** Only by reasoning: giving each answer a time of its own. A client that leaves would leave a hole in the line, and clients that time out and return would make it grow without end.

@@ -1,6 +1,6 @@
-# Limit slows other caches feed
+# An operator's limit slowed another cache's feed
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** A following cache's own writes (`tidemark_advance_key`), by reading.
 
-**Fix.** None has been tried.
+**Fix.** A cache's certificate is never limited. Without TLS, a cache is known by the user agent of the connections on which it copies and follows.
 
-**Test.** `bugs/scripts/limit_slows_other_caches_feed.py`, which is expected to fail.
+**Test.** `clients::a_limit_on_everybody_spares_a_cache_that_follows_this_one_and_no_client_that_copies_like_one`, and the script.
+
+**Cost.** None measured.
+
+**Tried and failed.** Going by the header `tidemark-from-cache`. The feed has it, but the checks at a cache's start do not, so that cache never got ready.

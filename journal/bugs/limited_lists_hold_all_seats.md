@@ -1,6 +1,6 @@
-# Limited lists hold all seats
+# Lists that a limit had paused held everybody's seats
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The etcd port's 64 large reads (crates/etcd/src/grpc/writer.rs:189), by reading.
 
-**Fix.** None has been tried.
+**Fix.** Each limit on bytes has a priority level of its own, and each level has its own seats.
 
-**Test.** `bugs/scripts/limited_lists_hold_all_seats.py`, which is expected to fail.
+**Test.** The script, which `.ci/run` runs.
+
+**Cost.** While the cache is busy, those clients together can get as large a share as all others, up to their rate. `priority = "low"` still makes it a tenth.

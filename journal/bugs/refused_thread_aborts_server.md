@@ -1,6 +1,6 @@
 # Refused thread aborts server
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the manual's procedures.
 
@@ -10,7 +10,7 @@ Status: open.
 
 **Fix.** Work on the disk waits until it gets a thread. Both servers start their pools before they serve, and exit with 1 if they cannot. Each runtime keeps a thread for blocking work. The applier does without its helpers.
 
-**What is left.** A cache's refill runs on a runtime of its own (`threads::run_alone`), which keeps no such thread. If its upstream has a host name, the lookup can still abort it. The script's second half shows that panic.
+A cache's refill runs on a runtime of its own, which keeps no such thread. So host names are looked up on a runtime that does. The script's second half shows that case, and `.ci/run` runs it.
 
 **Test.** `store::refused_threads`, which found the pool for blocking work. The script is `bugs/scripts/refused_thread_aborts_server.py`.
 

@@ -1,6 +1,6 @@
-# Repeated headers multiply memory
+# Repeated headers multiplied a cache's memory
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Writes, which keep their head for up to 34 s; in front of kube-apiserver the limit is 1 MiB, and the head is cloned (by reading).
 
-**Fix.** None has been tried.
+**Fix.** A head of over 4 KiB counts against its connection's 64 MiB until it is answered (`crates/net/src/tally.rs`). Beyond that, such a stream is refused, which clients retry.
 
-**Test.** `bugs/scripts/repeated_headers_multiply_memory.py`, which is expected to fail.
+**Test.** `long_heads_that_wait_are_bounded_and_a_short_one_still_gets_in` in `crates/net/tests/http2.rs`, and the script.
+
+**Cost.** None measured. It counts as HPACK does, and the script's heads take nearly three times that.

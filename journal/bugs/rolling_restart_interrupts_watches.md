@@ -1,6 +1,6 @@
-# Rolling restart interrupts watches
+# A rolling restart interrupted watches for over a second
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. The journal's guess fits: two restarted caches had each closed 17 dials as spare (`tidemark_connections_spare_total`), and none in the control. crates/net/src/dials/burst.rs:236 closes an address's dials once requests equal them, and a drained kubelet makes requests with no dial.
 
-**Fix.** None has been tried.
+**Fix.** A cache closes no dial while a peer is handing its clients over, nor for 5 s afterwards. It still makes the likely handshakes first.
 
-**Test.** `bugs/scripts/rolling_restart_interrupts_watches.py`, which is expected to fail.
+**Test.** `in_a_handover_requests_without_a_dial_cost_no_other_program_its_dials` in `crates/net/src/dials/tests.rs`, which also shows the fault without the rule, and the script.
+
+**Cost.** In a rolling restart the other caches make every handshake, about 25 for each node instead of 3.

@@ -1,6 +1,6 @@
-# Second port cuts stopping caches writes
+# The balancer's second port cut a stopping cache's writes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, a cache that fails /readyz because it wants no more clients loses the leaders' and administrators' connections in the same way.
 
-**Fix.** None has been tried.
+**Fix.** HAProxy takes any answer other than 200 as "no new connections", and cuts sessions only when the cache does not answer. A closed port looks like a dead cache, so a stopping cache now keeps its port open until such requests have ended.
 
-**Test.** `bugs/scripts/second_port_cuts_stopping_caches_writes.py`, which is expected to fail.
+**Test.** The script, which `.ci/run` runs.
+
+**Cost.** A client without a balancer can still reach a stopping cache during that wait.

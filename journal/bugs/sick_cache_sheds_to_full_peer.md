@@ -1,6 +1,6 @@
-# Sick cache sheds to full peer
+# A sick cache sent its clients to a peer that had no seats for them
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `has_room`, for gradual moves to a peer that "lacks clients" only because it is full; and a peer's --slice-bytes (by reading).
 
-**Fix.** None has been tried.
+**Fix.** A cache reports no more capacity than fills nine tenths of `--max-watches` or of its limit on connections, and no room beyond that.
 
-**Test.** `bugs/scripts/sick_cache_sheds_to_full_peer.py`, which is expected to fail.
+**Test.** `a_sick_cache_gives_its_peers_no_more_clients_than_they_have_seats_for` in `crates/load/tests/shedder.rs`, and the script.
+
+**Cost.** None measured. An edge's `--slice-bytes` is still not part of it, since slices that nobody uses fill that too.

@@ -1,6 +1,6 @@
-# Unfinished messages fill member
+# Unfinished messages filled a member's memory
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** Unary calls for 20 s, and a cache's etcd port; `Call::reply` (call.rs) does not count answers up to `UNMETERED_BYTES` (by reading).
 
-**Fix.** None has been tried.
+**Fix.** A message that has not arrived whole counts against [its connection's 64 MiB](repeated_headers_multiply_memory.md), unless the budget for large ones has it. On any call it must be complete within 20 s.
 
-**Test.** `bugs/scripts/unfinished_messages_fill_member.py`, which is expected to fail.
+**Test.** `incomplete_messages_count_against_their_connection_and_have_a_deadline` in `crates/etcd/src/grpc/reader.rs`, and the script.
+
+**Cost.** A client that interleaves over a thousand messages of 64 KiB on one connection gets `too many requests` for some.
+
+**Tried and failed.** Only by reasoning: the shared budget for all sizes. Large writes could then crowd out ordinary ones.

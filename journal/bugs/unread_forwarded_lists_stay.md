@@ -1,6 +1,6 @@
-# Unread forwarded lists stay
+# Forwarded answers that a client left unread stayed for good
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** Every forwarded read, such as kubectl's tables. It is `unread_passed_on_watches_take_memory` again, on the gateway.
 
-**Fix.** None has been tried.
+**Fix.** A forwarded answer says so to its port, which ends it after `--stall-timeout` unless it is a watch, a log or the like. On HTTP/2 it also counts with its window of 1 MiB against [the connection's bound](unread_gets_take_gigabytes.md), so unread watches are bounded too.
 
-**Test.** `bugs/scripts/unread_forwarded_lists_stay.py`, which is expected to fail.
+**Test.** `an_unread_forwarded_answer_counts_with_its_window_and_only_a_watch_may_stay` in `crates/net/tests/http2.rs`, `one_that_leaves_a_forwarded_answer_unread_is_reset` in `http1_clients.rs`, and the script.
+
+**Cost.** One connection can keep about 60 forwarded answers paused. Further ones are reset.

@@ -1,6 +1,6 @@
-# Unread watches keep old events
+# Unread watches kept old events for good
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/transfers.rs:228 never ends such a watch, and lines 224-226 leave it out of the allowance for snapshots. The first fix idea of `unread_gets_take_gigabytes` would stop new watches, but not those that are open.
 
-**Fix.** None has been tried.
+**Fix.** Their chunks count against [the connection's bound](unread_gets_take_gigabytes.md). Below it, an unread watch still only becomes too old.
 
-**Test.** `bugs/scripts/unread_watches_keep_old_events.py`, which is expected to fail.
+**Test.** The tests of that bound in `crates/net/tests/http2.rs`, and the script.
+
+**Cost.** A chunk counts at most 256 KiB, and keeps its whole event alive. So with the largest objects a connection can hold several times the bound.

@@ -1,6 +1,6 @@
-# Unread write answers stop other nodes
+# Unread answers to writes stopped other nodes' writes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/write/mod.rs:166 ties the writes' memory to the answer, which has no `OpenTransfer` and so no timeout. `unread_gets_take_gigabytes` names this place, and its second fix idea covers it.
 
-**Fix.** None has been tried.
+**Fix.** The port resets every whole answer that is unread for `--stall-timeout`, and [bounds what one connection holds](unread_gets_take_gigabytes.md).
 
-**Test.** `bugs/scripts/unread_write_answers_stop_other_nodes.py`, which is expected to fail.
+**Test.** `unread_whole_answers_are_refused_then_thinned_out_and_all_reset_in_the_end` in `crates/net/tests/http2.rs`, and the script.
+
+**Cost.** None measured.

@@ -146,8 +146,8 @@ impl Account for Several {
         self.0.iter().for_each(|it| it.follows());
     }
 
-    fn pause(&self) -> Option<Duration> {
-        self.0.iter().find_map(|it| it.pause())
+    fn pause(&self, bytes: usize) -> Option<futures::future::BoxFuture<'static, ()>> {
+        self.0.iter().find_map(|it| it.pause(bytes))
     }
 }
 

@@ -78,8 +78,9 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     listener.balancers = options.proxy_protocol_from.clone();
     if options.gateway.is_on() {
         listener = listener.open_to_all();
-        listener.limits = &Limits::KUBE_APISERVER;
+        listener.limits = Limits::KUBE_APISERVER;
     }
+    listener.limits.stall = options.settings.stall_timeout;
     tracing::info!(address = %listener.local_addr(), "serving the Kubernetes API");
     let etcd_listener = options
         .etcd_listen
@@ -171,6 +172,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         }
         let grace = options.shutdown_watch_termination_grace_period;
         cache.hand_over(&steering, grace).await;
+        steering.finish_with_port_open().await;
         shutdown.cancel();
     };
     let following = async {

@@ -11,12 +11,11 @@ use foldhash::quality::RandomState;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tidemark_net::threads::{SHARDS, own_shard};
-use tidemark_net::{Account, Policy, RequestInfo, Verdict};
+use tidemark_net::{Account, CACHE_AGENT, Policy, RequestInfo, Verdict};
 
 use crate::heavy_hitters::{Row, User};
 use crate::ledger::{Ledger, PERIOD};
 use crate::limits::Limits;
-use crate::limits::file::Priority;
 use crate::meter::Meter;
 use crate::request::Resource;
 use crate::usage::{Activity, Report, Usage};
@@ -199,15 +198,13 @@ impl Policy for Clients {
             };
         }
         let meter = self.meter(&request.into());
-        let (level, refusal) = match request.is_passed_on || is_never_limited(request.verb) {
+        let (level, refusal) = match request.is_passed_on || is_never_limited(request) {
             true => (None, None),
             false => meter.apply_limits(),
         };
         let spread = |(why, wait)| (why, wait + RETRY_SPREAD.mul_f64(rand::random()));
         Verdict {
-            // A level of its own would give a normal client as much as all others together.
-            priority: (level.filter(|it| *it != Priority::Normal))
-                .map(|it| priority((it as u16, it.shares()))),
+            priority: level.map(priority),
             refusal: refusal.map(spread),
             account: Some(Box::new(match request.is_passed_on {
                 true => meter.for_time_only(),
@@ -236,9 +233,16 @@ impl<'a> From<&RequestInfo<'a>> for Description<'a> {
     }
 }
 
-/// A limit must not cost a client its leases, nor a further cache its proofs of freshness.
-fn is_never_limited(method: &str) -> bool {
-    method.starts_with("/tidemark.")
+/// A limit must not cost a client its leases, nor a further cache its feed or its proofs of freshness.
+fn is_never_limited(request: &RequestInfo) -> bool {
+    let method = request.verb;
+    let is_call_of_caches =
+        method.starts_with("/tidemark.") || request.user_agent.starts_with(CACHE_AGENT);
+    // Without TLS, only its calls show who is a cache.
+    let caller = &request.peer.caller;
+    caller.is_cache()
+        || (is_call_of_caches && caller.speaks_for_others())
+        || method == "/tidemark.v1.Barrier/Probe"
         || method.starts_with("/grpc.health.")
         || method == "/etcdserverpb.Lease/LeaseKeepAlive"
 }

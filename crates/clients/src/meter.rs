@@ -2,8 +2,9 @@
 
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use futures::future::BoxFuture;
 use http::StatusCode;
 use parking_lot::Mutex;
 use tidemark_net::{Account, Permit};
@@ -11,14 +12,11 @@ use tidemark_net::{Account, Permit};
 use crate::clients::{Handle, Shared, cut};
 use crate::heavy_hitters::User;
 use crate::ledger::OpenWatch;
-use crate::limits::Matched;
-use crate::limits::file::Priority;
+use crate::limits::{Level, Matched, Refusal};
 use crate::usage::{Activity, Usage};
 
 /// A request goes to the ledger once in each period, and whenever it has used this much weight since.
 const UNRECORDED_WEIGHT: u64 = 64 << 10;
-/// A paused answer looks this often whether its limit has been lifted.
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Counts one request until it is dropped.
 pub struct Meter {
@@ -38,6 +36,8 @@ struct State {
     counts_bytes: bool,
     /// `None` if no limit can apply.
     limits: Option<Matched>,
+    /// Whether the limit that is enforced has counted the next chunk already.
+    is_prepaid: bool,
     watch: Option<OpenWatch>,
     seats: Option<Box<Permit>>,
     /// Why memory has refused a gateway's attempt.
@@ -55,6 +55,7 @@ impl Meter {
             is_counted: false,
             counts_bytes: true,
             limits: None,
+            is_prepaid: false,
             seats: None,
             message: None,
         };
@@ -88,12 +89,12 @@ impl Meter {
         self.state.lock().seats = Some(seats.into());
     }
 
-    /// Holds the request to the file of limits. Returns its priority, and why it is refused for how long.
-    pub(crate) fn apply_limits(&self) -> (Option<Priority>, Option<(String, Duration)>) {
+    /// Holds the request to the file of limits. Returns its level, and why it is refused for how long.
+    pub(crate) fn apply_limits(&self) -> (Option<Level>, Option<Refusal>) {
         let state = &mut *self.state.lock();
         state.limits = Some(Matched::default());
         let limits = self.limits(state).expect("they have just been set");
-        let priority = limits.enforced.as_ref().and_then(|it| it.rule.priority);
+        let level = limits.enforced.as_ref().and_then(|it| it.level());
         let [refusal, report] = [&limits.enforced, &limits.reported]
             .map(|limit| limit.as_ref()?.admit(&self.user, Instant::now()).err());
         if refusal.is_some() {
@@ -104,7 +105,7 @@ impl Meter {
                 it.would_refuse = Some(why.clone());
             });
         }
-        (priority, refusal)
+        (level, refusal)
     }
 
     fn shared(&self) -> &Shared {
@@ -153,10 +154,12 @@ impl Account for Meter {
             wait_nanos: used.wait.as_nanos() as u64,
             ..Usage::default()
         };
+        let is_prepaid = sent_bytes > 0 && std::mem::take(&mut state.is_prepaid);
         if let bytes @ 1.. = sent_bytes + received_bytes
             && let Some(limits) = self.limits(state)
         {
-            for limit in limits.enforced.iter().chain(&limits.reported) {
+            let unpaid = limits.enforced.iter().filter(|_| !is_prepaid);
+            for limit in unpaid.chain(&limits.reported) {
                 limit.charge(&self.user, bytes, Instant::now());
             }
         }
@@ -185,13 +188,15 @@ impl Account for Meter {
         self.state.lock().seats = None;
     }
 
-    fn pause(&self) -> Option<Duration> {
+    fn pause(&self, bytes: usize) -> Option<BoxFuture<'static, ()>> {
         if !self.shared().limits.has_had_any() {
             return None;
         }
         let state = &mut *self.state.lock();
         let limit = self.limits(state)?.enforced.as_ref()?;
-        Some(limit.debt(&self.user, Instant::now())?.min(LONGEST_PAUSE))
+        let pause = limit.pay_in_turn(&self.user, bytes as u64);
+        state.is_prepaid = true;
+        pause
     }
 }
 

@@ -64,6 +64,8 @@ struct Cache {
     health: Health,
     shedder: Shedder,
     connections: usize,
+    /// Its hard limit on those.
+    seats: f64,
     /// In seconds of one client.
     backlog: f64,
     past: VecDeque<Advice>,
@@ -101,6 +103,7 @@ fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet>
             health: Health::Well,
             shedder: Shedder::new(now, number as u64),
             connections: CLIENTS / caches,
+            seats: f64::INFINITY,
             backlog: 0.0,
             past: VecDeque::new(),
             arrivals: 0,
@@ -157,6 +160,7 @@ impl Cache {
                 link_delay: measure(link),
             },
             utilization: done / processor,
+            fullness: self.connections as f64 / self.seats,
             speed,
             waiting_watches: 0,
             weight_requests: 0,
@@ -326,6 +330,32 @@ fn a_healed_cache_gets_its_share_back_slowly_however_long_it_was_sick() {
                 assert_eq!(fleet.caches[0].heard().unwrap().sickness, None);
             }
         }
+    }
+}
+
+#[test]
+fn a_cache_whose_feed_lagged_once_wants_clients_again_within_seconds() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        fleet.set(0..1, Health::Lagging);
+        fleet.run(4);
+        assert!(!fleet.caches[0].heard().unwrap().wants_clients);
+        fleet.set(0..1, Health::Well);
+        fleet.run(5);
+        assert!(fleet.caches[0].heard().unwrap().wants_clients);
+        assert!(fleet.run(120).late < 0.001);
+    }
+}
+
+#[test]
+fn a_sick_cache_gives_its_peers_no_more_clients_than_they_have_seats_for() {
+    for mut fleet in fleets(&HEEDING, 3, 0.2) {
+        (fleet.caches.iter_mut()).for_each(|it| it.seats = 2700.0);
+        fleet.set(0..1, Health::Lagging);
+        let outcome = fleet.run(120);
+        assert!(
+            outcome.moved > 0 && outcome.most_connections <= 2700,
+            "{outcome:?}"
+        );
     }
 }
 
@@ -629,6 +659,7 @@ fn relist(speeds: &[usize], dials: &[usize]) -> (u32, usize) {
                 waiting_dials: dials[own],
                 is_ready: true,
                 is_starting_over: false,
+                fullness: 0.0,
                 is_stopping: false,
             };
             let reports = heard

@@ -32,7 +32,7 @@ pub struct Listener {
     /// See [`SecurityArgs::insecure`](crate::SecurityArgs::insecure).
     pub(crate) is_insecure: bool,
     /// What this port takes from its clients.
-    pub limits: &'static Limits,
+    pub limits: Limits,
     /// Who may begin a connection with a header of the proxy protocol.
     pub balancers: Vec<Network>,
     /// A handle on the connections that this port will have.
@@ -103,7 +103,7 @@ impl Listener {
             tls,
             is_open: false,
             is_insecure,
-            limits: &Limits::OWN,
+            limits: Limits::OWN,
             balancers: Vec::new(),
             steering: Steering::default(),
         })

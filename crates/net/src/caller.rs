@@ -195,6 +195,11 @@ impl Caller {
         self.has(Role::Member)
     }
 
+    /// Has a cache's certificate.
+    pub fn is_cache(&self) -> bool {
+        self.has(Role::Cache)
+    }
+
     /// May say for whom it makes a call: a cache, a member or an administrator.
     pub fn speaks_for_others(&self) -> bool {
         self.has(Role::Cache) || self.is_member() || self.is_admin()

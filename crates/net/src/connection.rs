@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::recheck::Credentials;
+use crate::tally::Tally;
 use crate::task::Mailbox;
 use crate::wire::{self, Sent, Wire};
 use crate::{Caller, Chain};
@@ -87,6 +88,8 @@ pub(crate) struct Shared {
     pub destination: OnceLock<Handle>,
     /// What the client has shown, if the port demands a certificate.
     pub client: OnceLock<Credentials>,
+    /// See [`Connection::hold_input`].
+    pub input: Tally,
 }
 
 /// How far a connection has got on its way to closing.
@@ -131,6 +134,7 @@ impl Connection {
             drops_backlog: AtomicBool::new(false),
             destination: OnceLock::new(),
             client: OnceLock::new(),
+            input: Tally::default(),
         });
         Self { shared, stream: 0 }
     }
@@ -179,6 +183,11 @@ impl Connection {
     /// Whether the peer has acknowledged `sent`. `None` once the connection has ended.
     pub(crate) fn has_arrived(&self, sent: Sent) -> Option<bool> {
         (self.shared.wire.lock()).and_then(|socket| sent.has_arrived(socket))
+    }
+
+    /// Whether the peer has closed its side, or the kernel has given up on it.
+    pub(crate) fn has_peer_left(&self) -> bool {
+        self.shared.wire.lock().is_some_and(wire::has_peer_left)
     }
 
     /// Whether the kernel still holds bytes for a peer that is taking them.

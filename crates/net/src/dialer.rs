@@ -13,7 +13,6 @@ use http_body_util::{BodyExt, Limited};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::net::{TcpSocket, TcpStream};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::{Channel, Endpoint};
 
@@ -24,7 +23,10 @@ use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
 use crate::tls::HTTP2;
-use crate::{Arrivals, BoxError, Caller, Chain, Security};
+use crate::{Arrivals, BoxError, Caller, Chain, Security, first_to_answer};
+
+/// The user agent of a [`Dialer::single_connection`], on which a cache copies and follows its upstream.
+pub const CACHE_AGENT: &str = "tidemark-cache";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd hangs up on a client that pings more often than every five seconds.
@@ -213,6 +215,10 @@ fn channel(
     let endpoint = endpoint(&target.to_string())?
         .initial_stream_window_size(windows.stream_bytes)
         .initial_connection_window_size(windows.connection_bytes);
+    let endpoint = match rule {
+        ConnectRule::Once(..) => endpoint.user_agent(CACHE_AGENT)?,
+        ConnectRule::Any | ConnectRule::Checked(_) => endpoint,
+    };
     let security = security.clone();
     Ok(
         endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
@@ -269,25 +275,6 @@ impl Security {
         }
     }
 
-    async fn open(&self, target: &Target) -> anyhow::Result<TcpStream> {
-        let host = (target.bare_host(), target.port);
-        let Some(source) = self.source_address else {
-            return Ok(TcpStream::connect(host).await?);
-        };
-        let address = tokio::net::lookup_host(host)
-            .await?
-            .find(|address| address.is_ipv4() == source.is_ipv4());
-        let socket = if source.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.bind((source, 0).into())?;
-        Ok(socket
-            .connect(address.context("no address of the same family as --source-address")?)
-            .await?)
-    }
-
     async fn connect_to(
         &self,
         target: &Target,
@@ -295,7 +282,9 @@ impl Security {
         limits: &Limits,
     ) -> anyhow::Result<Box<dyn Io>> {
         let connecting = async {
-            let stream = self.open(target).await?;
+            let stream =
+                first_to_answer::connect(target.bare_host(), target.port, self.source_address)
+                    .await?;
             let port = stream.local_addr()?.port();
             let socket = Socket::new(stream, port, limits)?;
             let Some(tls) = self.tls.as_ref().filter(|_| target.secure == Some(true)) else {

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub(crate) const MAX_HEADER_NAMES: usize = 6_000;
 
 /// The limits of one port.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// For the handshake and the first bytes.
     pub(crate) greeting: Duration,
@@ -20,6 +20,8 @@ pub struct Limits {
     pub(crate) allows_pauses: bool,
     /// Whether HTTP/1.1 headers are written as Go writes them, which scripts may search for.
     pub(crate) capitalizes_headers: bool,
+    /// How long a client may leave unread an answer that is whole or forwarded. Services time their own streams.
+    pub stall: Duration,
 }
 
 impl Limits {
@@ -31,6 +33,7 @@ impl Limits {
         header_count: None,
         allows_pauses: false,
         capitalizes_headers: false,
+        stall: Duration::from_secs(60),
     };
 
     /// No stricter than kube-apiserver, for a port that takes its place.
@@ -43,5 +46,6 @@ impl Limits {
         header_count: Some(MAX_HEADER_NAMES),
         allows_pauses: true,
         capitalizes_headers: true,
+        ..Self::OWN
     };
 }

@@ -57,6 +57,11 @@ pub fn waiting_dials() -> usize {
     COUNTERS.waiting_dials.get() as usize
 }
 
+/// The part of the limit on connections that is in use.
+pub fn fullness() -> f64 {
+    CAPACITY.open() as f64 / CAPACITY.limit as f64
+}
+
 /// Serves `registry`, with the process's start time and connection counts added, and a readiness
 /// check whose error is the reason why not.
 pub fn routes<F>(

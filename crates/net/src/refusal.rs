@@ -16,10 +16,19 @@ pub(crate) fn too_many_connections<B>(
     if is_grpc(request.headers()) {
         return tonic::Status::unavailable(MESSAGE).into_http();
     }
+    retry_later(MESSAGE, retry_after_seconds)
+}
+
+/// For a read on a connection that holds too many unsent answers.
+pub(crate) fn too_much_unsent() -> Response<Full<Bytes>> {
+    retry_later("too many answers on this connection are still unread", 1)
+}
+
+fn retry_later(message: &str, retry_after_seconds: u16) -> Response<Full<Bytes>> {
     let fields = format!(
         r#""reason":"TooManyRequests","details":{{"retryAfterSeconds":{retry_after_seconds}}}"#
     );
-    let mut response = status(StatusCode::TOO_MANY_REQUESTS, MESSAGE, &fields);
+    let mut response = status(StatusCode::TOO_MANY_REQUESTS, message, &fields);
     response
         .headers_mut()
         .insert(header::RETRY_AFTER, retry_after_seconds.into());

@@ -12,7 +12,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, join};
-use http::{Method, Request, Response, Version};
+use http::{Request, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -98,6 +98,7 @@ pub async fn serve(
     let connections = TaskTracker::new();
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let dials = Dials::new(2 * threads);
+    steering.set_dials(&dials);
     let _clock = AbortOnDropHandle::new(tokio::spawn(dials.clone().keep_time()));
     let revoking = listener
         .tls
@@ -129,7 +130,7 @@ pub async fn serve(
     });
 
     for (nth, queue) in listener.queues.into_iter().chain(further).enumerate() {
-        let queue = queue.register(nth, listener.limits)?;
+        let queue = queue.register(nth, &listener.limits)?;
         let (port, tracker) = (port.clone(), connections.clone());
         connections.spawn(stop.clone().run_until_cancelled_owned(async move {
             loop {
@@ -187,7 +188,7 @@ struct Port<S> {
     service: S,
     greeter: Arc<Greeter>,
     clock: CoarseClock,
-    limits: &'static Limits,
+    limits: Limits,
     steering: Steering,
 }
 
@@ -213,7 +214,7 @@ impl<S: Service> Port<S> {
             address,
             mut slot,
         } = accepted;
-        let socket = Socket::new(stream, address.port(), self.limits)?.serving(connection.clone());
+        let socket = Socket::new(stream, address.port(), &self.limits)?.serving(connection.clone());
         // Each phase is boxed apart, so that an idle watcher holds memory only for the one it is in.
         let greeting = Box::pin(async {
             tokio::select! {
@@ -251,7 +252,7 @@ impl<S: Service> Port<S> {
             return Box::pin(async move {
                 tokio::select! {
                     biased;
-                    outcome = speak(speaking, service, peer, self.clock, self.limits) => outcome,
+                    outcome = speak(speaking, service, peer, self.clock, &self.limits) => outcome,
                     () = place.ends() => Ok(()),
                 }
             })
@@ -259,13 +260,13 @@ impl<S: Service> Port<S> {
         }
         let Some(lack) = client.lack else {
             let service = while_trusted(service);
-            return speak(speaking, service, peer, self.clock, self.limits).await;
+            return speak(speaking, service, peer, self.clock, &self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let checks = FromFn(move |request| health_checks_only(&service, request, lack));
         Box::pin(timeout(
             self.limits.greeting,
-            speak(speaking, checks, peer, self.clock, self.limits),
+            speak(speaking, checks, peer, self.clock, &self.limits),
         ))
         .await?
     }
@@ -315,12 +316,14 @@ async fn speak_http1<S: Service>(
     let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer.clone());
         inspector.note_request(request.body());
-        let may_stream = request.method() == Method::GET && request.version() == Version::HTTP_11;
+        let (method, version) = (request.method().clone(), request.version());
         let (inspector, responding) = (inspector.clone(), service.respond(request.map(Body::new)));
         async move {
-            Ok::<_, io::Error>(
-                inspector.inspect(responding.await.map_err(io::Error::other)?, may_stream),
-            )
+            Ok::<_, io::Error>(inspector.inspect(
+                responding.await.map_err(io::Error::other)?,
+                &method,
+                version,
+            ))
         }
     });
     let io = TokioIo::new(Lent {
@@ -336,6 +339,10 @@ async fn speak_http1<S: Service>(
                 Poll::Pending if takeover.is_due() => return Poll::Ready(Ok(())),
                 Poll::Pending if !is_closing && connection.state() >= State::Closing => {
                     is_closing = true
+                }
+                Poll::Pending => {
+                    takeover.check_client(&connection, limits.stall);
+                    return Poll::Pending;
                 }
                 outcome => return outcome,
             }

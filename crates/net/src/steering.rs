@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use crate::dials::Dials;
 use crate::{Connection, State};
 
 /// The longest that kube-apiserver works on a request, and waits for one when it stops.
@@ -34,6 +35,9 @@ pub(crate) struct Open {
     /// What a connection that is accepted now starts as.
     state: State,
     refuses_crowd: bool,
+    dials: Weak<Dials>,
+    /// When a shutdown stops waiting for requests.
+    finish_by: Option<Instant>,
 }
 
 /// A connection's place among the open ones, until it is dropped.
@@ -118,6 +122,17 @@ impl Steering {
         }
     }
 
+    /// Call it while another server sends its clients here. Their watches end one by one, so their
+    /// requests do not show which of their dials are spare, and none is closed.
+    pub fn expect_handover(&self) {
+        let dials = self.open.lock().dials.upgrade();
+        dials.inspect(|it| it.expect_handover());
+    }
+
+    pub(crate) fn set_dials(&self, dials: &Arc<Dials>) {
+        self.open.lock().dials = Arc::downgrade(dials);
+    }
+
     /// Asks every open connection to close, so that its client dials again. The port stays open.
     pub fn send_clients_away(&self) {
         self.advance_all(State::Dismissed);
@@ -173,7 +188,20 @@ impl Steering {
         self.unfinished.token()
     }
 
-    /// Whether there was anything to wait for.
+    /// Sends all clients away, and waits for the requests that a shutdown would wait for. A balancer cannot
+    /// tell a closed port from a dead server, and may then cut the connections that still carry those.
+    pub async fn finish_with_port_open(&self) {
+        if self
+            .all()
+            .iter()
+            .any(|it| it.shared.is_awaited.load(Relaxed))
+        {
+            self.send_clients_away();
+            self.await_unfinished().await;
+        }
+    }
+
+    /// Whether there was anything to wait for. All calls share one deadline.
     pub(crate) async fn await_unfinished(&self) -> bool {
         self.unfinished.close();
         let is_owed = |it: &Connection| it.shared.is_awaited.load(Relaxed) && it.is_delivering();
@@ -185,7 +213,8 @@ impl Steering {
                 sleep(DELIVERY_RECHECK).await;
             }
         };
-        _ = timeout(FINISH_TIMEOUT, finishing).await;
+        let deadline = *(self.open.lock().finish_by).get_or_insert(Instant::now() + FINISH_TIMEOUT);
+        _ = timeout_at(deadline, finishing).await;
         had_some
     }
 }

@@ -159,6 +159,18 @@ pub async fn run_apart<T: Send + 'static>(work: impl Future<Output = T> + Send +
     task.await.expect("the work does not panic")
 }
 
+/// Runs `work` that asks tokio for a blocking thread, as the lookup of a name does. A server's runtimes
+/// keep one, but that of [`run_alone`] does not, and would panic if the system refused it.
+pub(crate) async fn run_with_spare_thread<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let Some(apart) = LazyLock::get(&APART) else {
+        return work.await;
+    };
+    let task = AbortOnDropHandle::new(apart.spawn(work));
+    task.await.expect("the work does not panic")
+}
+
 /// How many copies to keep of a count that every thread adds to.
 pub const SHARDS: usize = 32;
 

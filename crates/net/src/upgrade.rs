@@ -7,16 +7,19 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
-use http::Response;
+use http::{Method, Response, Version};
 use http_body::Body;
 use http_body_util::Either;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
+use crate::body_source::BodySource;
 use crate::chunked::{self, Withheld};
-use crate::{Io, raw_target};
+use crate::http1_client::Http1Client;
+use crate::{Connection, Io, raw_target};
 
 type Conversation = Pin<Box<dyn Future<Output = ()> + Send>>;
 type Speaker = Box<dyn FnOnce(Box<dyn Io>) -> Conversation + Send>;
@@ -57,16 +60,20 @@ struct Successor {
     is_due: bool,
     /// The next bytes may not be the start of a request: one has begun, or the last had a body.
     is_within_request: bool,
+    client: Http1Client,
 }
 
 impl Takeover {
-    /// Call with each response, just before hyper gets it. `may_stream` says whether the request was
-    /// a GET over HTTP/1.1.
+    /// Call with each response, just before hyper gets it, and with its request's method and version.
     pub fn inspect<B: Body<Data = Bytes> + Send + 'static>(
         &self,
         mut response: Response<B>,
-        may_stream: bool,
+        method: &Method,
+        version: Version,
     ) -> Response<Either<B, Withheld>> {
+        let may_stream = method == Method::GET && version == Version::HTTP_11;
+        self.0.lock().client.source =
+            BodySource::of(method, response.extensions(), response.body());
         if let Some(Upgrade(speaker)) = response.extensions_mut().remove() {
             self.0.lock().speaker = speaker.lock().take();
         } else if may_stream && chunked::is_last_stream(&response) {
@@ -82,6 +89,11 @@ impl Takeover {
     /// Call with each request. Only hyper knows where one with a body ends.
     pub fn note_request(&self, body: &impl Body) {
         self.0.lock().is_within_request = !body.is_end_stream();
+    }
+
+    /// See [`Http1Client::check`].
+    pub fn check_client(&self, connection: &Connection, stall_limit: Duration) {
+        self.0.lock().client.check(connection, stall_limit);
     }
 
     pub fn is_due(&self) -> bool {
@@ -114,7 +126,9 @@ impl<T: Io> AsyncRead for Lent<T> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let start = buffer.filled().len();
-        ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
+        let outcome = Pin::new(&mut self.io).poll_read(cx, buffer);
+        (self.takeover.0.lock().client).note_read(outcome.is_pending());
+        ready!(outcome)?;
         if !std::mem::replace(&mut self.takeover.0.lock().is_within_request, true) {
             raw_target::escape_request_line(buffer, start);
         }
@@ -136,7 +150,9 @@ impl<T: Io> AsyncWrite for Lent<T> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.io).poll_write_vectored(cx, slices)
+        let outcome = Pin::new(&mut self.io).poll_write_vectored(cx, slices);
+        (self.takeover.0.lock().client).note_write(outcome.is_pending());
+        outcome
     }
 
     fn is_write_vectored(&self) -> bool {

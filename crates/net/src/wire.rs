@@ -10,6 +10,17 @@ use parking_lot::Mutex;
 pub(crate) type Wire = Mutex<Option<RawFd>>;
 
 #[cfg(target_os = "linux")]
+pub(crate) fn has_peer_left(socket: RawFd) -> bool {
+    const ESTABLISHED: u8 = 1;
+    crate::socket::kernel::info(socket).is_ok_and(|info| info.tcpi_state != ESTABLISHED)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn has_peer_left(_: RawFd) -> bool {
+    false
+}
+
+#[cfg(target_os = "linux")]
 pub(crate) fn is_delivering(socket: RawFd) -> bool {
     /// A slow reader makes room in large steps, with pauses between them.
     const STALLED_MS: u32 = 10_000;

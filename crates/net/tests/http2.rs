@@ -12,7 +12,7 @@ use futures::stream;
 use http::{Request, Response};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tidemark_net::{Caller, Connection, Peer, serve_stream};
+use tidemark_net::{Caller, Connection, ForwardedBody, Peer, serve_stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
 const DATA: u8 = 0;
@@ -24,6 +24,8 @@ const GOAWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
+/// A connection may leave 256 of these unsent.
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// Its kind, flags, stream and payload.
 type Frame = (u8, u8, u32, Vec<u8>);
@@ -82,6 +84,19 @@ async fn respond(request: Request<Body>) -> Result<Response<Body>, Infallible> {
             "done".into()
         }
         "/ignore" => std::future::pending().await,
+        "/whole" => Bytes::from_static(&[0; CHUNK_BYTES]).into(),
+        "/chunk" => {
+            let chunk = Ok::<_, Infallible>(Bytes::from_static(&[0; CHUNK_BYTES]));
+            let mut response = Response::new(Body::from_stream(stream::iter([chunk])));
+            if let Some(query) = head.uri.query() {
+                let (window_bytes, may_pause) = (1 << 20, query == "forwarded-watch");
+                (response.extensions_mut()).insert(ForwardedBody {
+                    window_bytes,
+                    may_pause,
+                });
+            }
+            return Ok(response);
+        }
         _ => head.uri.to_string().into(),
     }))
 }
@@ -154,6 +169,35 @@ impl Client {
             ));
         }
         frames
+    }
+
+    /// Its streams start with no room at all.
+    async fn that_reads_nothing() -> Self {
+        let mut client = Self::connect().await;
+        client.send(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]).await;
+        client
+    }
+
+    async fn get_many(&mut self, count: u32, path: &str, more_fields: &[u8]) -> Vec<Frame> {
+        let block = [
+            &[0x82, 0x86, 4, path.len() as u8],
+            path.as_bytes(),
+            more_fields,
+        ]
+        .concat();
+        for nth in 0..count {
+            (self.send(HEADERS, END_HEADERS | END_STREAM, 2 * nth + 1, &block)).await;
+        }
+        self.frames().await
+    }
+
+    /// It shows that it is alive meanwhile.
+    async fn resets_within(&mut self, seconds: u32) -> usize {
+        for _ in 0..seconds {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            self.send(PING, 1, 0, &[0; 8]).await;
+        }
+        count(&self.frames().await, RST_STREAM)
     }
 
     async fn body_of(&mut self, stream: u32) -> String {
@@ -530,4 +574,56 @@ async fn a_client_that_changes_the_windows_of_many_streams_over_and_over_is_sent
         let frames = client.frames().await;
         assert!(frames.len() < 10 && frames.last().unwrap().0 == last);
     }
+}
+
+fn count(frames: &[Frame], kind: u8) -> usize {
+    frames.iter().filter(|frame| frame.0 == kind).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_whole_answers_are_refused_then_thinned_out_and_all_reset_in_the_end() {
+    const STATUS_200: u8 = 0x88;
+    let mut client = Client::that_reads_nothing().await;
+    let frames = client.get_many(1000, "/whole", &[]).await;
+    let served = (frames.iter()).filter(|it| it.0 == HEADERS && it.3[0] == STATUS_200);
+    assert_eq!((count(&frames, HEADERS), served.count()), (1000, 513));
+    assert_eq!(client.resets_within(3).await, 258);
+    assert_eq!(client.resets_within(50).await, 0);
+    assert_eq!(client.resets_within(10).await, 742);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streamed_answers_beyond_the_bound_wait_and_all_arrive_at_a_client_that_reads_slowly() {
+    let mut client = Client::with_window(0).await;
+    client.send(SETTINGS, 0, 0, &[0, 4, 1, 0, 0, 0]).await;
+    let mut frames = client.get_many(600, "/chunk", &[]).await;
+    let mut bytes = 0;
+    for _ in 0..80 {
+        assert_eq!(count(&frames, RST_STREAM), 0);
+        bytes += (frames.iter().filter(|it| it.0 == DATA).map(|it| it.3.len())).sum::<usize>();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        (client.send(WINDOW_UPDATE, 0, 0, &(2_u32 << 20).to_be_bytes())).await;
+        frames = client.frames().await;
+    }
+    assert_eq!(bytes, 600 * CHUNK_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unread_forwarded_answer_counts_with_its_window_and_only_a_watch_may_stay() {
+    for (path, reset_later) in [("/chunk?forwarded", 51), ("/chunk?forwarded-watch", 0)] {
+        let mut client = Client::that_reads_nothing().await;
+        client.get_many(100, path, &[]).await;
+        assert_eq!(client.resets_within(3).await, 49);
+        assert_eq!(client.resets_within(600).await, reset_later);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_heads_that_wait_are_bounded_and_a_short_one_still_gets_in() {
+    const EMPTY_ACCEPT: u8 = 0x80 | 19;
+    let mut client = Client::connect().await;
+    let frames = client.get_many(600, "/ignore", &[EMPTY_ACCEPT; 3300]).await;
+    assert_eq!(count(&frames, RST_STREAM), 66);
+    client.request(2001, "/next", END_STREAM, &[]).await;
+    assert_eq!(client.body_of(2001).await, "/next");
 }

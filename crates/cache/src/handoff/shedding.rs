@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ use crate::{Cache, Settings};
 pub struct Shedding {
     id: u64,
     pool: String,
+    max_watches: usize,
     latest: Mutex<Option<Step>>,
     /// When a balancer last asked for the weight.
     weighed: Mutex<Option<Instant>>,
@@ -46,6 +48,7 @@ impl Shedding {
         Self {
             id,
             pool: format!("{role}\0{prefix}\0{}", settings.pool),
+            max_watches: settings.max_watches,
             latest: Mutex::default(),
             weighed: Mutex::default(),
             weight_requests: Counter::default(),
@@ -141,6 +144,9 @@ impl Cache {
                 link_delay: link_delay(),
             },
             utilization: utilization.since_last_call(),
+            fullness: (cache.hand_off.watchers.load(Relaxed) as f64
+                / cache.shedding.max_watches as f64)
+                .max(tidemark_net::monitoring::fullness()),
             speed: speed.get(),
             weight_requests: cache.shedding.weight_requests.get(),
             waiting_watches: cache.http().scheduler.joining_watches(),
@@ -175,6 +181,9 @@ impl Cache {
             let advice = shedder.step(now.into_std(), &load, &peers);
             tracing::trace!(utilization = load.utilization, ?advice);
             exchange.post(pool, advice.report);
+            if peers.reports.iter().any(|it| it.is_draining) {
+                steering.expect_handover();
+            }
             let peers = peers.reports.len();
             shedding.record(Step { advice, peers });
 

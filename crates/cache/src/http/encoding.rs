@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{Stream, StreamExt};
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, Response};
@@ -111,6 +112,8 @@ pub fn body(
     Body::new(Streamed {
         transfer,
         unsent,
+        has_asked_limit: false,
+        pause: None,
         chunks,
     })
 }
@@ -119,6 +122,9 @@ struct Streamed<S> {
     transfer: OpenTransfer,
     /// Encoded, and waiting for its turn.
     unsent: Bytes,
+    /// The operator's limit is asked once for each chunk.
+    has_asked_limit: bool,
+    pause: Option<BoxFuture<'static, ()>>,
     chunks: Chunks<S>,
 }
 
@@ -131,7 +137,6 @@ impl<S: Stream<Item = Piece> + Unpin> http_body::Body for Streamed<S> {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         self.transfer.note_demand();
-        ready!(self.transfer.poll_limit());
         while self.unsent.is_empty() {
             let Self {
                 transfer, chunks, ..
@@ -141,10 +146,19 @@ impl<S: Stream<Item = Piece> + Unpin> http_body::Body for Streamed<S> {
                 None => return Poll::Ready(None),
             }
         }
-        ready!(
-            self.transfer
-                .poll_send(self.unsent.len().min(MAX_CHUNK_BYTES))
-        );
+        let bytes = self.unsent.len().min(MAX_CHUNK_BYTES);
+        if !std::mem::replace(&mut self.has_asked_limit, true) {
+            self.pause = self.transfer.pause(bytes);
+        }
+        if self.pause.is_some() && self.transfer.is_dismissed() {
+            self.pause = None;
+        }
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(cx));
+            self.pause = None;
+        }
+        ready!(self.transfer.poll_send(bytes));
+        self.has_asked_limit = false;
         let chunk = match self.unsent.len() {
             ..=MAX_CHUNK_BYTES => std::mem::take(&mut self.unsent),
             _ => self.unsent.split_to(MAX_CHUNK_BYTES),

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use slab::Slab;
@@ -288,19 +289,14 @@ impl OpenTransfer {
         self.transfer.standing.lock().blocked_since = NOT_BLOCKED;
     }
 
-    /// Pending while the client is over the operator's limit on bytes.
-    pub fn poll_limit(&self) -> Poll<()> {
-        let Transfer {
-            meter, connection, ..
-        } = &*self.transfer;
-        let Some(pause) = meter
-            .pause()
-            .filter(|_| connection.state() < State::Dismissed)
-        else {
-            return Poll::Ready(());
-        };
-        connection.wake_at(Instant::now() + pause);
-        Poll::Pending
+    /// What a chunk of `bytes` must wait for, if the client is over the operator's limit.
+    pub fn pause(&self, bytes: usize) -> Option<BoxFuture<'static, ()>> {
+        self.transfer.meter.pause(bytes)
+    }
+
+    /// Whether the client is being sent away, which no limit may hold up.
+    pub fn is_dismissed(&self) -> bool {
+        self.transfer.connection.state() >= State::Dismissed
     }
 
     /// See [`Transfer::poll_work`].

@@ -5,15 +5,18 @@ pub mod rate;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
-use self::file::{Rule, parse_limits};
+use self::file::{Priority, Rule, parse_limits};
 use self::rate::Bucket;
 use crate::heavy_hitters::User;
 use crate::usage::Activity;
@@ -21,6 +24,14 @@ use crate::usage::Activity;
 /// A client that is further behind with its bytes gets no new answer. One that waits for the end of
 /// each answer never is, so it is only slowed.
 const MAX_DEBT: Duration = Duration::from_secs(1);
+
+/// The first of the paused answers looks this often whether their limit has been lifted.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// The number and the shares of a priority level.
+pub type Level = (u16, u32);
+/// Why a request is refused, and when one would be taken.
+pub type Refusal = (String, Duration);
 
 #[derive(Default)]
 pub struct Limits {
@@ -36,13 +47,30 @@ pub struct Limits {
 pub struct Limit {
     pub rule: Rule,
     line: usize,
+    /// Its place among the file's rules.
+    place: u16,
+    used: Arc<Used>,
+}
+
+/// It outlasts the changes of the file that leave its rule alone.
+#[derive(Default)]
+struct Used {
     /// By user, or all under zero. Those of idle users are dropped.
-    buckets: Arc<Mutex<HashMap<u64, Buckets>>>,
+    buckets: Mutex<HashMap<u64, Buckets>>,
+    is_lifted: AtomicBool,
 }
 
 struct Buckets {
     requests: Bucket,
     bytes: Bucket,
+    /// Paused answers queue for this, so that only the first is woken when the debt is paid.
+    line: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Buckets {
+    fn has_line(&self) -> bool {
+        Arc::strong_count(&self.line) > 1
+    }
 }
 
 /// The limits of one request.
@@ -73,8 +101,10 @@ impl Limits {
             tracing::warn!("{problem}");
         }
         for limit in self.current.load().iter() {
-            let mut buckets = limit.buckets.lock();
-            buckets.retain(|_, it| !it.requests.is_full(now) || !it.bytes.is_full(now));
+            let mut buckets = limit.used.buckets.lock();
+            buckets.retain(|_, it| {
+                !it.requests.is_full(now) || !it.bytes.is_full(now) || it.has_line()
+            });
         }
     }
 
@@ -98,10 +128,15 @@ impl Limits {
             return Ok(());
         }
         tracing::info!(count = rules.len(), "read the limits");
-        let limits = rules.into_iter().map(|(line, rule)| {
+        for earlier in before.iter() {
+            let is_lifted = rules.iter().all(|(_, rule)| *rule != earlier.rule);
+            earlier.used.is_lifted.store(is_lifted, Ordering::Relaxed);
+        }
+        let limits = rules.into_iter().enumerate().map(|(place, (line, rule))| {
             let unchanged = before.iter().rfind(|it| it.rule == rule);
             Arc::new(Limit {
-                buckets: unchanged.map(|it| it.buckets.clone()).unwrap_or_default(),
+                used: unchanged.map(|it| it.used.clone()).unwrap_or_default(),
+                place: place.try_into().unwrap_or(u16::MAX),
                 rule,
                 line,
             })
@@ -131,13 +166,26 @@ impl Limits {
 }
 
 impl Limit {
-    /// Counts a request, or says why it is refused and when one would be taken.
-    pub fn admit(&self, user: &User, now: Instant) -> Result<(), (String, Duration)> {
+    /// The priority level of its requests, unless they stay among everybody else's.
+    pub fn level(&self) -> Option<Level> {
+        let priority = self.rule.priority.unwrap_or(Priority::Normal);
+        let number = match (self.rule.bytes_per_second, priority) {
+            // Paused answers keep their seats, and each level has seats of its own.
+            (Some(_), _) => self.place.saturating_add(Priority::High as u16 + 1),
+            // A level of its own would give a normal client as much as all others together.
+            (None, Priority::Normal) => return None,
+            (None, _) => priority as u16,
+        };
+        Some((number, priority.shares()))
+    }
+
+    /// Counts a request, or refuses it.
+    pub fn admit(&self, user: &User, now: Instant) -> Result<(), Refusal> {
         let (requests, bytes) = (self.rule.requests_per_second, self.rule.bytes_per_second);
         if requests.is_none() && bytes.is_none() {
             return Ok(());
         }
-        let outcome = self.with_buckets(user, now, |buckets| match buckets.bytes.debt(now) {
+        let outcome = self.with_buckets(user.key, now, |buckets| match buckets.bytes.debt(now) {
             debt if debt > MAX_DEBT => Err(("bytes", debt)),
             _ => requests.map_or(Ok(()), |rate| {
                 (buckets.requests.take_one(rate, now)).map_err(|wait| ("requests", wait))
@@ -152,7 +200,7 @@ impl Limit {
         let Some(rate) = self.rule.bytes_per_second else {
             return;
         };
-        self.with_buckets(user, now, |buckets| {
+        self.with_buckets(user.key, now, |buckets| {
             // Nothing slows a client whose limit only reports, so its debt would have no end.
             if !self.rule.report_only || buckets.bytes.debt(now) <= MAX_DEBT {
                 buckets.bytes.charge(bytes, rate.0, now);
@@ -160,18 +208,69 @@ impl Limit {
         });
     }
 
-    /// How long `user` has to wait for further bytes.
-    pub fn debt(&self, user: &User, now: Instant) -> Option<Duration> {
-        self.rule.bytes_per_second?;
-        let debt = self.with_buckets(user, now, |buckets| buckets.bytes.debt(now));
-        (!debt.is_zero()).then_some(debt)
+    /// Charges `bytes` as soon as nothing is owed and the earlier answers have paid. `None` if that was now.
+    pub fn pay_in_turn(
+        self: &Arc<Self>,
+        user: &User,
+        bytes: u64,
+    ) -> Option<BoxFuture<'static, ()>> {
+        let (rate, user) = (self.rule.bytes_per_second?.0, user.key);
+        let debt_unless_paid = move |bucket: &mut Bucket, now| {
+            let debt = Some(bucket.debt(now)).filter(|it| !it.is_zero());
+            if debt.is_none() {
+                bucket.charge(bytes, rate, now);
+            }
+            debt
+        };
+        let now = Instant::now();
+        let line = self.with_buckets(user, now, |it| {
+            (it.has_line() || debt_unless_paid(&mut it.bytes, now).is_some())
+                .then(|| it.line.clone())
+        })?;
+        let limit = self.clone();
+        // A task of its own, so that an answer which is not polled holds up nobody behind it.
+        let waiting = tokio::spawn(async move {
+            let _first = line.lock().await;
+            let try_at =
+                |now| limit.with_buckets(user, now, |it| debt_unless_paid(&mut it.bytes, now));
+            while !limit.used.is_lifted.load(Ordering::Relaxed)
+                && let Some(debt) = try_at(Instant::now())
+            {
+                tokio::time::sleep(debt.min(LONGEST_PAUSE)).await;
+            }
+        });
+        Some(AbortOnDropHandle::new(waiting).map(drop).boxed())
     }
 
-    fn with_buckets<T>(&self, user: &User, now: Instant, act: impl FnOnce(&mut Buckets) -> T) -> T {
-        let key = if self.rule.per_user { user.key } else { 0 };
-        act(self.buckets.lock().entry(key).or_insert(Buckets {
+    fn with_buckets<T>(&self, user: u64, now: Instant, act: impl FnOnce(&mut Buckets) -> T) -> T {
+        let key = if self.rule.per_user { user } else { 0 };
+        let mut buckets = self.used.buckets.lock();
+        act(buckets.entry(key).or_insert_with(|| Buckets {
             requests: Bucket::full(now),
             bytes: Bucket::full(now),
+            line: Arc::default(),
         }))
     }
+}
+
+#[tokio::test]
+async fn paused_answers_go_on_in_the_order_in_which_they_asked() {
+    let mut rules = parse_limits("[[limit]]\nusers = ['*']\nbytes-per-second = '1MB'").unwrap();
+    let (line, rule) = rules.remove(0);
+    let limit = Arc::new(Limit {
+        rule,
+        line,
+        place: 0,
+        used: Arc::default(),
+    });
+    let user = &User {
+        key: 1,
+        name: "ann".into(),
+    };
+    let began = Instant::now();
+    assert!(limit.pay_in_turn(user, 3_000_000).is_none());
+    let pauses = (0..100).map(|nth| limit.pay_in_turn(user, 1000).unwrap().map(move |()| nth));
+    let pauses = futures::stream::FuturesUnordered::from_iter(pauses);
+    let order: Vec<_> = futures::StreamExt::collect(pauses).await;
+    assert!(order.is_sorted() && began.elapsed() > Duration::from_millis(2090));
 }

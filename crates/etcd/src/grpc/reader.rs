@@ -4,16 +4,19 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::{Buf, Bytes};
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
-use tidemark_net::{FlowId, Peer, Permit, Queue, threads};
+use tidemark_net::{Charge, FlowId, Peer, Permit, Queue, threads};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 
 use super::framing::{PREFIX_BYTES, claimed};
 use super::gzip;
 
-/// How long a call may take to send its only message.
+/// How long a call may take to send its only message, or the rest of any that it has begun.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A message up to this size takes nothing from the shared budget, so large writes never crowd out
 /// reads and ordinary writes.
@@ -36,6 +39,8 @@ pub struct RequestReader {
     flow: FlowId,
     peer: Peer,
     claim: Option<Permit>,
+    /// While a message is incomplete: its deadline, and its place in its connection's memory.
+    incomplete: Option<Box<(Instant, Charge)>>,
 }
 
 impl RequestReader {
@@ -53,6 +58,7 @@ impl RequestReader {
             flow,
             peer,
             claim: None,
+            incomplete: None,
         }
     }
 
@@ -60,9 +66,7 @@ impl RequestReader {
     pub async fn only(&mut self, max_bytes: usize) -> Result<Bytes, Status> {
         tokio::time::timeout(REQUEST_TIMEOUT, self.next_encoded(max_bytes))
             .await
-            .map_err(|_| {
-                Status::deadline_exceeded("tidemark: the request did not arrive in time")
-            })??
+            .map_err(too_late)??
             .ok_or_else(|| Status::internal("tidemark: the call carried no request"))
     }
 
@@ -130,12 +134,31 @@ impl RequestReader {
             let bytes = length + if self.is_compressed { max_bytes } else { 0 };
             self.claim = Some(Box::pin(take_memory(&self.budget, self.flow, bytes)).await?);
         }
-        let mut message = self.take(length).await?.ok_or_else(cut_short)?;
-        self.length = None;
+        let message = match self.take(length).now_or_never() {
+            Some(whole) => whole,
+            None => Box::pin(self.await_rest(length)).await,
+        };
+        let mut message = message?.ok_or_else(cut_short)?;
+        (self.length, self.incomplete) = (None, None);
         if let Some(claim) = self.claim.take_if(|_| !self.is_compressed) {
             message = claimed(message, claim);
         }
         Ok(Some(message))
+    }
+
+    async fn await_rest(&mut self, length: usize) -> Result<Option<Bytes>, Status> {
+        let deadline = match &self.incomplete {
+            Some(incomplete) => incomplete.0,
+            None => {
+                let unclaimed = if self.claim.is_some() { 0 } else { length };
+                let charge = self.peer.connection.hold_input(unclaimed);
+                let charge = charge.ok_or(Error::TooManyRequests)?;
+                let deadline = Instant::now() + REQUEST_TIMEOUT;
+                self.incomplete = Some(Box::new((deadline, charge)));
+                deadline
+            }
+        };
+        (timeout_at(deadline, self.take(length)).await).map_err(too_late)?
     }
 
     fn is_compression_flag(&self, flag: u8) -> Result<bool, Status> {
@@ -194,6 +217,10 @@ fn within(length: usize, max_bytes: usize) -> Result<usize, Status> {
     } else {
         Ok(length)
     }
+}
+
+fn too_late(_: Elapsed) -> Status {
+    Status::deadline_exceeded("tidemark: the request did not arrive in time")
 }
 
 fn cut_short() -> Status {
@@ -278,6 +305,25 @@ mod tests {
             async move { reader.only(300_000).await.map(drop).map_err(|it| it.code()) }
         });
         assert_eq!(futures::future::join_all(reads).await, [Ok(()); 8]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn incomplete_messages_count_against_their_connection_and_have_a_deadline() {
+        let peer = Peer::detached(tidemark_net::Caller::anonymous());
+        let begun = Bytes::from([&[0][..], &(UNMETERED_BYTES as u32).to_be_bytes(), &[7]].concat());
+        let reads = (0..1100).map(|_| {
+            let start = futures::stream::iter([Ok::<_, Infallible>(begun.clone())]);
+            let body =
+                Body::from_stream(futures::StreamExt::chain(start, futures::stream::pending()));
+            let budget = crate::front::budget(0);
+            let mut reader = RequestReader::new(body, false, budget, peer.flow(), peer.clone());
+            async move { reader.next::<Bytes>(1 << 20).await.unwrap_err().code() }
+        });
+        let reads = tokio::time::timeout(2 * REQUEST_TIMEOUT, futures::future::join_all(reads));
+        let codes = reads.await.expect("they wait for ever");
+        let count = |code| codes.iter().filter(|it| **it == code).count();
+        assert_eq!(count(tonic::Code::DeadlineExceeded), 1024);
+        assert_eq!(count(tonic::Code::ResourceExhausted), 76);
     }
 
     proptest! {

@@ -186,8 +186,8 @@ impl ResponseWriter {
             // A slow reader shows that it is alive by finishing a chunk, so none may be huge.
             let whole = bytes.len() < 2 * self.chunk_bytes;
             let chunk = bytes.split_to(if whole { bytes.len() } else { self.chunk_bytes });
-            while let Some(pause) = self.tally.meter().pause() {
-                Box::pin(self.unless_abandoned(tokio::time::sleep(pause))).await?;
+            if let Some(pause) = self.tally.meter().pause(chunk.len()) {
+                Box::pin(self.unless_abandoned(pause)).await?;
             }
             let room = self.room(chunk.len() + CHUNK_OVERHEAD_BYTES).await?;
             self.sent_bytes.inc_by(chunk.len() as u64);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidemark_net::Io;
 
 /// The most that is held here for a caller who does not read.
-const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+pub const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 

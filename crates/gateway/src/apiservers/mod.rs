@@ -6,7 +6,7 @@ mod credentials;
 mod dedicated;
 mod failure;
 mod front_proxy;
-mod handshake;
+pub(crate) mod handshake;
 mod health;
 mod kubeconfig;
 mod named_authorities;

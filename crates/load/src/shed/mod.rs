@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 pub use board::{Board, Post, Side};
 use moves::{Moves, Urgency, Wish};
 use queue::Queue;
-use report::{Capacity, NOTICEABLE_DELAY};
+use report::{Capacity, HIGHEST_FULLNESS, NOTICEABLE_DELAY};
 pub use report::{Cause, Load, Pressure, Report};
 use slow_start::SlowStart;
 use storm::Storm;
@@ -197,6 +197,7 @@ impl Shedder {
             peers_as_of: heard.as_of,
             delay: load.pressure.delay(),
             is_link_late: load.pressure.is_link_late(),
+            is_only_feed_late: load.pressure.cause() == Cause::Feed,
             is_in_storm: self.storm.is_raging(now),
             is_untried: (load.connections as f64) < MOST_OF * share_so_far - 2.0,
             has_excess: load.connections as f64 > (share_so_far / NEARLY_ALL).ceil(),
@@ -282,6 +283,7 @@ impl Shedder {
         let may_be_favoured = slow_start == 1.0 && (weight == 1.0 || !is_peer_draining);
         let has_room = may_be_favoured
             && load.is_ready
+            && load.fullness < HIGHEST_FULLNESS
             && waiting_watches == 0
             && !self.capacity.was_just_late(now);
         let successors = match load.connections >= Self::FEWEST_CONNECTIONS {

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 pub(super) const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
 /// A cache offers room for more clients until it would be this busy.
 const HIGHEST_UTILIZATION: f64 = 0.85;
+/// The same for a hard limit, beyond which clients are refused.
+pub(super) const HIGHEST_FULLNESS: f64 = 0.9;
 /// What its present clients cost says little about many times as many.
 const MOST_GROWTH: f64 = 4.0;
 /// The time over which utilization is averaged, and for which a cache has no room after it was late.
@@ -47,6 +49,8 @@ pub struct Load {
     pub pressure: Pressure,
     /// The part of the time for which its processors were busy, from 0 to 1.
     pub utilization: f64,
+    /// The part that is in use of the nearest hard limit, on watches or on connections, from 0 to 1.
+    pub fullness: f64,
     /// The part of the time for which its process could run at all, from 0 to 1.
     pub speed: f64,
     /// Those of its clients, without any that it has begun to close.
@@ -194,7 +198,8 @@ impl Capacity {
             false => self.link_limit.unwrap_or(f64::INFINITY),
         };
         let growth = (HIGHEST_UTILIZATION / self.utilization).min(MOST_GROWTH);
-        limit.min(self.connections * growth) as usize
+        let allowed = connections * (HIGHEST_FULLNESS / load.fullness).max(1.0);
+        limit.min(allowed).min(self.connections * growth) as usize
     }
 
     pub fn was_just_late(&self, now: Instant) -> bool {

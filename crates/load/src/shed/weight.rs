@@ -1,7 +1,7 @@
 //! A cache's weight: lowered quickly while it is sick, and doubled slowly while it is not.
 //!
 //! A cache without clients cannot tell whether it has healed, so it has to try some. Each try that
-//! fails doubles the rest before the next, and every rest ends.
+//! fails doubles the rest before the next, and every rest ends. Only a late feed shows without clients.
 
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,8 @@ const DOUBLING_PERIOD_IF_NEEDED: Duration = Duration::from_secs(2);
 const UNTRIED_SLOWDOWN: u32 = 4;
 /// By then the peers have got over the arrival of the clients.
 const REST_IF_NEEDED: Duration = Duration::from_secs(10);
+/// How long a feed that was late, for the first time in a while, must keep up to count as mended.
+const FEED_MENDED_AFTER: Duration = Duration::from_secs(3);
 const SHORTEST_REST: Duration = Duration::from_secs(30);
 const LONGEST_REST: Duration = Duration::from_secs(320);
 
@@ -51,6 +53,7 @@ pub struct Facts {
     pub peers_as_of: Instant,
     pub delay: Duration,
     pub is_link_late: bool,
+    pub is_only_feed_late: bool,
     pub is_in_storm: bool,
     /// Whether the cache has far fewer clients than its weight's share, or more.
     pub is_untried: bool,
@@ -65,6 +68,8 @@ pub struct Weight {
     lowered: Option<Instant>,
     /// How long it stays as it is after it was lowered.
     rest: Duration,
+    /// When it was last sick, if its feed alone was to blame and that was no relapse.
+    feed_lagged: Option<Instant>,
 }
 
 /// A time in which the cache is sick more often than not.
@@ -86,6 +91,7 @@ impl Default for Weight {
             spell: None,
             lowered: None,
             rest: SHORTEST_REST,
+            feed_lagged: None,
         }
     }
 }
@@ -125,6 +131,13 @@ impl Weight {
             spell.evidence = spell.evidence.saturating_sub(elapsed);
             spell.evidence.is_zero()
         });
+        if (self
+            .feed_lagged
+            .take_if(|at| now - *at >= FEED_MENDED_AFTER))
+        .is_some()
+        {
+            self.value = 1.0;
+        }
         if self.spell.is_none() && self.lowered.is_none_or(|at| now - at >= rest) {
             let slowdown = if facts.is_untried {
                 UNTRIED_SLOWDOWN
@@ -138,6 +151,7 @@ impl Weight {
 
     fn stay_sick(&mut self, now: Instant, elapsed: Duration, facts: &Facts) {
         let is_relapse = self.lowered.is_some_and(|at| now - at < 2 * LONGEST_REST);
+        self.feed_lagged = (self.feed_lagged).and(facts.is_only_feed_late.then_some(now));
         let was_growing = self.value < 1.0 || (is_relapse && facts.is_untried);
         let spell = self.spell.get_or_insert(Spell {
             began: now,
@@ -172,6 +186,7 @@ impl Weight {
         }
         if spell.first_cut.is_none() {
             spell.first_cut = Some(now);
+            self.feed_lagged = (facts.is_only_feed_late && !is_relapse).then_some(now);
             self.rest = match is_relapse {
                 true => LONGEST_REST.min(2 * self.rest),
                 false => SHORTEST_REST,

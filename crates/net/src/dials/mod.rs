@@ -26,6 +26,8 @@ use self::queue::{Fate, Queue};
 use crate::monitoring::COUNTERS;
 
 const TICK: Duration = Duration::from_millis(10);
+/// How long the last clients of a handover may take to dial.
+const HANDOVER_TAIL: Duration = Duration::from_secs(5);
 
 type Waiter = oneshot::Sender<Fate>;
 
@@ -54,6 +56,11 @@ impl Dials {
             queue: Mutex::new(Queue::new(Instant::now(), turns)),
             parked: Notify::new(),
         })
+    }
+
+    /// See [`Steering::expect_handover`](crate::Steering::expect_handover).
+    pub fn expect_handover(&self) {
+        self.queue.lock().handover_until = Instant::now() + HANDOVER_TAIL;
     }
 
     pub fn has_parked(&self) -> bool {

@@ -48,6 +48,8 @@ pub(super) struct Queue<W> {
     /// The present period's start, and its dials so far.
     period: (Instant, u32),
     storm_until: Instant,
+    /// Until then no burst counts as part of a storm, so no dial is closed.
+    pub handover_until: Instant,
     last_arrival: Instant,
     swept: Instant,
     /// For the caller to take and tell, after each call.
@@ -78,6 +80,7 @@ impl<W> Queue<W> {
             next_id: 0,
             period: (now, 0),
             storm_until: now,
+            handover_until: now,
             last_arrival: now,
             swept: now,
             fates: Vec::new(),
@@ -172,7 +175,7 @@ impl<W> Queue<W> {
         if let Some(line) = left {
             is_in_line[line as usize] = false;
         }
-        burst.is_in_storm |= now < self.storm_until;
+        burst.is_in_storm |= (self.handover_until..self.storm_until).contains(&now);
         let more_may_come =
             now - self.last_arrival < LULL || !self.lines[Line::Needed as usize].is_empty();
         let mut step = burst.step(now, more_may_come);

@@ -93,8 +93,13 @@ enum Event {
 
 /// Twenty dials arrive in each millisecond, and four handshakes take one.
 fn play(calls: &[Call]) -> Seen {
+    play_with_handover(calls, Duration::ZERO)
+}
+
+fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
     let (start, mut seen) = (Instant::now(), Seen::default());
     let (mut queue, mut events) = (Queue::new(start, 4), BTreeMap::<u32, Vec<Event>>::new());
+    queue.handover_until = start + handover;
     for (at, calls) in (0..).zip(calls.chunks(20)) {
         events.insert(at, calls.iter().copied().map(Event::Arrive).collect());
     }
@@ -305,4 +310,17 @@ async fn no_turn_is_lost_to_those_who_leave() {
     assert_eq!(last.turn().now_or_never(), Some(true));
     drop(last);
     assert!(!dials.is_busy() && !dials.has_parked());
+}
+
+#[test]
+fn in_a_handover_requests_without_a_dial_cost_no_other_program_its_dials() {
+    let drained = Program {
+        requests: 22,
+        ..go(18)
+    };
+    let mut calls = calls_of((0..200).map(|_| [drained, go(4)]));
+    // The two programs dial at the same time, so their ports do not tell them apart.
+    calls.iter_mut().for_each(|it| it.dial.port = 40_000);
+    assert!(play(&calls).failed > 0);
+    assert_eq!(play_with_handover(&calls, HANDOVER_TAIL).closed, 0);
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use http::request::Parts;
 use tidemark_load::{FlowId, Priority};
 use tokio::time::Instant;
@@ -61,8 +62,8 @@ pub trait Account: Send + Sync {
     fn answered(&self, code: u16, refusal: Option<&str>);
     /// It is a watch, and has sent its initial state, if it has one.
     fn follows(&self) {}
-    /// How long its answer must wait before it asks again whether it may go on.
-    fn pause(&self) -> Option<Duration> {
+    /// What its answer must wait for before it sends its next `bytes`, if anything.
+    fn pause(&self, _bytes: usize) -> Option<BoxFuture<'static, ()>> {
         None
     }
 }
@@ -158,8 +159,8 @@ impl Meter {
     }
 
     /// See [`Account::pause`].
-    pub fn pause(&self) -> Option<Duration> {
-        self.account.as_ref()?.pause()
+    pub fn pause(&self, bytes: usize) -> Option<BoxFuture<'static, ()>> {
+        self.account.as_ref()?.pause(bytes)
     }
 
     /// See [`Account::concerns`].

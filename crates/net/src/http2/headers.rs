@@ -20,7 +20,8 @@ pub struct Fields {
     authority: Option<Bytes>,
     path: Option<Bytes>,
     headers: HeaderMap,
-    bytes: usize,
+    /// Their size as HPACK counts it, with 32 bytes more for each.
+    pub bytes: usize,
     is_malformed: bool,
 }
 

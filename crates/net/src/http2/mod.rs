@@ -13,6 +13,7 @@ mod liveness;
 mod round_trips;
 mod session;
 mod stream;
+mod unsent;
 mod upload;
 
 use std::future::poll_fn;
@@ -63,6 +64,17 @@ struct Driver {
     liveness: Option<Liveness>,
     /// When it last sent data, if it has had no room for more since.
     stuck_since: Option<Instant>,
+    stall_limit: Duration,
+}
+
+/// Why a row is polled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cue {
+    Woken,
+    /// It has left the queue of those that wait for room to send.
+    RoomToSend,
+    /// It has left the queue of those that wait to produce a chunk.
+    RoomToProduce,
 }
 
 /// Serves a client whose preface has been read, until the connection ends.
@@ -112,6 +124,7 @@ impl Driver {
             earliest: liveness.as_ref().map(|it| it.next_check),
             liveness,
             stuck_since: None,
+            stall_limit: limits.stall,
             has_seen: Default::default(),
         }
     }
@@ -147,6 +160,7 @@ impl Driver {
             let has_more = (is_written && sender.has_room() && !sender.waiting.is_empty())
                 || (sender.outbox.len() < MAX_UNSENT_BYTES
                     && (session.has_waiting() || (self.may_read && !session.is_behind())))
+                || sender.unsent.can_resume()
                 || session.has_woken();
             if !has_more {
                 break;
@@ -160,8 +174,9 @@ impl Driver {
         let (has_sent, is_stuck) = (std::mem::take(&mut sender.has_sent), !sender.has_room());
         let earlier = self.stuck_since.filter(|_| !has_sent);
         self.stuck_since = is_stuck.then(|| earlier.unwrap_or_else(Instant::now));
-        if let Some(earliest) = self.earliest {
-            self.session.peer.connection.wake_at(earliest);
+        let deadlines = [self.earliest, sender.unsent.plan_review()];
+        for deadline in deadlines.into_iter().flatten() {
+            self.session.peer.connection.wake_at(deadline);
         }
         Poll::Pending
     }
@@ -182,7 +197,9 @@ impl Driver {
                 news.aborted.push(id);
             }
         }
-        for id in news.aborted {
+        let unread =
+            (session.sender.unsent).review(&session.streams, self.stuck_since, self.stall_limit);
+        for id in news.aborted.into_iter().chain(unread) {
             if self
                 .stuck_since
                 .is_some_and(|since| since.elapsed() >= STUCK)
@@ -303,7 +320,7 @@ impl Driver {
                 break;
             }
             let id = self.session.sender.waiting.pop_front();
-            self.send_on(id.expect("they were counted"), true);
+            self.send_on(id.expect("they were counted"), Cue::RoomToSend);
         }
         let mut began = None;
         for polls in 0..POLLS_PER_TURN {
@@ -311,14 +328,22 @@ impl Driver {
             if polls > 0 && began.get_or_insert_with(Instant::now).elapsed() >= LONGEST_TURN {
                 break;
             }
-            match has_budget_remaining().then(|| self.session.next_woken()) {
-                Some(Some(id)) => self.send_on(id, false),
+            match has_budget_remaining().then(|| self.next_row()) {
+                Some(Some((id, cue))) => self.send_on(id, cue),
                 _ => break,
             }
         }
     }
 
-    fn send_on(&mut self, id: u32, has_waited: bool) {
+    fn next_row(&mut self) -> Option<(u32, Cue)> {
+        let unsent = &mut self.session.sender.unsent;
+        match unsent.can_resume() {
+            true => Some((unsent.deferred.pop_front()?, Cue::RoomToProduce)),
+            false => Some((self.session.next_woken()?, Cue::Woken)),
+        }
+    }
+
+    fn send_on(&mut self, id: u32, cue: Cue) {
         let Session {
             streams,
             sender,
@@ -328,8 +353,9 @@ impl Driver {
         let Some(stream) = streams.get_mut(&id) else {
             return;
         };
-        stream.is_waiting &= !has_waited;
-        let pause = stream.send(id, sender);
+        stream.is_waiting &= cue != Cue::RoomToSend;
+        stream.is_deferred &= cue != Cue::RoomToProduce;
+        let pause = stream.send(id, sender, cue == Cue::RoomToProduce);
         let wishes = peer.connection.take_wishes();
         stream.wishes = Wishes {
             cancel_at: stream.wishes.cancel_at.or(wishes.cancel_at),
@@ -342,15 +368,20 @@ impl Driver {
             );
         }
         match pause {
-            Pause::NoRoom if !stream.is_waiting => {
-                stream.is_waiting = true;
-                sender.waiting.push_back(id);
+            Pause::NoRoom | Pause::Deferred => {
+                let (queue, is_queued) = match pause {
+                    Pause::NoRoom => (&mut sender.waiting, &mut stream.is_waiting),
+                    _ => (&mut sender.unsent.deferred, &mut stream.is_deferred),
+                };
+                if !std::mem::replace(is_queued, true) {
+                    queue.push_back(id);
+                }
                 // A client that gives no room could otherwise open and cancel streams without end.
-                if sender.waiting.len() > 2 * streams.len() {
-                    sender.waiting.retain(|id| streams.contains_key(id));
+                if queue.len() > 2 * streams.len() {
+                    queue.retain(|id| streams.contains_key(id));
                 }
             }
-            Pause::NoRoom | Pause::Idle => {}
+            Pause::Idle => {}
             Pause::Finished if stream.upload.is_none() => drop(streams.remove(&id)),
             // The rest of the request is of no use.
             Pause::Finished => self.session.reset(id, Reason::NO_ERROR),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use h2::Reason;
-use http::{Method, Request, Response, StatusCode};
+use http::{Request, Response, StatusCode};
 use tokio::time::Instant;
 
 use super::frame::{self, Frame};
@@ -397,6 +397,7 @@ impl Session {
         if self.streams.len() >= MAX_STREAMS || matches!(self.stage, Stage::Closing(_)) {
             return Err(Reason::REFUSED_STREAM);
         }
+        let head_bytes = fields.bytes;
         let mut request = match fields.into_request(self.max_head_bytes) {
             Ok(request) if !has_no_body || request.body().unwrap_or(0) == 0 => request,
             Ok(_) | Err(Unacceptable::Malformed) => return Err(Reason::PROTOCOL_ERROR),
@@ -412,12 +413,22 @@ impl Session {
             }
         };
         let connection = self.peer.connection.of_stream(id);
-        let (waker, is_head) = (connection.stream_waker(), request.method() == Method::HEAD);
+        let head = connection
+            .hold_input(head_bytes)
+            .ok_or(Reason::REFUSED_STREAM)?;
+        let (waker, method) = (connection.stream_waker(), request.method().clone());
         let upload = || Upload::new(*request.body(), self.unread.clone(), waker.clone().into());
         let (upload, body) = (!has_no_body).then(upload).unzip();
         request.extensions_mut().insert(self.peer.on(connection));
         let responding = (self.respond)(request.map(|_| body.unwrap_or_default()));
-        let mut stream = Stream::new(responding, is_head, upload, waker, self.first_send_window);
+        let mut stream = Stream::new(
+            responding,
+            method,
+            head,
+            upload,
+            waker,
+            self.first_send_window,
+        );
         stream.wake(id, &mut self.woken);
         self.streams.insert(id, stream);
         (self.first_requests)

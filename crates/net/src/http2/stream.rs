@@ -8,15 +8,17 @@ use std::task::{Context, Poll, Waker};
 use axum::body::Body;
 use bytes::Bytes;
 use h2::Reason;
-use http::response;
+use http::{Method, response};
 use http_body::Body as _;
 use tokio::time::Instant;
 
+use super::unsent::{HeldChunk, Unsent};
 use super::upload::{Backlog, Upload};
 use super::{frame, headers, hpack};
-use crate::Responding;
+use crate::body_source::BodySource;
 use crate::outbox::Outbox;
 use crate::task::{StreamWaker, Wishes};
+use crate::{Charge, Responding, refusal};
 
 /// The most that is framed for one write. Only a connection that is behind holds any of it.
 pub const WRITE_BYTES: usize = 256 << 10;
@@ -27,6 +29,9 @@ pub struct Stream {
     answer: Answer,
     /// Taken from the body, and not framed yet.
     unsent: Bytes,
+    /// Present while that waits for room.
+    pub held: Option<Box<HeldChunk>>,
+    pub source: BodySource,
     /// How much more data the client takes. A change of settings can make it negative.
     window: i64,
     /// When its own window closed on data that it has to send.
@@ -40,12 +45,16 @@ pub struct Stream {
     pub backlog: Option<Backlog>,
     /// Whether it is in [`Sender::waiting`].
     pub is_waiting: bool,
+    /// Whether it is in [`Unsent::deferred`].
+    pub is_deferred: bool,
 }
 
 enum Answer {
     Responding {
         response: Responding,
-        omits_body: bool,
+        method: Method,
+        /// A service keeps the request's head until it responds.
+        _head: Charge,
     },
     Sending(Body),
 }
@@ -56,6 +65,8 @@ pub enum Pause {
     Idle,
     /// The connection has no room.
     NoRoom,
+    /// The connection's other answers hold too much that is unsent.
+    Deferred,
     Finished,
     Failed(Reason),
 }
@@ -72,6 +83,7 @@ pub struct Sender {
     pub waiting: VecDeque<u32>,
     /// Set whenever data is framed.
     pub has_sent: bool,
+    pub unsent: Unsent,
 }
 
 impl Default for Sender {
@@ -83,6 +95,7 @@ impl Default for Sender {
             owes_table_size: false,
             waiting: VecDeque::new(),
             has_sent: false,
+            unsent: Unsent::default(),
         }
     }
 }
@@ -140,7 +153,8 @@ fn widen(window: &mut i64, bytes: i64) -> Result<(), Reason> {
 impl Stream {
     pub fn new(
         response: Responding,
-        omits_body: bool,
+        method: Method,
+        head: Charge,
         upload: Option<Upload>,
         alarm: Arc<StreamWaker>,
         window: i64,
@@ -148,9 +162,12 @@ impl Stream {
         Self {
             answer: Answer::Responding {
                 response,
-                omits_body,
+                method,
+                _head: head,
             },
             unsent: Bytes::new(),
+            held: None,
+            source: BodySource::default(),
             window,
             stalled_since: None,
             waker: alarm.clone().into(),
@@ -159,6 +176,7 @@ impl Stream {
             backlog: upload.as_ref().map(Upload::backlog),
             upload,
             is_waiting: false,
+            is_deferred: false,
         }
     }
 
@@ -188,8 +206,9 @@ impl Stream {
         }
     }
 
-    /// Frames as much of the answer as is ready and has room.
-    pub fn send(&mut self, id: u32, sender: &mut Sender) -> Pause {
+    /// Frames as much of the answer as is ready and has room. One that `was_deferred` produces its next
+    /// chunk ahead of those that still are.
+    pub fn send(&mut self, id: u32, sender: &mut Sender, mut was_deferred: bool) -> Pause {
         self.alarm.clear();
         self.renew_window(id, sender);
         loop {
@@ -197,25 +216,36 @@ impl Stream {
             let body = match &mut self.answer {
                 Answer::Sending(body) => body,
                 Answer::Responding {
-                    response,
-                    omits_body,
+                    response, method, ..
                 } => {
                     let (head, body) = match response.as_mut().poll(cx) {
                         Poll::Pending => return Pause::Idle,
+                        Poll::Ready(Ok(_))
+                            if *method == Method::GET && sender.unsent.is_overfull() =>
+                        {
+                            refusal::too_much_unsent().map(Body::new).into_parts()
+                        }
                         Poll::Ready(Ok(response)) => response.into_parts(),
                         Poll::Ready(Err(error)) => return Pause::Failed(reason_of(&*error)),
                     };
-                    let is_last = *omits_body || body.is_end_stream();
+                    let is_last = *method == Method::HEAD || body.is_end_stream();
                     let length = body.size_hint().exact().filter(|length| *length > 0);
                     sender.put_response(id, &head, length, is_last);
                     if is_last {
                         return Pause::Finished;
                     }
+                    self.source = BodySource::of(method, &head.extensions, &body);
                     self.answer = Answer::Sending(body);
                     continue;
                 }
             };
             if self.unsent.is_empty() {
+                if self.source == BodySource::OnDemand
+                    && !std::mem::take(&mut was_deferred)
+                    && (sender.unsent.is_full() || !sender.unsent.deferred.is_empty())
+                {
+                    return Pause::Deferred;
+                }
                 match Pin::new(&mut *body)
                     .poll_frame(cx)
                     .map_ok(|frame| frame.into_data())
@@ -234,9 +264,15 @@ impl Stream {
                     }
                 }
             }
-            let is_last = body.is_end_stream();
-            if let Some(pause) = self.send_data(id, is_last, sender) {
-                return pause;
+            // A longer one is a whole answer, which its service counts against a budget of its own.
+            let (is_last, bytes) = (body.is_end_stream(), self.unsent.len().min(WRITE_BYTES));
+            match self.send_data(id, is_last, sender) {
+                None => self.held = None,
+                Some(Pause::Finished) => return Pause::Finished,
+                Some(pause) => {
+                    self.held.get_or_insert_with(|| sender.unsent.hold(bytes));
+                    return pause;
+                }
             }
         }
     }

@@ -12,6 +12,8 @@ use http::HeaderMap;
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 
+use crate::tally::SPARED_BYTES;
+
 /// What a client may send on a stream that nobody reads. It is small, so that many such streams
 /// still leave room for their neighbours.
 pub const FIRST_WINDOW_BYTES: usize = 256 << 10;
@@ -22,8 +24,6 @@ const WINDOW_BYTES: usize = 4 << 20;
 const STEP_BYTES: usize = FIRST_WINDOW_BYTES / 2;
 /// The most that a connection's requests may hold together while their readers wait for something else.
 const MAX_UNREAD_BYTES: usize = 64 << 20;
-/// A request that holds no more than this is never given up for that limit.
-const SPARED_BYTES: usize = 4 << 10;
 
 /// The bytes that all the requests of a connection hold for their readers.
 #[derive(Clone, Default)]

@@ -188,6 +188,33 @@ async fn a_limit_refuses_writes_but_keeps_leases_alive() {
 }
 
 #[tokio::test]
+async fn a_limit_on_everybody_spares_a_cache_that_follows_this_one_and_no_client_that_copies_like_one()
+ {
+    use tidemark_proto::tidemark::v1::{ScanRequest, refill_client::RefillClient};
+
+    let (mut cluster, _) =
+        limited_cluster("[[limit]]\nusers = ['*']\nrequests-per-second = 0").await;
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let upstream = cluster.caches[0].etcd_url.clone();
+    let follower = cluster.add_cache(&upstream, &[]);
+    follower.start();
+    follower.ready().await;
+    assert_eq!(follower.http().names(PODS).await, ["a"]);
+
+    let reader = cluster.credentials(&Subject::client("ann", &[Role::Reader]));
+    let mut reader = RefillClient::new(reader.dialer().channel(&upstream).unwrap());
+    let scan = ScanRequest {
+        key: "/registry/pods/".into(),
+        range_end: "/registry/pods0".into(),
+        ..ScanRequest::default()
+    };
+    assert_eq!(
+        reader.scan(scan).await.unwrap_err().code(),
+        Code::ResourceExhausted
+    );
+}
+
+#[tokio::test]
 async fn a_limit_on_bytes_holds_a_watch_back_and_loses_no_event() {
     let limits = "[[limit]]\nuser-agents = ['scan/*']\nbytes-per-second = '1KB'\nper-user = true";
     let (cluster, path) = limited_cluster(limits).await;
