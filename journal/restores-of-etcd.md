@@ -96,17 +96,22 @@ Another cache's sound note proves all but the first of these.
 
 ## The floor
 
-The note also holds a **floor**. Even under a good verdict, a revision below it is "too old". It is set to etcd's present revision when etcd may have gone back unseen:
+A rollback or a restore replaces all of etcd's processes, whatever the Raft index says. So the note holds the **processes** that caches have seen, and the Raft term. etcd has *kept running* if one of those still runs,
+or if the term is the same and no member in sight has restarted. Anything else was a chance to go back. The term alone would not do: a restore begins again at term 2, and a plain election would make clients relist.
+A process is a digest of `etcd_server_id` and `process_start_time_seconds`. A cache reads `/metrics` at each of its addresses when it connects, after each election, and every 30 s.
 
-- A cache finds a restore as it starts. The backup knows nothing of later restores, so even a proper bump may repeat one.
-- The operator accepts a restored etcd that has no note.
-- A starting cache finds none of the **processes** in the note still running. A rollback or a restore replaces them all, whatever the Raft index says.
+Even under a good verdict, such a chance leaves single revisions in doubt:
 
-A process is a digest of `etcd_server_id` and `process_start_time_seconds`. A cache reads `/metrics` at each of its addresses when it connects, after each election, and every 30 s. The list counts only if most voters answer.
-The Raft term alone would not do: a restore begins again at term 2, and a plain election would make clients relist.
+| In the note | Which revisions | Who obeys it | What it does |
+| --- | --- | --- | --- |
+| The **unwitnessed** spans | Those after the note's own write, and after the last that the finding cache had applied, up to etcd's present one | Every cache, but for what it has seen itself | Reads from them are "too old". A version that has one [gets a new revision](bugs/revision_below_floor_passes_precondition.md) before a precondition can match it |
+| The **floor** | All below etcd's present one, if the finding cache is starting. It cannot rule out a history that had branched off before the note | Caches that start later | Reads from them are "too old" |
 
-**What is left.** The cases of the next section still get through if the client's revision is at or above the floor, and it stays away until etcd has passed it. They also do if caches cannot read most voters' metrics,
-as behind one balanced address, or if machines are set back with their memory. A cache that ran through the rollback, and had seen nothing that was lost, sets no floor either. A page's token that is passed on to kube-apiserver is not held to the floor.
+A starting cache also sets the floor after a proper restore, since the backup knows nothing of later restores. Accepting a restored etcd that has no note sets the floor too. An acceptance clears the spans.
+The note keeps eight, and joins the oldest. A cache behind another sees no processes, and only obeys the note.
+
+**What is left.** The cases of the next section [still get through](bugs/prompt_cache_resumes_across_rollback.md) if etcd issues the client's revision again only after a cache has looked.
+They also do if no cache can read etcd's metrics, or if machines are set back with their memory. A running cache vouches by comparing its own prefix, so lost writes of other keys escape it.
 
 ## What no server can tell
 

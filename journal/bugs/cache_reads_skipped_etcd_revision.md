@@ -1,6 +1,6 @@
 # Cache reads skipped etcd revision
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/proof.rs:104: only our store names its skipped revision, so the window reaches one below etcd's first.
 
-**Narrowed.** A cache that starts after the restore now refuses all earlier revisions. One that runs throughout still serves that one, as the script's case `running` shows.
+**Fix.** The check of a bump already finds etcd's oldest readable revision. A cache that runs through the restore now takes that for its floor, and the others read it in the note.
 
-**Test.** `bugs/scripts/cache_reads_skipped_etcd_revision.py`, which is expected to fail.
+**Test.** `TestARunningCacheReadsNothingAtTheRevisionThatARestoreOfEtcdHasSkipped`, and `bugs/scripts/cache_reads_skipped_etcd_revision.py`.
+
+**Cost.** None, since etcd refuses those revisions too.

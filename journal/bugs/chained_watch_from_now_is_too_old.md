@@ -1,6 +1,6 @@
 # Chained watch from now is too old
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** With the verdict "unexplained" the stream fails instead (by reading).
 
-**Fix.** None has been tried.
+**Fix.** In front of etcd, a relayed watch whose start a cache has chosen is marked as that cache's own, along the whole chain.
 
-**Test.** `bugs/scripts/chained_watch_from_now_is_too_old.py`, which is expected to fail.
+**Test.** `TestAWatchFromNowPassesAChainOfCachesWhileRevisionsAreRefused`, and `bugs/scripts/chained_watch_from_now_is_too_old.py`.
+
+**Cost.** None. 0.6.0 knows the mark too.

@@ -1,6 +1,6 @@
 # After an unseen restore of etcd, a cache in front of kube-apiserver passes on an update from the lost history
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of restores of etcd, forwarded reads and locks.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** `crates/gateway/src/named_revision.rs:21` refuses only if `are_reused`, which is false for the verdict `Unexplained`. By reading, it is also false for `Unchecked`, which hides `Reused` while a new connection has had no reading.
 
-**Test.** `bugs/scripts/gateway_passes_write_after_unseen_restore.py`, which is expected to fail.
+**Fix.** Such a write waits for the check of a new connection as a read does, and is refused under every verdict but `Trusted` (`crates/gateway/src/gateway/named_revision.rs`).
+
+**Test.** `only_creations_and_nodes_leases_are_written_while_revisions_are_in_doubt`, and `bugs/scripts/gateway_passes_write_after_unseen_restore.py`.
+
+**Cost.** At a cache that has never reached etcd, each such write first waits a second for it. One that loses etcd in the middle of that check refuses them until it is back.

@@ -1,6 +1,6 @@
 # Outage makes future watches too old
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of limits and rights.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/watch/create.rs:69 takes `era() > 1` for a restore, but a comparison that ends in "compacted" begins a new era too (crates/mirror/src/upstream/members/trust.rs:244-255).
 
-**Fix.** None has been tried.
+**Fix.** Such a watch is cancelled only if a reading has also shown a restore.
 
-**Test.** `bugs/scripts/outage_makes_future_watches_too_old.py`, which is expected to fail.
+**Test.** `TestAWatchFromTheFutureWaitsAtACacheThatACompactionHasOvertaken`, and `bugs/scripts/outage_makes_future_watches_too_old.py`.
+
+**Cost.** None.

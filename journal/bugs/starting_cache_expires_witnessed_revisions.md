@@ -1,6 +1,6 @@
 # When etcd and one cache restart together, the clients of a cache that kept running have to list again
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of restores of etcd, forwarded reads and locks.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** The starting cache reaches etcd before the running one has recorded the new process, and sets a floor (`crates/mirror/src/restores/judge.rs:251`). The running one takes that floor from the note (line 256).
 
-**Test.** `bugs/scripts/starting_cache_expires_witnessed_revisions.py`, which is expected to fail.
+**Fix.** Only a starting cache, or one that finds a restore, takes the floor from the note. A running one takes the note's [unwitnessed revisions](../restores-of-etcd.md#the-floor), less those that it has seen itself. So it no longer matters which cache comes first.
+
+**Test.** `TestACacheVouchesForJustTheRevisionsThatItSawBeforeEtcdRestarted`, and `bugs/scripts/starting_cache_expires_witnessed_revisions.py`.
+
+**Cost.** None. The cache that started still refuses those revisions.

@@ -128,11 +128,20 @@ impl Backend for EtcdSide {
     }
 
     fn check_restores(&self, revision: Revision) -> Result<(), Error> {
-        match (self.mirror.restore_verdict()).on(revision, self.mirror.restore_floor()) {
+        match self.mirror.verdict_on(revision) {
             Verdict::Trusted => Ok(()),
-            Verdict::Reused | Verdict::BelowFloor => Err(Error::Compacted),
+            Verdict::Reused | Verdict::MayBeLost => Err(Error::Compacted),
             Verdict::Unexplained | Verdict::Unchecked => Err(Error::Unhealthy),
         }
+    }
+
+    fn may_be_reissued(&self, revision: Revision) -> bool {
+        self.mirror.unwitnessed().contains(revision.0)
+    }
+
+    /// An outage that a compaction has overtaken begins an era too.
+    fn has_seen_restore(&self) -> bool {
+        self.era() > 1 && self.mirror.has_seen_restore()
     }
 
     async fn wait_for_restore_check(&self) {

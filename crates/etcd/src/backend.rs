@@ -97,7 +97,17 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Waits for a short time, if that check would fail only because it has yet to be made.
+    /// Whether a key's version at `revision` may have the number of one that etcd has lost.
+    fn may_be_reissued(&self, _revision: Revision) -> bool {
+        false
+    }
+
+    /// Whether this process has held a history that a restore has replaced.
+    fn has_seen_restore(&self) -> bool {
+        self.era() > 1
+    }
+
+    /// Waits for a short time, if [`Backend::check_restores`] would fail only because it has yet to be made.
     async fn wait_for_restore_check(&self) {}
 
     /// Waits until that check and [`Backend::first_revision`] cover the server that calls go to.

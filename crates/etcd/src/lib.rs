@@ -12,6 +12,7 @@ mod bulk;
 mod call;
 mod cut_off;
 mod delivery;
+mod doubted_versions;
 mod election;
 mod front;
 mod grpc;
@@ -38,6 +39,7 @@ mod write_error;
 
 pub use acknowledged::Acknowledged;
 pub use backend::{Authority, Backend, Responder, RevocationGuard, StopDelay, Store};
+pub use doubted_versions::rewrite_unchanged;
 pub use front::budget;
 pub use routes::routes;
 pub use tidemark_kv::Error;

@@ -95,6 +95,7 @@ impl<B: Backend> Call<B> {
         &self,
         channel: Channel,
         requests: impl Stream<Item = Q> + Send + 'static,
+        from_cache: bool,
     ) -> Result<Messages<A>, Status> {
         self.method.passed_on.inc();
         let target = match &self.front.authority {
@@ -110,6 +111,7 @@ impl<B: Backend> Call<B> {
         let mut request = tonic::Request::new(requests);
         let route = Route {
             needs_leader: true,
+            from_cache,
             ..self.onward_route().expecting(expected)
         };
         route.write_to(request.metadata_mut().as_mut());
@@ -282,6 +284,7 @@ impl<B: Backend> Call<B> {
             client: Some(self.flow.principal),
             flow: Some(self.flow),
             from_member: !self.front.is_cache(),
+            from_cache: false,
             history: match &self.front.authority {
                 Authority::Local(store) => store.history_id(),
                 Authority::Upstream(_) => self.route.history,

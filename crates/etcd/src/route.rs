@@ -32,7 +32,7 @@ pub struct Route {
     pub needs_leader: bool,
     /// A member that is not serving passed this on, so no other member may pass it on again.
     pub from_member: bool,
-    /// A cache asks this for its own use. It is not passed on.
+    /// A cache asks this for its own use, or has chosen its revision.
     pub from_cache: bool,
     /// The history that such a member keeps, or zero if it does not know yet. Only a member of
     /// that history may take the write.
@@ -169,6 +169,7 @@ impl Route {
         for (name, is_set) in [
             (HAS_LEADER, self.needs_leader),
             (FROM_MEMBER, self.from_member),
+            (FROM_CACHE, self.from_cache),
             (SPARES_SECRETS, self.spares_secrets),
             (SPARES_RECORDS, self.spares_records),
         ] {

@@ -17,7 +17,6 @@ mod gateway;
 mod kinds;
 mod memory;
 mod metrics;
-mod named_revision;
 mod options;
 mod pages;
 mod passed_watch;

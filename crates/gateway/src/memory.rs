@@ -154,14 +154,24 @@ pub trait Memory: Send + Sync + 'static {
     /// Why no revision that a client names can be served, as of the latest probe of the store.
     async fn doubt_about_revisions(&self) -> Option<Doubt>;
 
-    /// The same without waiting for a check that is under way.
-    fn last_doubt(&self) -> Option<Doubt> {
-        None
+    /// Whether a client that names `revision` may hold the objects of a lost history all the same.
+    fn may_be_lost(&self, _revision: i64) -> bool {
+        false
     }
 
-    /// The store's revision before which a client may hold the objects of a lost history.
-    fn restore_floor(&self) -> i64 {
-        0
+    /// Whether only the next probe would show a restore, because the cache has yet to connect to etcd.
+    fn is_store_unchecked(&self) -> bool {
+        false
+    }
+
+    /// Whether any stored version may have the revision of one that etcd has lost.
+    fn doubts_versions(&self) -> bool {
+        false
+    }
+
+    /// If `key`, below the root of all keys, has such a version, gives it a new revision.
+    async fn replace_doubted_version(&self, _key: &str) -> anyhow::Result<()> {
+        Ok(())
     }
 
     /// The store's revision before which a client may hold the objects of another prefix. It fails,

@@ -6,10 +6,16 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::request::Parts;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::attributes::Attributes;
 use crate::memory::OwnToken;
+
+/// The revision in a continue token of kube-apiserver's.
+pub fn revision_in_their_token(token: &str) -> Option<i64> {
+    let token = URL_SAFE_NO_PAD.decode(token).ok()?;
+    serde_json::from_slice::<Value>(&token).ok()?["rv"].as_i64()
+}
 
 /// `request` with kube-apiserver's form of `token`, if that is a place in the list that `read` asks
 /// for. The keys of its kind start with `prefix`.

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
 use crate::proof::Prefix;
-use crate::restores::Verdict;
+use crate::restores::{Unwitnessed, Verdict};
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::source::Age;
@@ -103,9 +103,24 @@ impl Mirror {
         self.upstream.restores.verdict()
     }
 
-    /// Even under a good verdict, a revision below this may be of such a history. Ask after the verdict.
-    pub fn restore_floor(&self) -> Revision {
-        self.upstream.restores.floor()
+    /// The same for one `revision`. Every read that goes on from a client's revision has to pass this.
+    pub fn verdict_on(&self, revision: Revision) -> Verdict {
+        let restores = &self.upstream.restores;
+        match restores.verdict() {
+            Verdict::Trusted if restores.doubts().may_be_lost(revision.0) => Verdict::MayBeLost,
+            verdict => verdict,
+        }
+    }
+
+    /// The revisions that etcd may have issued twice even under a good verdict. No precondition may
+    /// match a version that has one: see [`tidemark_etcd::rewrite_unchanged`]. Ask after the verdict.
+    pub fn unwitnessed(&self) -> Unwitnessed {
+        self.upstream.restores.doubts().unwitnessed
+    }
+
+    /// Whether this process has found etcd restored.
+    pub fn has_seen_restore(&self) -> bool {
+        self.upstream.restores.has_seen_restore()
     }
 
     /// The verdict, but it first waits for the check of a new connection, as long as a read waits for proof.

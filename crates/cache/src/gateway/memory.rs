@@ -9,6 +9,7 @@ use bytes::Bytes;
 use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
+use tidemark_etcd::rewrite_unchanged;
 use tidemark_gateway::{
     Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State,
     Supply, early_prefixes, is_long_running,
@@ -23,6 +24,7 @@ use tidemark_mirror::source::Age;
 use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, Unproven, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
+use tidemark_proto::etcdserverpb::RangeRequest;
 use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
@@ -307,20 +309,49 @@ impl Memory for GatewayMemory {
     }
 
     async fn doubt_about_revisions(&self) -> Option<Doubt> {
-        self.mirror.checked_restore_verdict().await;
-        self.last_doubt()
-    }
-
-    fn restore_floor(&self) -> i64 {
-        self.mirror.restore_floor().0
-    }
-
-    fn last_doubt(&self) -> Option<Doubt> {
-        let verdict = self.mirror.restore_verdict();
+        let verdict = self.mirror.checked_restore_verdict().await;
         verdict.explanation().map(|why| Doubt {
             why,
             are_reused: verdict == Verdict::Reused,
         })
+    }
+
+    fn may_be_lost(&self, revision: i64) -> bool {
+        self.mirror.verdict_on(Revision(revision)) != Verdict::Trusted
+    }
+
+    fn is_store_unchecked(&self) -> bool {
+        self.mirror.store_kind().is_etcd() && !self.mirror.has_checked_upstream()
+    }
+
+    fn doubts_versions(&self) -> bool {
+        self.mirror.unwitnessed().last() > 0
+    }
+
+    async fn replace_doubted_version(&self, key: &str) -> anyhow::Result<()> {
+        let unwitnessed = self.mirror.unwitnessed();
+        let absolute = Bytes::from([&self.root, key].concat());
+        // Whatever such a state lacks was written after the last revision in doubt.
+        let remembered = (self.last_state())
+            .filter(|it| it.is_whole() && it.position().revision >= unwitnessed.last())
+            .map(|it| it.revision_of(key));
+        let revision = match remembered {
+            Some(revision) => revision,
+            None => {
+                let read = RangeRequest {
+                    key: absolute.clone(),
+                    keys_only: true,
+                    ..RangeRequest::default()
+                };
+                let found = self.mirror.range(read).await?;
+                found.kvs.first().map(|it| it.mod_revision)
+            }
+        };
+        if let Some(doubted) = revision.filter(|it| unwitnessed.contains(*it)) {
+            let rewrite = rewrite_unchanged(absolute, Revision(doubted));
+            self.mirror.txn(rewrite).await?;
+        }
+        Ok(())
     }
 
     fn prefix_since(&self) -> Result<i64, String> {

@@ -100,13 +100,13 @@ impl Call {
             verdict => verdict,
         };
         let mirror = self.api.store.mirror();
-        Ok(mirror.map_or(verdict, |it| verdict.on(revision, it.restore_floor())))
+        Ok(mirror.map_or(verdict, |it| it.verdict_on(revision)))
     }
 
     /// The refusal that `verdict` calls for, if any.
     pub fn distrust(&self, verdict: Verdict) -> Option<Status> {
         verdict.explanation().map(|why| match verdict {
-            Verdict::Reused | Verdict::BelowFloor => Status::expired(
+            Verdict::Reused | Verdict::MayBeLost => Status::expired(
                 Expiry::OtherHistory,
                 format!("too old resource version: {why}"),
             ),

@@ -65,7 +65,7 @@ impl<B: Backend> WatchStream<B> {
         // Our store starts a new history above the old, unless it is told otherwise. A restored etcd
         // starts below, and nobody knows how far the lost history went.
         after > head + MAX_AHEAD
-            || (after > head && backend.era() > 1 && backend.store_kind().is_etcd())
+            || (after > head && backend.has_seen_restore() && backend.store_kind().is_etcd())
     }
 
     /// It fails if that cannot be told yet. A cache that follows this one has a history of its own to go by.
@@ -162,7 +162,12 @@ impl<B: Backend> WatchStream<B> {
                     takes_portable_values: false,
                     ..request.clone()
                 };
-                let Some((relay, answer)) = self.open_relay(&*upstream, onward).await? else {
+                // A cache further up must not take that for a revision from before a restore of etcd.
+                let is_caches_revision = (request.start_revision == 0
+                    || self.call.route.from_cache)
+                    && self.call.front.backend.store_kind().is_etcd();
+                let opening = self.open_relay(&*upstream, onward, is_caches_revision);
+                let Some((relay, answer)) = opening.await? else {
                     return self.refuse(created, NOT_CREATED.into()).await;
                 };
                 if answer.canceled {
@@ -260,6 +265,7 @@ impl<B: Backend> WatchStream<B> {
         &mut self,
         upstream: &dyn Upstream,
         request: WatchCreateRequest,
+        is_caches_revision: bool,
     ) -> Result<Option<(Relay, WatchResponse)>, Status> {
         if self
             .relays_refused_until
@@ -273,7 +279,12 @@ impl<B: Backend> WatchStream<B> {
                 true => FULL_CONNECTION_PATIENCE,
                 false => RELAY_TIMEOUT,
             };
-            let opening = Relay::open(&self.call, channel.clone(), request.clone());
+            let opening = Relay::open(
+                &self.call,
+                channel.clone(),
+                request.clone(),
+                is_caches_revision,
+            );
             if let Ok(outcome) = timeout(patience, opening).await {
                 return outcome.map(Some);
             }

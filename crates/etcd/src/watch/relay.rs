@@ -59,6 +59,7 @@ impl Relay {
         call: &Call<B>,
         channel: RelayChannel,
         request: WatchCreateRequest,
+        is_caches_revision: bool,
     ) -> Result<(Self, WatchResponse), Status> {
         let (start_revision, wants_previous) = (request.start_revision, request.prev_kv);
         assert!(start_revision > 0, "a relay starts at a stated revision");
@@ -74,8 +75,9 @@ impl Relay {
         let (requests, mut queued) = mpsc::channel(1);
         let onward = futures::stream::iter([create])
             .chain(futures::stream::poll_fn(move |cx| queued.poll_recv(cx)));
-        let mut responses =
-            (call.stream_upstream::<_, WatchResponse>(channel.0.clone(), onward)).await?;
+        let opening =
+            call.stream_upstream::<_, WatchResponse>(channel.0.clone(), onward, is_caches_revision);
+        let mut responses = opening.await?;
         let created = responses
             .next()
             .await

@@ -26,7 +26,6 @@ use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way, current_revision};
 use crate::memory::{KindFailing, OwnToken};
-use crate::named_revision::require_trusted_revision;
 use crate::pages::with_their_token;
 use crate::reflection::NotProven;
 use crate::refusal::Refusal;
@@ -145,7 +144,7 @@ impl Gateway {
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
         if !why.is_denial() {
-            require_trusted_revision(&*self.memory, visit, turn.is_some()).await?;
+            (self.require_trusted_revision(visit, caller)).await?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -442,7 +441,7 @@ impl Gateway {
         })
     }
 
-    fn own_token(&self, request: &Parts) -> Option<OwnToken> {
+    pub(super) fn own_token(&self, request: &Parts) -> Option<OwnToken> {
         continue_token(request).and_then(|token| self.memory.own_token(&token))
     }
 

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod metering;
+mod named_revision;
 mod old_forms;
 
 use std::path::Path;

@@ -357,13 +357,9 @@ async fn nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_i
 }
 
 #[tokio::test]
-async fn only_creations_and_nodes_leases_are_written_while_revisions_are_reused() {
+async fn only_creations_and_nodes_leases_are_written_while_revisions_are_in_doubt() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    world.memory.0.lock().doubt = Some(Doubt {
-        why: "restored",
-        are_reused: true,
-    });
     let (pod, passed_on) = ("/api/v1/namespaces/a/pods/b", &*world.servers[0].url);
     let lease = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/n1";
     for (method, uri, way) in [
@@ -373,9 +369,13 @@ async fn only_creations_and_nodes_leases_are_written_while_revisions_are_reused(
         ("POST", "/api/v1/namespaces/a/pods", passed_on),
         ("PUT", lease, passed_on),
     ] {
-        let write = http::Request::builder().method(method).uri(uri);
-        let write = write.body(Default::default()).unwrap();
-        assert_eq!(source(&gateway.respond(&ann, write).await), way, "{method}");
+        for are_reused in [true, false] {
+            let why = "restored";
+            world.memory.0.lock().doubt = Some(Doubt { why, are_reused });
+            let write = http::Request::builder().method(method).uri(uri);
+            let write = write.body(Default::default()).unwrap();
+            assert_eq!(source(&gateway.respond(&ann, write).await), way, "{method}");
+        }
     }
 }
 

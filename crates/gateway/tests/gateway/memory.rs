@@ -182,10 +182,6 @@ impl Memory for FakeMemory {
         self.0.lock().doubt
     }
 
-    fn last_doubt(&self) -> Option<Doubt> {
-        self.0.lock().doubt
-    }
-
     fn expire_watch(&self, _: &Peer, _: &Parts, message: String) -> Response<Body> {
         let event = json!({"type": "ERROR", "object": {"code": 410, "message": message}});
         Response::new(event.to_string().into())

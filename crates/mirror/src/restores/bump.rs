@@ -20,23 +20,29 @@ const MIN_PAGE_KEYS: i64 = 1000;
 /// etcd counts the rest of the range for each page, so pages grow with the number of keys.
 const MAX_PAGES: i64 = 64;
 
-/// Whether etcd shows a write in the [gap](Reading::gap). A caller who may not read all keys goes by `own_keys`.
-pub async fn finds_write_in_gap(
+/// Fills in what etcd shows of the [gap](Reading::gap). A caller who may not read all keys goes by `own_keys`.
+pub async fn inspect_gap(
     channel: &Channel,
     own_keys: &KeyRange,
-    reading: &Reading,
-) -> tonic::Result<bool> {
-    match search(channel, KeyRange::default(), reading).await {
+    reading: &mut Reading,
+) -> tonic::Result<()> {
+    reading.has_write_in_gap = match search(channel, KeyRange::default(), reading).await {
         Err(refusal) if refusal.code() == Code::PermissionDenied => {
             search(channel, own_keys.clone(), reading).await
         }
         outcome => outcome,
-    }
+    }?;
+    Ok(())
 }
 
-async fn search(channel: &Channel, mut keys: KeyRange, reading: &Reading) -> tonic::Result<bool> {
+async fn search(
+    channel: &Channel,
+    mut keys: KeyRange,
+    reading: &mut Reading,
+) -> tonic::Result<bool> {
     let (gap, any_key) = (reading.gap(), KeyRange::key(&keys.to_etcd().0));
     let mut revision = oldest_readable(channel, &any_key, gap.end() - 1..=reading.revision).await?;
+    reading.oldest_readable = revision;
     if revision < *gap.end() {
         return Ok(true);
     }

@@ -7,9 +7,9 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tidemark_history::Revision;
 
 use super::processes::Processes;
+use super::unwitnessed::Unwitnessed;
 
 /// The manual asks for a bump of 1,000,000,000. The rest is for the new log's entries that make no revision.
 const PROPER_BUMP: i64 = 900_000_000;
@@ -31,19 +31,11 @@ pub enum Verdict {
     Unexplained,
     /// etcd has not answered a reading since the cache connected to it.
     Unchecked,
-    /// Only this revision cannot, since it lies below the [floor](Note::floor). See [`Verdict::on`].
-    BelowFloor,
+    /// Only this revision cannot. See [`Doubts::may_be_lost`].
+    MayBeLost,
 }
 
 impl Verdict {
-    /// What it means for one `revision`, given the [floor](Note::floor).
-    pub fn on(self, revision: Revision, floor: Revision) -> Self {
-        match self {
-            Self::Trusted if revision < floor => Self::BelowFloor,
-            verdict => verdict,
-        }
-    }
-
     /// What has happened and what ends it, unless revisions are trusted.
     pub fn explanation(self) -> Option<&'static str> {
         match self {
@@ -56,11 +48,29 @@ impl Verdict {
                 "etcd was restored at some time, and holds no note that says how, so every watch or page from a revision has to wait; \
                  run `tidemark accept-restore` once no client has been running since before that restore",
             ),
-            Self::BelowFloor => {
+            Self::MayBeLost => {
                 Some("etcd may have been restored since then, while no cache was looking")
             }
             Self::Unchecked => Some("the cache has yet to check whether etcd was restored"),
         }
+    }
+}
+
+/// The single revisions that are in doubt even under a good verdict.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Doubts {
+    /// As in [`Note::floor`].
+    pub floor: i64,
+    /// As in [`Note::unwitnessed`], but for those that this cache has witnessed.
+    pub unwitnessed: Unwitnessed,
+}
+
+impl Doubts {
+    /// Whether a client's state at `revision` may be that of a lost history.
+    pub fn may_be_lost(&self, revision: i64) -> bool {
+        // The last of a span may be the head, and a new list must lead to a revision that is served.
+        revision < self.floor
+            || (self.unwitnessed.contains(revision) && self.unwitnessed.contains(revision + 1))
     }
 }
 
@@ -88,13 +98,19 @@ pub struct Note {
     pub is_renewed: bool,
     /// How often the operator has said that no client holds a lost revision.
     pub acceptances: u64,
-    /// Where etcd stood when it was last found to have had the chance to go back unseen. An earlier
-    /// revision may be one of a lost history.
+    /// Where etcd stood when a starting cache last found that it had had the chance to go back. An
+    /// earlier revision may be one of a lost history, even of one that had branched off before this note.
     #[serde(default)]
     pub floor: i64,
-    /// Those that a cache last saw running with this history.
+    /// For each such chance, the revisions from the last that a cache could vouch for until one looked again.
+    #[serde(default)]
+    pub unwitnessed: Unwitnessed,
+    /// Those that caches last saw running with this history.
     #[serde(default)]
     pub processes: Processes,
+    /// The Raft term then. It is zero in a note of 0.6.0.
+    #[serde(default)]
+    pub term: u64,
 }
 
 /// What one run of one server has answered to a linearizable read, to `Status`, and to another such read.
@@ -108,10 +124,16 @@ pub struct Reading {
     pub mark: Mark,
     /// Whether a write was found in its [gap](Self::gap). It is looked for only if [`Judge::relies_on_gap`].
     pub has_write_in_gap: bool,
+    /// The revision of etcd's compaction, if that search was made.
+    pub oldest_readable: i64,
     /// The Raft term in the status.
     pub term: u64,
     /// Those that ran just before it. They are read only now and then.
-    pub processes: Option<Processes>,
+    pub processes: Processes,
+    /// Whether this run of this server has answered an earlier reading.
+    pub is_from_known_server: bool,
+    /// Whether that server is a cache, behind which etcd's restarts do not show.
+    pub is_from_cache: bool,
 }
 
 impl Reading {
@@ -142,6 +164,14 @@ impl Reading {
         })
     }
 
+    /// Whether all of etcd may have stopped since it ran as `processes`, in `term`. That takes an election,
+    /// but a restore can repeat a term. If no process was ever known, that would be every election.
+    fn may_follow_restart(&self, processes: Processes, term: u64) -> bool {
+        [processes, self.processes] != [Processes::default(); 2]
+            && !processes.has_survivor_in(self.processes)
+            && (term != self.term || processes.shares_member_with(self.processes))
+    }
+
     /// The note by which the operator accepts etcd as it is.
     pub fn acceptance(&self) -> Note {
         // With no note, no cache has told the operator to restart the clients.
@@ -156,7 +186,8 @@ impl Reading {
             is_renewed: false,
             acceptances: self.note.map_or(0, |it| it.acceptances) + 1,
             floor,
-            processes: Processes::default(),
+            term: self.term,
+            ..Note::default()
         }
     }
 }
@@ -173,10 +204,14 @@ pub struct Judge {
     /// One that it has judged already. It stays in etcd if no cache may write.
     broken_note: Option<Note>,
     has_lost_writes: bool,
-    /// As in [`Note::floor`].
-    floor: i64,
-    /// Those that it read last. From the first on, the cache itself is the witness of what etcd does.
-    processes: Option<Processes>,
+    has_seen_restore: bool,
+    doubts: Doubts,
+    /// Those that it has read since etcd last had the chance to go back.
+    processes: Processes,
+    /// That of its last reading.
+    term: u64,
+    /// The next reading's server is known to have the cache's own history up to this revision.
+    witnessed: i64,
 }
 
 impl Judge {
@@ -185,9 +220,19 @@ impl Judge {
         self.verdict
     }
 
-    /// See [`Note::floor`].
-    pub fn floor(&self) -> i64 {
-        self.floor
+    /// Likewise.
+    pub fn doubts(&self) -> Doubts {
+        self.doubts
+    }
+
+    /// Whether any reading has shown a restore.
+    pub fn has_seen_restore(&self) -> bool {
+        self.has_seen_restore
+    }
+
+    /// Notes up to which revision the next reading's server has the history that the cache holds.
+    pub fn witness(&mut self, revision: i64) {
+        self.witnessed = revision;
     }
 
     /// Notes a revision of the history that was read last.
@@ -204,7 +249,7 @@ impl Judge {
     /// that takes its place is then judged as a restore.
     pub fn saw_store(&mut self, cluster_id: u64, revision: i64) {
         self.saw(revision);
-        (self.verdict, self.floor) = (Verdict::Trusted, 0);
+        (self.verdict, self.doubts) = (Verdict::Trusted, Doubts::default());
         self.mark = Some(Mark {
             cluster_id,
             raft_index: 0,
@@ -232,8 +277,14 @@ impl Judge {
     pub fn judge(&mut self, reading: &Reading) -> Option<Note> {
         let sound = reading.note.filter(|it| !reading.breaks(it.mark));
         let broken = reading.note.filter(|_| sound.is_none());
+        self.has_seen_restore |= self.has_lost_writes
+            || self.mark.is_some_and(|it| reading.breaks(it))
+            || (reading.note).is_some_and(|it| it.is_reused || broken.is_some());
         if sound.is_some_and(|it| it.acceptances > self.acceptances) {
-            *self = Self::default();
+            *self = Self {
+                has_seen_restore: self.has_seen_restore,
+                ..Self::default()
+            };
         }
         let is_restored = std::mem::take(&mut self.has_lost_writes)
             || self.mark.is_some_and(|it| reading.breaks(it))
@@ -246,16 +297,7 @@ impl Judge {
             (_, None) if self.mark.is_none() && reading.shows_any_restore() => Verdict::Unexplained,
             (verdict, _) => verdict,
         };
-        // A backup knows nothing of the restores after it, so even a proper bump may repeat one of theirs.
-        let was_restored_unseen = is_restored && self.mark.is_none();
-        let was_restarted_unseen = self.processes.is_none()
-            && (sound.zip(reading.processes))
-                .is_some_and(|(it, now)| it.processes.have_all_ended(now));
-        self.floor = match was_restored_unseen || was_restarted_unseen {
-            true => reading.revision,
-            false => (self.floor.max(sound.map_or(0, |it| it.floor))).min(reading.revision),
-        };
-        self.processes = reading.processes.or(self.processes);
+        self.update_doubts(reading, sound, is_restored);
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
         self.acceptances = reading.note.map_or(0, |it| it.acceptances);
@@ -265,6 +307,42 @@ impl Judge {
             self.mark = Some(reading.mark);
         }
         self.note_to_write(reading, sound)
+    }
+
+    /// A cache that has seen one of etcd's processes run throughout needs nobody's word. Any other takes
+    /// over the note's doubts, and adds to them unless the note shows that etcd has kept running.
+    fn update_doubts(&mut self, reading: &Reading, sound: Option<Note>, is_restored: bool) {
+        let (is_starting, noted) = (self.mark.is_none(), sound.unwrap_or_default());
+        let is_own_witness = !is_starting
+            && !reading.is_from_cache
+            && (reading.is_from_known_server || self.processes.has_survivor_in(reading.processes));
+        let (processes, term) = match noted.term {
+            0 => (self.processes, self.term),
+            term => (noted.processes, term),
+        };
+        let may_have_gone_back = !(is_restored || is_own_witness || reading.is_from_cache)
+            && term != 0
+            && reading.may_follow_restart(processes, term);
+        let Doubts { floor, unwitnessed } = &mut self.doubts;
+        if is_starting || is_restored {
+            *floor = noted.floor.max(reading.oldest_readable);
+        }
+        if reading.is_from_cache {
+            *unwitnessed = unwitnessed.union(noted.unwitnessed);
+        } else if !is_own_witness {
+            *unwitnessed = unwitnessed.union(noted.unwitnessed.above(self.witnessed));
+        }
+        if may_have_gone_back {
+            // Two histories that have the note are the same up to its write.
+            let common = (reading.note.map_or(0, |it| it.mark.revision + 1)).max(self.witnessed);
+            *unwitnessed = unwitnessed.union(Unwitnessed::between(common, reading.revision));
+            self.processes = Processes::default();
+        }
+        // A backup knows nothing of the restores after it, so even a proper bump may repeat one of theirs.
+        if is_starting && (is_restored || may_have_gone_back) {
+            *floor = reading.revision;
+        }
+        (self.processes, self.term) = (self.processes.updated(reading.processes), reading.term);
     }
 
     /// Whether the new history lies above all that a client can hold of a lost one.
@@ -284,11 +362,22 @@ impl Judge {
 
     fn note_to_write(&self, reading: &Reading, sound: Option<Note>) -> Option<Note> {
         let is_reused = self.verdict == Verdict::Reused;
+        let noted = sound.unwrap_or_default();
+        let (processes, term) = match reading.is_from_cache {
+            // It must not remove the evidence before a cache that can judge it has come.
+            true => (noted.processes, noted.term),
+            false if reading.may_follow_restart(noted.processes, noted.term) => {
+                (self.processes, reading.term)
+            }
+            false => (noted.processes.updated(reading.processes), reading.term),
+        };
+        let floor = self.doubts.floor.max(noted.floor);
+        let unwitnessed = self.doubts.unwitnessed.union(noted.unwitnessed);
         let is_current = sound.is_some_and(|it| {
             it.is_renewed
-                && it.is_reused == is_reused
-                && it.floor == self.floor
-                && (reading.processes).is_none_or(|now| it.processes.include(now))
+                && (it.is_reused, it.floor, it.unwitnessed) == (is_reused, floor, unwitnessed)
+                && (it.term == term || processes == Processes::default())
+                && it.processes.include(processes)
                 && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
         });
         (!is_current && self.verdict != Verdict::Unexplained).then_some(Note {
@@ -297,10 +386,10 @@ impl Judge {
             is_reused,
             is_renewed: true,
             acceptances: self.acceptances,
-            floor: self.floor,
-            processes: (reading.processes.or(sound.map(|it| it.processes)))
-                .or(self.processes)
-                .unwrap_or_default(),
+            floor,
+            unwitnessed,
+            processes,
+            term,
         })
     }
 }

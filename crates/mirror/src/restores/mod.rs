@@ -6,21 +6,21 @@ mod note;
 mod processes;
 #[cfg(test)]
 mod tests;
+mod unwitnessed;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidemark_history::Revision;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::judge::{Judge, Mark, Note, Reading, Verdict};
+pub use self::judge::{Doubts, Judge, Mark, Note, Reading, Verdict};
 use self::note::NoteVersion;
 pub use self::note::{NOTE_KEY, accept_restore};
 pub use self::processes::Processes;
+pub use self::unwitnessed::Unwitnessed;
 use crate::barrier::Probe;
 use crate::timing::{PROBE_TIMEOUT, PROOF_TIMEOUT, duration_of};
 use crate::upstream::{Answer, Members, Server, ServerId, absent_key};
@@ -42,7 +42,7 @@ pub(crate) struct Restores {
     /// Every resume asks for it, so it is kept apart from the state's lock.
     verdict: watch::Sender<Verdict>,
     /// Likewise. It is set before the verdict.
-    floor: AtomicI64,
+    doubts: RwLock<Doubts>,
 }
 
 #[derive(Default)]
@@ -89,9 +89,13 @@ struct TakenReading {
 }
 
 impl Restores {
-    /// See [`Note::floor`]. Ask after the verdict.
-    pub fn floor(&self) -> Revision {
-        Revision(self.floor.load(SeqCst))
+    /// Ask after the verdict.
+    pub fn doubts(&self) -> Doubts {
+        *self.doubts.read()
+    }
+
+    pub fn has_seen_restore(&self) -> bool {
+        self.state.lock().judge.has_seen_restore()
     }
 
     pub fn verdict(&self) -> Verdict {
@@ -160,20 +164,16 @@ impl Restores {
             let Some(mut taken) = self.read(members, &server).await else {
                 continue;
             };
-            if self.relies_on_gap(&taken) {
-                match bump::finds_write_in_gap(server.channel(), &members.keys, &taken.reading)
-                    .await
-                {
-                    Ok(is_found) => taken.reading.has_write_in_gap = is_found,
-                    Err(why) => {
-                        tracing::warn!(
-                            "cannot check the bump of etcd's restore, and will try again; if it followed the manual, `tidemark accept-restore` ends the wait: {}",
-                            why.message()
-                        );
-                        sleep(READING_INTERVAL).await;
-                        continue;
-                    }
-                }
+            if self.relies_on_gap(&taken)
+                && let Err(why) =
+                    bump::inspect_gap(server.channel(), &members.keys, &mut taken.reading).await
+            {
+                tracing::warn!(
+                    "cannot check the bump of etcd's restore, and will try again; if it followed the manual, `tidemark accept-restore` ends the wait: {}",
+                    why.message()
+                );
+                sleep(READING_INTERVAL).await;
+                continue;
             }
             self.conclude(&server, taken).await;
         }
@@ -193,16 +193,18 @@ impl Restores {
             let asks = (self.state.lock()).wants_processes(Occasion::of(server, &first.0));
             let processes = match asks {
                 true => Processes::read(members).await,
-                false => None,
+                false => Processes::default(),
             };
             // It also shows that those processes have run beside this server, and so with its history.
-            let (reading, version) = match is_alarming || processes.is_some() {
+            let (reading, version) = match is_alarming || processes != Processes::default() {
                 true => take().await?,
                 false => first,
             };
             anyhow::Ok(TakenReading {
                 reading: Reading {
                     processes,
+                    is_from_known_server: self.state.lock().judged.contains(&server.id),
+                    is_from_cache: server.is_cache(),
                     ..reading
                 },
                 version,
@@ -249,7 +251,7 @@ impl Restores {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
-        self.floor.store(state.judge.floor(), SeqCst);
+        *self.doubts.write() = state.judge.doubts();
         let verdict = match state.unchecked {
             Some(_) => Verdict::Unchecked,
             None => state.judge.verdict(),
@@ -272,10 +274,12 @@ impl State {
         // Otherwise that revision may be the new history's own.
         if self.unchecked.is_none() {
             self.judge.saw(probe.known.0);
+            self.judge.witness(probe.applied.0);
         }
         if answer.is_replaced || answer.identity != probe.identity {
             self.round += 1;
             self.judged.clear();
+            self.judge.witness(0);
             if server.has_lost_writes(probe) {
                 self.judge.saw_lost_writes();
             }

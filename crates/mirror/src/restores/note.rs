@@ -57,9 +57,8 @@ pub async fn read(
             raft_index: status.raft_index.try_into()?,
             revision: last.revision,
         },
-        has_write_in_gap: false,
         term: status.raft_term,
-        processes: None,
+        ..Reading::default()
     };
     Ok((reading, NoteVersion(stored.map_or(0, |it| it.mod_revision))))
 }

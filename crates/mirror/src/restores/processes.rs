@@ -17,10 +17,10 @@ use crate::upstream::Members;
 const MAX_MEMBERS: usize = 7;
 /// It leaves a reading enough of its own time limit.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// How long the rest get once most members have answered. A starting cache waits for this.
+/// How long the rest get once most addresses have answered. A starting cache waits for this.
 const PATIENCE_WITH_REST: Duration = Duration::from_millis(100);
 
-/// A digest for each of most members' processes, or for none. Zero fills the rest.
+/// A digest for each process that is known. Its upper half stands for the member. Zero fills the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Processes([u64; MAX_MEMBERS]);
 
@@ -36,18 +36,32 @@ impl Processes {
         self.0.into_iter().filter(|it| *it != 0)
     }
 
-    /// Whether they are known, and none of them is among those that run `now`.
-    pub(super) fn have_all_ended(self, now: Self) -> bool {
-        self != Self::default() && self.digests().all(|it| !now.0.contains(&it))
+    /// Whether one of them is among those that run `now`.
+    pub(super) fn has_survivor_in(self, now: Self) -> bool {
+        self.digests().any(|it| now.0.contains(&it))
+    }
+
+    fn has_member_of(self, digest: u64) -> bool {
+        self.digests().any(|it| it >> 32 == digest >> 32)
+    }
+
+    pub(super) fn shares_member_with(self, others: Self) -> bool {
+        self.digests().any(|it| others.has_member_of(it))
+    }
+
+    /// Those that run `now`, and of the other members these. Caches may have different addresses.
+    pub(super) fn updated(self, now: Self) -> Self {
+        let others = self.digests().filter(|it| !now.has_member_of(*it));
+        now.digests().chain(others).collect()
     }
 
     pub(super) fn include(self, others: Self) -> bool {
         others.digests().all(|it| self.0.contains(&it))
     }
 
-    /// Asks at each of the cache's addresses. `None` unless most of etcd's voters answer.
-    pub(super) async fn read(members: &Members) -> Option<Self> {
-        let majority = members.voter_count()? / 2 + 1;
+    /// Those that answer at the cache's addresses.
+    pub(super) async fn read(members: &Members) -> Self {
+        let majority = members.count() / 2 + 1;
         let asking = (0..members.count()).map(|at| members.at(at).metrics());
         let (mut answers, mut digests) = (FuturesUnordered::from_iter(asking), Vec::new());
         let mut deadline = Instant::now() + PATIENCE;
@@ -58,7 +72,7 @@ impl Processes {
                 deadline = deadline.min(Instant::now() + PATIENCE_WITH_REST);
             }
         }
-        (digests.len() >= majority).then(|| Self::from_iter(digests))
+        Self::from_iter(digests)
     }
 }
 
@@ -69,5 +83,5 @@ fn digest_of(metrics: &[u8]) -> Option<u64> {
         sample("etcd_server_id{")?,
         sample("process_start_time_seconds ")?,
     );
-    Some(xxh3_64([member, start].concat().as_bytes()))
+    Some(xxh3_64(member.as_bytes()) << 32 | xxh3_64(start.as_bytes()) >> 32)
 }

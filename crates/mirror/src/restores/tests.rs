@@ -12,7 +12,9 @@ struct Etcd {
     revision: i64,
     note: Option<Note>,
     caches_may_write: bool,
+    /// Zero for one that the next cache cannot see.
     processes: [u64; 3],
+    term: u64,
 }
 
 impl Etcd {
@@ -25,6 +27,7 @@ impl Etcd {
             note: None,
             caches_may_write: true,
             processes: [1, 2, 3],
+            term: 2,
         }
     }
 
@@ -49,9 +52,14 @@ impl Etcd {
                 raft_index: self.raft_index,
                 revision: self.revision,
             },
-            has_write_in_gap: false,
-            term: 2,
-            processes: Some(Processes::from_iter(self.processes)),
+            term: self.term,
+            processes: Processes::from_iter(
+                (1..)
+                    .zip(self.processes)
+                    .filter(|it| it.1 != 0)
+                    .map(|(member, start)| member << 32 | start),
+            ),
+            ..Reading::default()
         }
     }
 
@@ -73,7 +81,7 @@ impl Etcd {
     fn floor_of_new_cache(&mut self) -> i64 {
         let mut cache = Judge::default();
         assert_eq!(self.judged_by(&mut cache), Trusted);
-        cache.floor()
+        cache.doubts().floor
     }
 
     fn accept(&mut self) {
@@ -265,6 +273,52 @@ fn only_a_restart_of_all_members_that_no_cache_has_seen_sets_a_floor() {
     let found_at = etcd.revision;
     for _ in 0..2 {
         assert_eq!(etcd.floor_of_new_cache(), found_at);
+    }
+}
+
+#[test]
+fn a_cache_that_sees_few_processes_or_none_takes_an_election_for_a_restart() {
+    for (before, after) in [([1, 0, 0], [0, 2, 0]), ([1, 2, 3], [0; 3])] {
+        let mut etcd = Etcd::new();
+        etcd.processes = before;
+        etcd.judged_by_new_cache();
+        etcd.processes = after;
+        assert_eq!({ etcd }.floor_of_new_cache(), 0);
+        etcd.term += 1;
+        assert_eq!({ etcd }.floor_of_new_cache(), etcd.revision);
+    }
+}
+
+#[test]
+fn caches_with_different_addresses_agree_on_one_note() {
+    let (mut etcd, mut caches) = (Etcd::new(), [Judge::default(), Judge::default()]);
+    for turn in 0..10 {
+        etcd.processes = [[1, 0, 0], [0, 2, 0]][turn % 2];
+        etcd.judged_by(&mut caches[turn % 2]);
+    }
+    assert_eq!(etcd.revision, Etcd::new().revision + 2);
+}
+
+#[test]
+fn a_running_cache_vouches_for_just_what_it_has_seen_whoever_finds_the_restart() {
+    for is_first in [true, false] {
+        let (mut etcd, mut running) = (Etcd::new(), Judge::default());
+        etcd.judged_by(&mut running);
+        etcd.write(10);
+        let seen = etcd.revision;
+        running.witness(seen);
+        etcd.write(10);
+        (etcd.processes, etcd.term) = ([4, 5, 6], 3);
+        if !is_first {
+            etcd.judged_by_new_cache();
+        }
+        etcd.judged_by(&mut running);
+        assert!(!running.doubts().may_be_lost(seen));
+        let mut later = Judge::default();
+        etcd.judged_by(&mut later);
+        for doubts in [running.doubts(), later.doubts()] {
+            assert!(doubts.may_be_lost(seen + 1) && !doubts.may_be_lost(etcd.revision));
+        }
     }
 }
 

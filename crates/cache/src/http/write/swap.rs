@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, WARNING};
 use http::{HeaderValue, Response, StatusCode};
-use tidemark_etcd::WriteError;
+use tidemark_etcd::{WriteError, rewrite_unchanged};
 use tidemark_history::Revision;
 use tidemark_kube::Status;
 use tidemark_kube::write::{
@@ -235,6 +235,14 @@ impl Swap<'_> {
                 self.turn = Some(line.lock_owned().await);
                 return self.read().await.map(|()| None);
             }
+        }
+        // The client may have this version's number from one that etcd has lost.
+        let revision = self.version.as_ref().map(|it| it.revision);
+        if let Some(doubted) = revision.filter(|it| self.store.unwitnessed().contains(it.0)) {
+            let rewrite = rewrite_unchanged(self.keys.object.clone(), doubted);
+            let rewriting = self.store.txn_for(self.call.transfer.meter.flow, rewrite);
+            rewriting.await.map_err(|why| self.refusal(&why))?;
+            return self.read().await.map(|()| None);
         }
         // A restored etcd uses its revisions again, and the cache may not have noticed yet.
         let compares_value =

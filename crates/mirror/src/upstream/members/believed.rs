@@ -32,6 +32,10 @@ impl Server {
         &self.connection.channel
     }
 
+    pub fn is_cache(&self) -> bool {
+        self.connection.is_cache()
+    }
+
     pub fn is_up(&self) -> bool {
         !self.connection.is_known_to_be_broken()
     }
@@ -63,11 +67,6 @@ impl Members {
             identity: it.identity,
             connection: it.connection.clone(),
         })
-    }
-
-    /// How many voters that server's cluster has, unless it is a cache or hides them.
-    pub fn voter_count(&self) -> Option<usize> {
-        self.roster().map(|it| it.voters.len())
     }
 
     /// Makes the `answer` of `server` begin a new era, which ends every watch.

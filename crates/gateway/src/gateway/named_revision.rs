@@ -1,0 +1,151 @@
+//! Keeps a request that is passed on from continuing across a restore of etcd or a change of
+//! prefix, of which kube-apiserver knows nothing.
+
+use http::Method;
+use http::request::Parts;
+use percent_encoding::percent_decode_str;
+
+use super::Gateway;
+use crate::Kind;
+use crate::attributes::{Attributes, continue_token, option};
+use crate::caller::Credential;
+use crate::fallback::store_revision;
+use crate::kinds::current_revision;
+use crate::pages::revision_in_their_token;
+use crate::refusal::Refusal;
+use crate::resume_points::kind_of;
+use crate::visit::Visit;
+
+impl Gateway {
+    /// Fails if the request goes on from a revision while that may name two states.
+    pub(super) async fn require_trusted_revision(
+        &self,
+        visit: &Visit<'_>,
+        caller: &Credential,
+    ) -> Result<(), Refusal> {
+        if may_have_precondition(visit.request) {
+            Box::pin(self.guard_precondition(visit.request, caller)).await
+        } else if names_revision(visit) {
+            Box::pin(self.guard_read(visit.request)).await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn guard_read(&self, request: &Parts) -> Result<(), Refusal> {
+        let memory = &*self.memory;
+        // kube-apiserver may have found the restored etcd first. A cache that is cut off knows no better
+        // than kube-apiserver does, and keeps its last verdict.
+        store_revision(memory).await;
+        let since = memory.prefix_since().map_err(Refusal::RetryLater)?;
+        match memory.doubt_about_revisions().await {
+            Some(doubt) if doubt.are_reused => return Err(Refusal::Expired(doubt.why)),
+            Some(doubt) => return Err(Refusal::RetryLater(doubt.why.into())),
+            None => {}
+        }
+        let objection = |revision| match revision < since {
+            true => Some("it may have been served under another prefix"),
+            false => {
+                (memory.may_be_lost(revision)).then_some("etcd may have been restored since then")
+            }
+        };
+        let (Some(why), Some(read)) = (
+            self.named_revision(request).and_then(objection),
+            kind_of(request),
+        ) else {
+            return Ok(());
+        };
+        // The revisions of another etcd do not compare. If it is not known where the kind lies, the
+        // refusal stands unless a new list would meet it again.
+        let applies = match self.routes.shares_revisions(&read) {
+            Some(is_in_store) => is_in_store,
+            None => {
+                let kind = Kind {
+                    group: read.group,
+                    version: read.version,
+                    plural: read.plural,
+                    ..Kind::default()
+                };
+                let current = current_revision(&self.servers, &kind).await;
+                current.ok().and_then(objection).is_none()
+            }
+        };
+        match applies {
+            true => Err(Refusal::Expired(why)),
+            false => Ok(()),
+        }
+    }
+
+    /// A token without a positive one asks for the rest of a list from the latest state.
+    fn named_revision(&self, request: &Parts) -> Option<i64> {
+        let named = match (self.own_token(request), continue_token(request)) {
+            (Some(ours), _) => Some(ours.revision),
+            (None, Some(theirs)) => revision_in_their_token(&theirs),
+            (None, None) => option(request, "resourceVersion")?.parse().ok(),
+        };
+        named.filter(|it| *it > 0)
+    }
+
+    /// The body is not read, so every write that could have a precondition counts as having one.
+    async fn guard_precondition(
+        &self,
+        request: &Parts,
+        caller: &Credential,
+    ) -> Result<(), Refusal> {
+        let memory = &*self.memory;
+        if memory.is_store_unchecked() && !memory.has_lost_touch() {
+            store_revision(memory).await;
+        }
+        if let Some(doubt) = memory.doubt_about_revisions().await {
+            return Err(Refusal::RetryLater(doubt.why.into()));
+        }
+        if !memory.doubts_versions() {
+            return Ok(());
+        }
+        let Some(key) = written_object(request).and_then(|it| self.routes.key_of(&it)) else {
+            return self.routes.check_started().map_err(Refusal::RetryLater);
+        };
+        // A stranger must not make the cache write.
+        let is_known = match caller {
+            Credential::Certified(_) => true,
+            Credential::Bearer(_) => self.rights.reviews.is_accepted(caller).await,
+            Credential::Anonymous => false,
+        };
+        if is_known && let Err(why) = memory.replace_doubted_version(&key).await {
+            return Err(Refusal::RetryLater(format!(
+                "etcd has restarted and may have used this object's resourceVersion twice, and the cache cannot give it a new one; \
+                 if etcd kept all its data, run `tidemark accept-restore`: {why}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// The object that a path names, with or without a subresource.
+fn written_object(request: &Parts) -> Option<Attributes> {
+    let path = percent_decode_str(request.uri.path()).decode_utf8().ok()?;
+    let path = path.trim_end_matches('/');
+    Attributes::from_path(path).or_else(|| Attributes::from_path(path.rsplit_once('/')?.0))
+}
+
+/// A node's lease is left out. It has one writer, and without it the node's pods would be evicted.
+fn may_have_precondition(request: &Parts) -> bool {
+    const NODE_LEASES: &str = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/";
+    [Method::PUT, Method::PATCH, Method::DELETE].contains(&request.method)
+        && !request.uri.path().starts_with(NODE_LEASES)
+}
+
+/// Whether its answer has to fit a state that the client holds. "Not older than" asks for no such thing.
+fn names_revision(&Visit { request, watch, .. }: &Visit) -> bool {
+    let is_set =
+        |name| option(request, name).is_some_and(|it| it.bytes().any(|digit| digit != b'0'));
+    if let Some(watch) = watch {
+        return !watch.begins_with_state && is_set("resourceVersion");
+    }
+    let is_exact = || match option(request, "resourceVersionMatch").as_deref() {
+        None | Some("") => is_set("limit"),
+        Some(rule) => rule == "Exact",
+    };
+    request.method == Method::GET
+        && (continue_token(request).is_some() || (is_set("resourceVersion") && is_exact()))
+}
