@@ -1,6 +1,6 @@
 # Status fails for healthy etcd
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/endpoints.rs:270 fetches /readyz by HTTP/2, which a plain etcd hands to its gRPC server; crates/tidemark/src/status.rs:213 and :244 use `peer_ur_ls`.
 
-**Fix.** None has been tried.
+**Fix.** The commands fetch pages over HTTP/1.1, and `status` asks further members at their client URLs.
 
-**Test.** `bugs/scripts/status_fails_for_healthy_etcd.py`, which is expected to fail.
+**Test.** `TestStatusFindsAllOfEtcdFromOneMemberAndFailsOnlyIfOneIsDown`, and `bugs/scripts/status_fails_for_healthy_etcd.py`.
+
+**Cost.** None.

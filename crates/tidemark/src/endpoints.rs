@@ -10,9 +10,10 @@ use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use http::{Request, StatusCode};
+use http::header::HOST;
+use http::{Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Empty};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use tidemark_net::{Security, SecurityArgs, parse_endpoint};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -260,20 +261,20 @@ pub fn explain(status: tonic::Status) -> anyhow::Error {
     }
 }
 
-/// Fetches a small page from one of our servers.
+/// Fetches a small page. It uses HTTP/1.1, because an etcd without TLS takes all HTTP/2 for gRPC.
 pub async fn fetch(
     security: &Security,
     url: &str,
     path: &str,
 ) -> anyhow::Result<(StatusCode, String)> {
     let exchange = async {
-        let io = TokioIo::new(security.connect_http2(url).await?);
-        let (mut sender, connection) =
-            hyper::client::conn::http2::handshake(TokioExecutor::new(), io).await?;
+        let io = TokioIo::new(security.connect(url).await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(io).await?;
         tokio::spawn(connection);
-        let response = sender
-            .send_request(Request::get(security.url(url)? + path).body(Empty::<Bytes>::new())?)
-            .await?;
+        let server: Uri = security.url(url)?.parse()?;
+        let host = server.authority().context("its URL has no host")?;
+        let request = Request::get(path).header(HOST, host.as_str());
+        let response = (sender.send_request(request.body(Empty::<Bytes>::new())?)).await?;
         let status = response.status();
         let body = response.into_body().collect().await?.to_bytes();
         Ok((status, String::from_utf8_lossy(&body).trim_end().to_owned()))

@@ -200,9 +200,13 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
     };
     let mut answers = ask_all(endpoints.to_vec()).await;
     let newest = answered(&answers).max_by_key(|answer| answer.status.raft_index);
-    let members = newest
+    let mut members = newest
         .map(|answer| answer.members.clone())
         .unwrap_or_default();
+    // A cache lists its own address as every member's.
+    if newest.is_some_and(|it| it.health.lacks_metrics) {
+        members.iter_mut().for_each(|it| it.client_ur_ls.clear());
+    }
     // A cache only passes on what some member says, so that member is asked too.
     let is_cache = |answer: &Answer| answer.health.lacks_metrics && !members.is_empty();
     answers.retain(|(answer, _)| !answer.as_ref().is_ok_and(is_cache));
@@ -210,7 +214,7 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .iter()
         .filter(|member| answered(&answers).all(|answer| answer.member_id() != member.id));
     let others = unseen
-        .filter_map(|member| member.peer_ur_ls.first())
+        .filter_map(|member| urls_of(member).next())
         .filter(|url| answers.iter().all(|(_, asked)| asked != *url));
     let others = others.cloned().collect();
     answers.extend(ask_all(others).await);
@@ -235,13 +239,18 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .collect()
 }
 
+/// The first is where to ask it. Our members answer at their peer URLs too, and etcd's do not.
+fn urls_of(member: &Member) -> impl Iterator<Item = &String> {
+    member.client_ur_ls.iter().chain(&member.peer_ur_ls)
+}
+
 /// Gives `member` a row that is not ready, if nobody has answered as it and its URL shows no problem.
 fn report_if_missed(
     member: &Member,
     endpoints: &[String],
     answers: &mut Vec<(anyhow::Result<Answer>, String)>,
 ) {
-    let Some(url) = member.peer_ur_ls.first() else {
+    let Some(url) = urls_of(member).next() else {
         return;
     };
     let shows_problem = |(answer, asked): &(anyhow::Result<Answer>, String)| {
@@ -301,7 +310,7 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
     let id = answer.as_ref().ok().map(Answer::member_id);
     let member = members
         .iter()
-        .find(|member| Some(member.id) == id || member.peer_ur_ls.contains(&url));
+        .find(|member| Some(member.id) == id || urls_of(member).any(|it| *it == url));
     let name = member.map_or("-", |member| &member.name).to_owned();
     let Answer {
         status,

@@ -1,0 +1,28 @@
+package suite
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"tidemark/compat/internal/harness"
+)
+
+func TestStatusFindsAllOfEtcdFromOneMemberAndFailsOnlyIfOneIsDown(t *testing.T) {
+	t.Parallel()
+	members := harness.StartEtcd(t, 3)
+	status := []string{harness.TidemarkProgram(), "status", "--endpoints", members[0].Endpoint}
+	var report string
+	harness.Eventually(t, func() (err error) {
+		report, err = harness.Run(t, "", status...)
+		return err
+	})
+	assert.NotContains(t, report, "PROBLEM")
+	for _, member := range members {
+		assert.Contains(t, report, member.Endpoint)
+	}
+	members[2].Crash()
+	report, err := harness.Run(t, "", status...)
+	assert.Error(t, err)
+	assert.Contains(t, report, "PROBLEM  etcd-3: unreachable")
+}
