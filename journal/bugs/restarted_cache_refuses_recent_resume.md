@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. A restarted cache goes back only 20,000 revisions for each waiting watch.
 
-**Fix.** None has been tried.
+**Why it stays.** etcd reads every later revision for such a watch, under the lock that its writes need, [even for a watch of one key](../long-outages-on-etcd.md). To serve the resume would let one client delay all writes, which `TestAResumeFromFarBackOnEtcdIsTooOldAndSpoilsNoOther` forbids for this very case. A higher limit would only move the bug. Nothing was built.
 
 **Test.** `bugs/scripts/restarted_cache_refuses_recent_resume.py`, which is expected to fail.

@@ -17,6 +17,11 @@ Status: open.
 | A list at an edge, and a resume at a full cache of the same tenant | A needless 410 |
 | A resume from a bookmark | A needless 410. The prototype left bookmarks alone, since one that stood still would let a quiet tenant's clients fall behind compaction |
 
-**Left to try.** Each tenant's caches could be required to have an authority of their own, so that a client fails the handshake at a wrong one. That would refuse every second tenant without TLS, and the store would have to record the authorities.
+**Left to try.** The request itself has to name its tenant. Neither way was built, since each stops every existing second tenant until all its clients are set up anew:
+
+| Way | What it closes | What it costs |
+| --- | --- | --- |
+| Refuse a second tenant that has no TLS, or the first one's serving CA | A balancer that passes TCP through. One that ends TLS itself, or a client that trusts both CAs, still gets the wrong answer | A second PKI, and a record of each tenant's CAs that survives their rotation |
+| Serve a second tenant only under a path of its own, such as `/tenants/blue/` | Every balancer, with no record and no TLS | A new server URL for each client. Clients that find their server by `KUBERNETES_SERVICE_HOST` cannot have a path. A rolling upgrade needs one release that serves both paths first |
 
 **Test.** `bugs/scripts/resume_at_other_tenant_keeps_objects.py`, which is expected to fail.
