@@ -1,6 +1,6 @@
 # A cache that was given another etcd user's certificate stays down once the old user is deleted
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of etcd.
 
@@ -12,4 +12,8 @@ said that the certificate may not read the prefix, although the one on disk may.
 **Cause.** etcd takes the user from a connection's handshake. `crates/mirror/src/upstream/members/member.rs:302` replaces the connection for probes only if it
 has broken, so one on which every probe gets `PermissionDenied` is kept, and the new certificate is never shown.
 
-**Test.** `bugs/scripts/cache_keeps_deleted_etcd_user.py`, which is expected to fail.
+**Fix.** A probe that is denied makes the cache give up its connections to that member, those for clients' calls too. The next ones show the certificate on disk.
+
+**Test.** `TestACacheShowsItsNewCertificateOnceEtcdHasDeletedItsOldUser`, and `bugs/scripts/cache_keeps_deleted_etcd_user.py`.
+
+**Cost.** The cache compares its state with etcd's once, as after any lost connection.

@@ -1,6 +1,6 @@
 # Turning on etcd's authentication stops a running cache whose prefix is still empty
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of etcd.
 
@@ -12,4 +12,8 @@ lists still got 429, and `/readyz` failed. It showed in 3 of 3 runs, and not if 
 Only a refused Range sets `was_denied`. The refused watch is tried again without end ("cannot check the prefix: the watch was cancelled"), and the mirror
 moves to no later revision meanwhile.
 
-**Test.** `bugs/scripts/enabled_auth_stops_empty_cache.py`, which is expected to fail.
+**Fix.** If that watch fails for any reason, the next attempt reads the keys, which allows for a refusal.
+
+**Test.** `TestACacheWithAnEmptyPrefixGoesOnWhenEtcdTurnsAuthenticationOn`, and `bugs/scripts/enabled_auth_stops_empty_cache.py`.
+
+**Cost.** One more search of all keys after a failed watch, while the prefix is empty.

@@ -70,10 +70,12 @@ impl Search {
         none_at: Option<Revision>,
         through: Revision,
     ) -> anyhow::Result<Found> {
-        if let Some(after) = none_at.filter(|_| self.was_long && !self.was_denied)
-            && !self.has_news(after, through).await?
-        {
-            return Ok(Found::Nowhere);
+        if let Some(after) = none_at.filter(|_| self.was_long && !self.was_denied) {
+            // The watch may have been denied, so after a failure the keys are read again.
+            let has_news = self.has_news(after, through).await;
+            if !has_news.inspect_err(|_| self.was_long = false)? {
+                return Ok(Found::Nowhere);
+            }
         }
         // That cache can tell while it is starting, and cannot list keys yet.
         if self.is_behind_same_prefix() && self.is_right_upstream().await? {

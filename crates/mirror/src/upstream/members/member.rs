@@ -12,6 +12,7 @@ use tidemark_kv::{StoreKind, Timeline};
 use tidemark_net::{Arrivals, Caller, Dialer, WaitingConnection, WaitingPool};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
+use tonic::Code;
 use tonic::transport::Channel;
 
 use super::connection::{Connection, Run, explain, is_broken};
@@ -345,6 +346,12 @@ impl Member {
             let round_trip = sent.elapsed();
             if answer.as_ref().is_err_and(is_broken) {
                 (self.control.lock()).take_if(|held| Arc::ptr_eq(held, &control));
+            }
+            // etcd takes its user from a connection's handshake, so only new ones show a new certificate.
+            if (answer.as_ref()).is_err_and(|it| it.code() == Code::PermissionDenied) {
+                self.disconnect();
+                // It could vouch for no successor, and would pass for a member that is only slow.
+                (self.last_trusted.lock()).take_if(|held| Arc::ptr_eq(held, &control));
             }
             let answer = answer.map_err(explain)?;
             let header = answer.header.context("a response has no header")?;
