@@ -20,6 +20,7 @@ def check(rig):
     read = lambda: (answer := call("GET", f"{MAPS}/plan"))[0] == 200 and json.loads(answer[1])
     update = lambda seen, **data: call("PUT", f"{MAPS}/plan", seen | {"data": seen["data"] | data})
     need(call("POST", MAPS, {"metadata": {"name": "plan"}, "data": {"state": "unchanged"}})[0] == 201, "no first write")
+    need(read(), "the cache did not see the first write")
     rig.kill(server)
     shutil.copytree(disk, copy)
     [server] = etcd(rig)
