@@ -133,6 +133,13 @@ func TestManagedClusterSendsALabelledPodToTheCacheThatItsManifestsRun(t *testing
 	plain := agent.DeepCopy()
 	plain.Spec.InitContainers, plain.Spec.Containers = nil, []corev1.Container{{Name: "only", Image: "any"}}
 	assert.Len(t, create(plain, metav1.DryRunAll).Spec.Containers[0].Env, 2)
+	for prefix, variables := range map[string]int{"": 1, "KUBERNETES_": 1, "APP_": 3} {
+		pod := plain.DeepCopy()
+		source := &corev1.ConfigMapEnvSource{LocalObjectReference: corev1.LocalObjectReference{Name: "any"}}
+		pod.Spec.Containers[0].EnvFrom = []corev1.EnvFromSource{{Prefix: prefix, ConfigMapRef: source}}
+		pod.Spec.Containers[0].Env = []corev1.EnvVar{{Name: "KUBERNETES_SERVICE_ACCOUNT"}}
+		assert.Len(t, create(pod, metav1.DryRunAll).Spec.Containers[0].Env, variables, prefix)
+	}
 	pointed := create(agent)
 	assert.Len(t, pointed.Spec.InitContainers[0].Env, 2)
 	assert.Len(t, pointed.Spec.Containers[0].Env, 3)

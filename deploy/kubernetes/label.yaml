@@ -50,20 +50,23 @@ spec:
             value: {"downwardAPI": {"items": [{
               "path": dyn("ca.crt"),
               "fieldRef": dyn({"apiVersion": "v1", "fieldPath": "metadata.annotations['tidemark/ca.crt']"})}]}}}]
-    # A container that names a server of its own keeps it. One without that volume would not trust the caches.
+    # A container that names a server of its own keeps it. A policy cannot see whether `envFrom` does, so it
+    # spares those containers too, unless a prefix rules that out. One without that volume would not trust the caches.
     - patchType: ApplyConfiguration
       applyConfiguration:
         expression: >
           !has(params.data.host) || variables.volume < 0 ? Object{} : Object{spec: Object.spec{
             containers: object.spec.containers
               .filter(c, c.?volumeMounts.orValue([]).exists(m, m.name == object.spec.volumes[variables.volume].name))
-              .filter(c, !c.?env.orValue([]).exists(e, e.name.startsWith("KUBERNETES_SERVICE_")))
+              .filter(c, !c.?env.orValue([]).exists(e, e.name in ["KUBERNETES_SERVICE_HOST", "KUBERNETES_SERVICE_PORT"]))
+              .filter(c, !c.?envFrom.orValue([]).exists(e, "KUBERNETES_SERVICE_HOST".startsWith(e.?prefix.orValue(""))))
               .map(c, Object.spec.containers{name: c.name, env: [
                 Object.spec.containers.env{name: "KUBERNETES_SERVICE_HOST", value: params.data.host},
                 Object.spec.containers.env{name: "KUBERNETES_SERVICE_PORT", value: params.data.port}]}),
             initContainers: object.spec.?initContainers.orValue([])
               .filter(c, c.?volumeMounts.orValue([]).exists(m, m.name == object.spec.volumes[variables.volume].name))
-              .filter(c, !c.?env.orValue([]).exists(e, e.name.startsWith("KUBERNETES_SERVICE_")))
+              .filter(c, !c.?env.orValue([]).exists(e, e.name in ["KUBERNETES_SERVICE_HOST", "KUBERNETES_SERVICE_PORT"]))
+              .filter(c, !c.?envFrom.orValue([]).exists(e, "KUBERNETES_SERVICE_HOST".startsWith(e.?prefix.orValue(""))))
               .map(c, Object.spec.initContainers{name: c.name, env: [
                 Object.spec.initContainers.env{name: "KUBERNETES_SERVICE_HOST", value: params.data.host},
                 Object.spec.initContainers.env{name: "KUBERNETES_SERVICE_PORT", value: params.data.port}]})}}

@@ -1,6 +1,6 @@
 # Label overrides server from config map
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** The same test spares a container with any other `KUBERNETES_SERVICE_*` variable, such as `_ACCOUNT` (seen once).
 
-**Fix.** None has been tried.
+**Fix.** A policy cannot read that config map. So it spares each container with `envFrom`, unless a prefix rules the variable out. In `env`, only
+`KUBERNETES_SERVICE_HOST` and `_PORT` now count.
 
-**Test.** `bugs/scripts/label_overrides_server_from_config_map.py`, which is expected to fail.
+**Cost.** A container with `envFrom` stays at kube-apiserver until its owner sets the two variables. It is given the caches' CA.
+
+**Test.** `TestManagedClusterSendsALabelledPodToTheCacheThatItsManifestsRun`, which fails with the old policy, and
+`bugs/scripts/label_overrides_server_from_config_map.py`.
