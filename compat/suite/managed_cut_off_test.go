@@ -27,6 +27,8 @@ import (
 type cutOffProxy struct {
 	isCutOff            atomic.Bool
 	haveOthersRestarted atomic.Bool
+	// Whether a CRD is changing or has changed, and whether a bookmark past that has been sent.
+	isRedefining, isRedefined, hasSentLaterBookmark atomic.Bool
 }
 
 // silencedBody brings nothing more once its server is cut off, not even its end.
@@ -67,12 +69,24 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader 
 		}
 		// A short watch that is open across a CRD's change gets such a bookmark, but only by chance.
 		if request.URL.Query().Get("timeoutSeconds") == "3" && p.isCutOff.Load() {
+			isLater := p.isRedefined.Load()
 			// The cache goes on asking after the test's context has ended.
-			list := sure(reader.Get(cluster.URL() + "/api/v1/namespaces"))
+			list, err := reader.Get(cluster.URL() + "/api/v1/namespaces")
+			require.NoError(t, err)
 			defer list.Body.Close()
-			_, revision := partsOfList(t, string(sure(io.ReadAll(list.Body))))
+			body, err := io.ReadAll(list.Body)
+			require.NoError(t, err)
+			_, revision := partsOfList(t, string(body))
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = io.WriteString(w, `{"type":"BOOKMARK","object":{"kind":"Xnut","apiVersion":"example.com/v1","metadata":{"resourceVersion":"`+revision+`"}}}`+"\n")
+			if http.NewResponseController(w).Flush() == nil && isLater {
+				p.hasSentLaterBookmark.Store(true)
+			}
+			return
+		}
+		// No survey may find the change before that bookmark has had its chance to mislead.
+		if strings.HasSuffix(request.URL.RequestURI(), "/customresourcedefinitions") && p.isRedefining.Load() && !p.hasSentLaterBookmark.Load() {
+			w.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
 		forwarder.ServeHTTP(w, request)
@@ -125,6 +139,7 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 			reader := managedReader{t, client, proxy.startCache(t, cluster, client).HTTP}
 			reader.fromMemory(path)
 			proxy.isCutOff.Store(true)
+			proxy.isRedefining.Store(true)
 			kubectl(strings.NewReplacer("NAME", "nut", `"string"`, `"string","default":"large"`).Replace(definition), "apply -f -")
 			harness.Eventually(t, func() error {
 				if _, body := fetch(t, client, "GET", cluster.URL()+path, ""); !strings.Contains(body, `"large"`) {
@@ -132,8 +147,10 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 				}
 				return nil
 			})
+			proxy.isRedefined.Store(true)
 			body, _ := reader.get(path)
 			assert.Contains(t, body, `"large"`)
+			assert.True(t, proxy.hasSentLaterBookmark.Load())
 		})
 
 		t.Run("a change that the others have forgotten", func(t *testing.T) {
