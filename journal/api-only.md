@@ -11,7 +11,7 @@ But a watch cannot be asked for progress, so [shown-versions](shown-versions.md)
 
 ## The barrier
 
-**The rule.** A consistent read of a resource may be answered once the resource's *position* has reached the revision of a *probe* that was sent after the read arrived.
+**The rule.** A consistent read of a resource may be answered once the resource's *position* has reached the revision of a *probe* that was sent after the read arrived, and that revision is whole.
 
 - A probe is a consistent list of one name in one namespace. Its revision is that of the resource's etcd. For a custom resource it counts only if [its CRD is unchanged](bugs/cut_off_watches_hide_changed_crd.md).
 - The position is a revision up to which the cache has every change. It moves in two ways only:
@@ -25,9 +25,9 @@ But a watch cannot be asked for progress, so [shown-versions](shown-versions.md)
 2. Revisions of one resource compare as integers. Those of two resources are never compared, since they may lie in two etcds.
 3. A watch from a revision shows every later change in order, or fails. The long watch is always opened at the position, so after an event at *r* the cache has all changes below *r*.
 4. A bookmark covers all that came before it on its own watch. A short watch that began at *a*, or whose last event was at *a*, and that then gets a bookmark at *b*, proves the range empty on every server.
-5. kube-apiserver writes one object in a revision. So the event at *r* is all of *r*. Only Events, which expire together, and programs that write to etcd themselves break this.
+5. A revision can change several objects, and kube-apiserver takes them in one at a time. So *r* is [whole](bugs/managed_list_shows_part_of_revision.md) only once a watch has shown a later revision, or a bookmark at *r* with no event there. Only if etcd stands still for 1 s is a bookmark after *r*'s events believed.
 
-No step uses a clock, or knows which process answered. Timers decide only when to ask, so if kube-apiserver changes when it sends bookmarks, reads get slow and not wrong.
+No other step uses a clock, or knows which process answered. Timers decide only when to ask, so if kube-apiserver changes when it sends bookmarks, reads get slow and not wrong.
 `kinds/reflector/barrier.rs` is the rule alone, and its test runs it against a model in which probes and watches lag by any amount.
 
 **Getting a bookmark.** A busy resource's next event passes the probe's revision. A quiet one needs a bookmark, which kube-apiserver sends 2 s before a watch's timeout, on a timer of 1 to 1.25 s.
@@ -61,7 +61,7 @@ Here a short watch only names empty ranges, and is dropped after 32 events.
 | --- | --- |
 | Reuse the history that is matched against etcd? | No. Nearly all of it waits for the second source. The list, the replay, the records and the window's rule are shared, and the HTTP side has no branch on the mode |
 | Which process is that? | `/metrics/slis` is forbidden, so all processes of one release count as one. The long watch moves among them, [with a comparison](#each-connection-stands-alone). After 12 dials that find none which resumes it, watchers get 410. So an upgrade costs one relist, at its end |
-| A second change at a published revision | The history ends with 410. kube-apiserver itself gave lists of 2,982, 2,583 and 2,134 objects at the revision that deleted all 3,000, so no API shows that a revision is whole |
+| A second change at a published revision | The history ends with 410. kube-apiserver itself gave lists of 2,982, 2,583 and 2,134 objects at the revision that deleted all 3,000, so only a later revision shows that one is whole |
 | Resumes from before the cache's start | [The replay](past-from-kube-apiserver.md), and one exact list from before its first change for the replaced versions. The first resume reaches up to 8,192 revisions further, because the rest of a fleet comes later |
 | Gets, and lists of one name | Forwarded with no review. Two reviews cost kube-apiserver more than the read |
 | Counting a forwarded resume | Not done. A cache that writes nothing could not [get its client past](counting-a-resume.md) a revision that fails |
@@ -72,16 +72,17 @@ Here a short watch only names empty ranges, and is dropped after 32 events.
 Ten bugs of 0.6.0 came from letting one connection vouch for another. No process has a name in this mode, so three rules replace that trust. The figures below are from before them.
 
 1. **Objects come from a connection that has itself been checked:** its release, its store's revision, and a changed CRD's schema.
-2. **A connection lists before it watches.** The first list is the state. A later one is taken exactly at the position, and must equal the state in names, revisions and bytes. No consistent read passes between the loss of a watch and that comparison.
+2. **Objects are trusted while the process that listed them and the one that watches them both run.** The watch never waits for a list. A list has its own connection, which stays open afterwards. When either connection is lost, or all those for proofs are, the kind is listed exactly at the position. No newer state is served until that list has equalled the cache's in names, revisions and bytes. Watchers get changes meanwhile, and 410 if it differs.
 3. **A custom kind's revision is published only after its CRD and APIService have been read** at or past it.
 
 | Option | Verdict |
 | --- | --- |
 | List in parallel pages over pooled connections, as before | During a rolling restart the list comes from an old process and the watch from a new one, which never loses it |
 | List and watch at once on one HTTP/2 connection | A watch there was over three times slower in the prototype |
-| Compare in the background | Consistent reads would show a lost history meanwhile |
-| Compare at every end of a watch | kube-apiserver ends a watch that lags, and a list would make it lag more. So a built-in kind goes on without one if the connection is the same |
-| List at once on a new connection | After all kube-apiservers have restarted, twelve lists would each be followed by a refused watch. So a watch of 1 s asks first |
+| Serve new states during a comparison | Consistent reads would show a lost history meanwhile |
+| List and then watch on one connection | Built first. Whatever delayed the list silenced watchers: [a freeze](bugs/freeze_during_comparison_silences_watchers.md), [its size](bugs/slow_list_of_changing_kind_never_ends.md) or [a compaction](bugs/compaction_expires_moved_watch.md) |
+| Hand the watch over to the connection that has listed | It saves a connection, but nothing would vouch for the changes that came during the list |
+| Skip the comparison if the watch's connection is still open | Built first. [A balancer can lead one connection to several processes](bugs/http_balancer_hides_other_defaults.md) |
 
 ## Figures
 

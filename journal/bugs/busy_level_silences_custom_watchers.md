@@ -1,6 +1,6 @@
 # With only the API, a full priority level holds back the events of custom resources while the cache stays ready
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -12,4 +12,12 @@ for a webhook filled `workload-high`. A watcher of a custom kind at the cache wa
 **Cause.** Each event waits in `crates/gateway/src/kinds/reflector/definition.rs:129` for two lists, which `deploy/kubernetes/cache/permissions.yaml` puts in
 `workload-high`. An open watch needs no seat.
 
-**Test.** `bugs/scripts/busy_level_silences_custom_watchers.py`, which is expected to fail.
+**Fix.** `permissions.yaml` exempts the cache's reads of CRDs and APIServices from flow control. Those for events name one object each, and are made at most
+every 20 ms for each kind.
+
+**Rejected.** Sending events without that reading would bring back [an older bug](new_cache_resumes_after_crd_change.md), which is worse.
+
+**Cost.** The manifests have to be applied again.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("the readings that events wait for are in no queue"), which fails with the old manifest, and
+`bugs/scripts/busy_level_silences_custom_watchers.py`.

@@ -1,6 +1,6 @@
 # With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -11,4 +11,10 @@ and etcd was compacted at that revision. kube-apiserver still resumed the watche
 **Cause.** The comparison lists exactly at the position, which etcd has compacted. `crates/gateway/src/kinds/reflector/feed.rs:146` counts that as a process
 that cannot resume, and twelve of them end the run.
 
-**Test.** `bugs/scripts/compaction_expires_moved_watch.py`, which is expected to fail.
+**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. A comparison that fails ends nothing. After a 410 it is made again
+at a newer position. See [the rule for connections](../api-only.md#each-connection-stands-alone).
+
+**Cost.** One more connection for each kind in use, with one empty watch every 10 s.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("a compacted list expires no watcher"), which fails without the fix, and
+`bugs/scripts/compaction_expires_moved_watch.py`.

@@ -1,6 +1,6 @@
 # With only the API, watchers never get the deletions of a deleted CRD's objects if one connection pauses for 3 s
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -12,4 +12,10 @@ passed without the pause, and on 0.6.0.
 **Cause.** The deletions wait in `crates/gateway/src/kinds/reflector/definition.rs:129` for a reading of the CRD. By reading, kube-apiserver meanwhile ends the
 watch, the feed counts twelve misses at once (`feed.rs:87`), and `mod.rs:263` ends the run and drops what is held.
 
-**Test.** `bugs/scripts/deleted_crd_drops_held_deletions.py`, which is expected to fail.
+**Fix.** Before a custom kind's run ends for lack of a watch, or because a survey has found its CRD gone, the cache waits until it has taken all that was held
+back. Watchers then get their 2 s to read it.
+
+**Cost.** The 410 of such a run comes 2 s later. If CRDs cannot be read, the wait lasts 30 s, and what is still held is then dropped.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("the last deletions outlast a late reading of their CRD"), which fails without the fix, and
+`bugs/scripts/deleted_crd_drops_held_deletions.py`.

@@ -1,6 +1,6 @@
 # With only the API, a kube-apiserver that freezes during a comparison leaves watchers without changes for 73 s, and then they get 410
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -11,4 +11,10 @@ connection, and the next one stopped after 1 MB, while all others worked. Its wa
 **Cause.** The list of `crates/gateway/src/kinds/reflector/feed.rs:145` has only the 70 s of `crates/gateway/src/kinds/listing.rs:25`, and no limit on silence.
 After that `PATIENCE` has passed, so no other connection is tried.
 
-**Test.** `bugs/scripts/freeze_during_comparison_silences_watchers.py`, which is expected to fail.
+**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. See [the rule for
+connections](../api-only.md#each-connection-stands-alone).
+
+**Cost.** One more connection for each kind in use, with one empty watch every 10 s. While a list is frozen, for up to 70 s, consistent reads are forwarded.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("watchers do not wait for a frozen list"), which fails without the fix, and
+`bugs/scripts/freeze_during_comparison_silences_watchers.py`.

@@ -12,4 +12,16 @@ TCP mode.
 **Cause.** `crates/gateway/src/kinds/reflector/feed.rs:111` leaves out a built-in kind's comparison if the connection is the same. Behind such a balancer one
 connection leads to several processes. By reading, the release is not asked again either. The manual does not rule such balancers out.
 
-**Test.** `bugs/scripts/http_balancer_hides_other_defaults.py`, which is expected to fail.
+**Fix.** Narrowed. Every end of the long watch now leads to a new connection, a check of the release and a comparison. That closes the case that was found.
+
+**What is left.** The balancer can give the list to an old process and the watch to a new one. When the old one then leaves, it ends nothing of the cache's, and
+its defaults stay until the watch next ends. The script now deals requests in that way in a second round.
+
+**Rejected.** Nothing shows such a balancer for certain, so it cannot be refused: it can ask for a client certificate as kube-apiserver does, and all processes
+can advertise one address. Listing every kind every few minutes would only bound the time. Comparing whenever the holders of kube-apiserver's identity leases
+change was not tried.
+
+**Cost.** A watch that kube-apiserver ends for lagging now costs a list too.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("a connection leads to another process after its watch"), which fails without the fix, and
+`bugs/scripts/http_balancer_hides_other_defaults.py`, which is expected to fail.

@@ -8,6 +8,12 @@ Status: open.
 
 **Cause,** with the lines of e512f444. Each watched quiet kind opens short watches of 3 s on the same three connections every few seconds (gateway/src/kinds/reflector/prover.rs:200-224; cache/src/gateway/reflected/follower.rs:27). `Link::open` counts no streams (apiservers/spread.rs:48), so they fill kube-apiserver's limit for a connection, and all kinds' probes queue behind them.
 
-**Fix.** None has been tried.
+**Fix.** At most 11 kinds share three connections, since each can have nine streams on one. Further kinds get further connections.
 
-**Test.** `bugs/scripts/many_watched_kinds_starve_probes.py`, which is expected to fail.
+**What is left.** The script has not confirmed this. It gave no verdict on a machine at a load of 100 or more, where lists were still slow and
+forwarded.
+
+**Cost.** About 80 connections for 300 kinds in use. A kube-apiserver that takes fewer than its default of 100 streams can still make probes queue.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("the proofs of many kinds get further connections"), which fails without the fix, and
+`bugs/scripts/many_watched_kinds_starve_probes.py`.

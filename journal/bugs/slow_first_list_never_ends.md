@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Each page has 70 s, in place of the whole list. Watches still get 429 until the list is complete.
 
-**Cost.** The watch now opens after the list, so a list must not outlast kube-apiserver's memory of the kind's changes.
+**Cost.** None, since [the watch opens before the list](slow_list_of_changing_kind_never_ends.md).
 
 **Test.** Only `bugs/scripts/slow_first_list_never_ends.py`, since the case takes over 70 s.

@@ -1,6 +1,6 @@
 # With only the API, a resource whose list takes 90 s is listed again and again if it changes once a second
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -12,4 +12,10 @@ in parallel.
 **Cause.** `crates/gateway/src/kinds/reflector/feed.rs:152` opens the watch only after the list. kube-apiserver then no longer remembers the list's revision,
 since it keeps as little as 75 s of changes.
 
-**Test.** `bugs/scripts/slow_list_of_changing_kind_never_ends.py`, which is expected to fail.
+**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. The first watch opens before the first list, and its changes wait in
+memory. See [the rule for connections](../api-only.md#each-connection-stands-alone).
+
+**Cost.** One more connection for each kind in use, with one empty watch every 10 s.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("the first watch does not wait for the list"), which fails without the fix, and
+`bugs/scripts/slow_list_of_changing_kind_never_ends.py`.

@@ -1,6 +1,6 @@
 # Waiting lists fill priority level
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the connectors to Kubernetes.
 
@@ -8,6 +8,9 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/gateway/dispatch.rs (`try_memory`) calls `admit` before the barrier, so each list holds ten seats (flow_control/mod.rs:34) while it only waits for a bookmark. Those in the queue share no proof.
 
-**Fix.** None has been tried.
+**Fix.** With only the API, a list takes its seats once it has its state, which is after its review and its proof.
 
-**Test.** `bugs/scripts/waiting_lists_fill_priority_level.py`, which is expected to fail.
+**Cost.** A list that the level refuses has already cost a review and a share of a proof.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("a list that waits for its proof has no seat"), which fails without the fix, and
+`bugs/scripts/waiting_lists_fill_priority_level.py`.

@@ -38,6 +38,7 @@ pub use apiservers::{Reach, ServerReport};
 pub use attributes::is_long_running;
 pub use audit::AuditLog;
 pub use body::holding;
+pub use flow_control::Seat;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, LongPast, Way};
 pub use memory::{

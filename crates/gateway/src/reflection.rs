@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::showing::{List, Replayed, Unfetched, WatchCache};
@@ -14,21 +15,29 @@ pub struct Reflection {
     pub defined_at: i64,
     /// The 34 of the kube-apiserver 1.34 that all the objects come from.
     pub minor_release: Option<u32>,
-    /// Those objects, and then every later change, in order.
+    /// Those objects, and every later change in order.
     pub news: mpsc::Receiver<News>,
     /// For what the news does not bring.
     pub upstream: Arc<dyn Upstream>,
 }
 
 /// The next thing that is known about a kind.
-#[derive(Debug)]
 pub enum News {
-    /// The objects after all earlier news, as shown by the process that brings the next. The cache
-    /// answers once it has taken the first list, or has found a later one equal to its state.
-    Listed(List, oneshot::Sender<()>),
-    /// A [`Replayed::Through`] may repeat an earlier revision. One before the first list is sent again.
+    /// The objects at the start. Later changes may come before this.
+    Listed(List),
+    /// A [`Replayed::Through`] may repeat an earlier revision. More changes of the latest may follow.
     Watched(Replayed),
+    /// The objects up to this revision may be served: it is whole, and they are not in doubt.
+    Listable(i64),
+    /// The cache answers once it has taken all earlier news, unless it has no list yet.
+    Asked(oneshot::Sender<Held>),
 }
+
+/// The cache's revision, and a test of whether a list has exactly its objects there.
+pub type Held = (
+    i64,
+    Box<dyn FnOnce(List) -> BoxFuture<'static, bool> + Send>,
+);
 
 /// kube-apiserver's answers about one kind.
 #[async_trait::async_trait]
@@ -39,9 +48,16 @@ pub trait Upstream: WatchCache {
     /// How many replays have failed without an answer. Those say nothing of what kube-apiserver remembers.
     fn unanswered_replays(&self) -> u64;
 
-    /// A revision that the news has reached, at or above that of every write which was acknowledged
+    /// Whether the latest replay ran to its timeout without a bookmark, as for a kind with no watch cache.
+    /// Then nothing shows that it has brought all changes.
+    fn lacks_bookmarks(&self) -> bool;
+
+    /// A revision that the news makes listable, at or above that of every write which was acknowledged
     /// before this call. `None` if there is no proof of one within a few seconds.
     async fn pass_barrier(&self) -> Option<i64>;
+
+    /// Returns once the cache has taken all the news so far.
+    async fn flush(&self);
 }
 
 /// In the extensions of a refusal by [`crate::Memory::read`]: the cache could not prove an answer in time.

@@ -30,6 +30,8 @@ rules:
   - apiGroups: [apiextensions.k8s.io, apiregistration.k8s.io, flowcontrol.apiserver.k8s.io]
     resources: ["*"]
     verbs: [list, watch]
+  # To check that the kube-apiserver which has reviewed a read still reaches etcd.
+  - {apiGroups: [apiregistration.k8s.io], resources: [apiservices], verbs: [get]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -53,8 +55,9 @@ spec:
       nonResourceRules:
         - {nonResourceURLs: ["*"], verbs: ["*"]}
 ---
-# Each health check and each new connection asks for this. If other callers' load could hold it up,
-# the cache would take a busy kube-apiserver for a dead one.
+# Each health check and each new connection asks for /version. If other callers' load could hold it up,
+# the cache would take a busy kube-apiserver for a dead one. Likewise, a custom resource's events wait
+# for a list of its CRD and of its APIService, and reviews for a get of an APIService.
 apiVersion: flowcontrol.apiserver.k8s.io/v1
 kind: FlowSchema
 metadata: {name: tidemark-cache-version}
@@ -64,5 +67,7 @@ spec:
   rules:
     - subjects:
         - {kind: ServiceAccount, serviceAccount: {name: tidemark, namespace: tidemark}}
+      resourceRules:
+        - {apiGroups: [apiextensions.k8s.io, apiregistration.k8s.io], resources: ["*"], verbs: [get, list], clusterScope: true}
       nonResourceRules:
         - {nonResourceURLs: [/version], verbs: [get]}

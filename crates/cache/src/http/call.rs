@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use parking_lot::Mutex;
-use tidemark_gateway::{ServerTimeout, Withdrawn};
+use tidemark_gateway::{Seat, ServerTimeout, Withdrawn};
 use tidemark_kube::{Decoded, Defect, Read, Status};
 use tidemark_mirror::selection::unreadable;
 use tidemark_mirror::source::Source;
@@ -34,6 +34,8 @@ pub struct Call {
     pub withdrawn: Option<Withdrawn>,
     /// Behind a gateway, the timeout of a watch that names none. The watcher takes it.
     pub server_timeout: Mutex<Option<ServerTimeout>>,
+    /// The seats in the operator's priority level, if they are to be taken only once there is a state.
+    pub seat: Option<Seat>,
 }
 
 impl Call {

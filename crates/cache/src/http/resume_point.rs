@@ -191,12 +191,12 @@ impl Call {
         // The state may take so long to come that its resume point has left the window.
         for _ in 0..2 {
             let point = self.resume_point_from(lowest).await?;
-            let view = self.latest_state(Age::Any).await.ok()?.view;
+            let State { view, snapshot, .. } = self.latest_state(Age::Any).await.ok()?;
             // Only within one history is a later state at least as fresh as the first.
-            if view.indexes.era != first.indexes.era || view.revision() < point {
+            if view.indexes.era != first.indexes.era || snapshot.revision < point {
                 return None;
             }
-            let mut candidates = [view.revision(), point].into_iter();
+            let mut candidates = [snapshot.revision, point].into_iter();
             let found = candidates.find(|&revision| self.is_resume_point(&view, revision));
             match found.and_then(|revision| State::at(view.clone(), revision).ok()) {
                 Some(state) => return Some(state),

@@ -63,7 +63,11 @@ impl Call {
     }
 
     pub async fn latest_state(&self, age: Age) -> Result<State, Status> {
-        self.ask(self.source.state(&self.read, age)).await
+        let state = self.ask(self.source.state(&self.read, age)).await?;
+        if let Some(seat) = &self.seat {
+            self.hold(seat.take()).await?;
+        }
+        Ok(state)
     }
 
     /// The latest state, once that has reached `revision`.

@@ -227,6 +227,7 @@ impl HttpApi {
             transfer: Transfer::new(meter, peer.connection.clone()),
             viewed: Instant::now().into(),
             withdrawn: request.extensions.get().cloned(),
+            seat: request.extensions.get().cloned(),
             server_timeout: request.extensions.get().cloned().into(),
         }))
     }

@@ -78,7 +78,9 @@ impl ApiServers {
                     (&sent.1, request.head.headers.get(AUTHORIZATION))
                     && sent.0.status().is_success()
                     && self.checks_each_connection()
-                    && self.is_ready_at(connection, token).await != Some(true)
+                    && (self.is_ready_at(connection, token).await != Some(true)
+                        // A review of a token alone shows nobody any object.
+                        || is_known && self.has_lost_etcd_at(connection).await)
                 {
                     continue;
                 }

@@ -10,7 +10,6 @@ use http::header::HOST;
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
 
-use super::credentials::Credentials;
 use super::process::Process;
 use super::server::read_whole;
 use super::{Answer, Connection, Lane, Query, Server};
@@ -19,7 +18,6 @@ pub struct Dedicated<'a> {
     pub server: &'a Server,
     pub(super) process: Process,
     sender: http1::SendRequest<Body>,
-    credentials: Arc<Credentials>,
 }
 
 impl<'a> Dedicated<'a> {
@@ -29,7 +27,6 @@ impl<'a> Dedicated<'a> {
         let mut connection = Self {
             sender: server.dial_unshared(Lane::Own, &credentials).await?,
             process: Process::default(),
-            credentials: credentials.clone(),
             server,
         };
         let answer = connection.ask(Process::query(&credentials)).await?;
@@ -43,7 +40,8 @@ impl<'a> Dedicated<'a> {
 
     /// The response's body can be read after this connection has been dropped.
     pub async fn open(&mut self, query: Query<'_>) -> anyhow::Result<Response<Incoming>> {
-        let mut request = self.server.own_request(&query, &self.credentials)?;
+        // The connection may have outlived the token that it began with.
+        let mut request = (self.server).own_request(&query, &self.server.credentials.load())?;
         *request.uri_mut() = query.path.parse()?;
         (request.headers_mut()).insert(HOST, self.server.authority.as_str().try_into()?);
         self.sender.ready().await?;

@@ -1,6 +1,6 @@
 //! Checks one kube-apiserver, and the process at the end of one connection.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,8 +12,11 @@ use tokio::time::{Instant, timeout};
 
 use super::server::{exchange, own_message};
 use super::{ApiServers, Connection, JSON, Lane, Query, Server, ServerReport};
+use crate::rounds::Rounds;
 
 const READYZ: Query = Query::get("/readyz", "*/*");
+/// kube-apiserver answers a get from etcd, and every cluster has this object.
+const FROM_ETCD: Query = Query::get("/apis/apiregistration.k8s.io/v1/apiservices/v1.", JSON);
 /// How long the readiness of a connection's process counts.
 const READINESS_LIFETIME: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,6 +39,8 @@ pub(super) struct Readiness {
     uri: Uri,
     /// Whoever asks holds the lock, and the others share its answer.
     latest: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    gets: Rounds<(), bool>,
+    is_get_forbidden: AtomicBool,
 }
 
 impl Readiness {
@@ -43,6 +48,8 @@ impl Readiness {
         Self {
             uri: server.uri(PathAndQuery::from_static(READYZ.path)),
             latest: None.into(),
+            gets: Rounds::default(),
+            is_get_forbidden: false.into(),
         }
     }
 }
@@ -81,6 +88,34 @@ impl ApiServers {
         }
         *latest = Some((Instant::now(), is_ready));
         Some(is_ready)
+    }
+
+    /// Whether the process at the end of a caller's `connection` fails to reach etcd after this call.
+    /// Its `/readyz` goes on passing for up to 3 s.
+    ///
+    /// The connection shows no certificate, so only a cache with a token can ask.
+    pub(super) async fn has_lost_etcd_at(&self, connection: &Connection) -> bool {
+        let (readiness, credentials) = (&connection.readiness, self.credentials.load());
+        if credentials.own_headers.is_empty() || readiness.is_get_forbidden.load(Relaxed) {
+            return false;
+        }
+        let getting = async {
+            let (mut request, mut uri) =
+                (own_message(&FROM_ETCD)?, readiness.uri.clone().into_parts());
+            uri.path_and_query = request.uri().path_and_query().cloned();
+            *request.uri_mut() = uri.try_into()?;
+            (request.headers_mut()).extend(credentials.own_headers.clone());
+            anyhow::Ok(exchange(&connection.sender, request).await?.status)
+        };
+        let ask = async |()| match timeout(CHECK_TIMEOUT, Box::pin(getting)).await {
+            Ok(Ok(StatusCode::OK | StatusCode::NOT_FOUND)) => false,
+            Ok(Ok(StatusCode::FORBIDDEN)) => {
+                readiness.is_get_forbidden.store(true, Relaxed);
+                false
+            }
+            _ => true,
+        };
+        readiness.gets.share((), std::future::ready(()), ask).await
     }
 }
 

@@ -4,10 +4,12 @@
 //! No answer depends on whether they really differ.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
+use futures::stream::{FuturesUnordered, StreamExt};
 use http::Response;
 use hyper::body::Incoming;
 use serde_json::Value;
@@ -26,6 +28,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 pub struct Spread {
     servers: Arc<ApiServers>,
     slots: [ArcSwapOption<Link>; SPREAD],
+    epoch: AtomicU64,
+    /// The latest link of this epoch in each slot, even if it has been discarded.
+    witnesses: tokio::sync::Mutex<[Option<Arc<Link>>; SPREAD]>,
 }
 
 pub struct Link {
@@ -34,6 +39,9 @@ pub struct Link {
     connection: Arc<Connection>,
     /// The address that the process advertises.
     advertised: Value,
+    /// A restore of etcd replaces all processes at once, and frozen ones close no connection. So a link
+    /// begins a new epoch unless one of the present epoch still answers after it has been dialed.
+    pub epoch: u64,
 }
 
 impl Link {
@@ -50,6 +58,12 @@ impl Link {
         Ok(self.connection.sender.clone().send_request(request).await?)
     }
 
+    /// Its credentials may have expired, which is no sign of a restore.
+    async fn has_store(self: Arc<Self>) -> bool {
+        let answer = timeout(DIAL_TIMEOUT, self.ask(Query::get("/readyz", "*/*"))).await;
+        matches!(answer, Ok(Ok(it)) if !it.status.is_server_error())
+    }
+
     fn is_usable(&self) -> bool {
         (self.connection).takes_requests(&self.servers.credentials.load())
     }
@@ -60,11 +74,21 @@ impl Spread {
         Self {
             servers,
             slots: Default::default(),
+            epoch: 0.into(),
+            witnesses: Default::default(),
         }
     }
 
+    pub fn another(&self) -> Self {
+        Self::new(self.servers.clone())
+    }
+
     pub fn get(&self, slot: usize) -> Option<Arc<Link>> {
-        self.slots[slot].load_full()
+        (self.slots[slot].load_full()).filter(|it| it.epoch == self.epoch())
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.epoch.load(SeqCst)
     }
 
     /// Has `link` replaced, unless it has been already.
@@ -95,13 +119,28 @@ impl Spread {
                 match timeout(DIAL_TIMEOUT, self.dial()).await {
                     Ok(Ok(link))
                         if current.is_some() && (0..SPREAD).any(|it| leads_like(&link, it)) => {}
-                    Ok(Ok(link)) => self.slots[slot].store(Some(link.into())),
+                    Ok(Ok(link)) => self.put(slot, link).await,
                     _ => sleep(PAUSE_AFTER_FAILURE).await,
                 }
                 (pause, dialed) = (LONGEST_PAUSE.min(pause.mul_f32(1.25)), Instant::now());
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    async fn put(&self, slot: usize, mut link: Link) {
+        let mut witnesses = self.witnesses.lock().await;
+        let asking = FuturesUnordered::new();
+        for witness in witnesses.iter().flatten() {
+            asking.push(witness.clone().has_store());
+        }
+        if !asking.is_empty() && !asking.any(ready).await {
+            *witnesses = Default::default();
+            self.epoch.fetch_add(1, SeqCst);
+        }
+        link.epoch = self.epoch();
+        witnesses[slot] = Some(link.into());
+        self.slots[slot].store(witnesses[slot].clone());
     }
 
     async fn dial(&self) -> anyhow::Result<Link> {
@@ -117,6 +156,7 @@ impl Spread {
             position: self.servers.position_of(server),
             servers: self.servers.clone(),
             connection,
+            epoch: self.epoch(),
         })
     }
 }

@@ -12,6 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -67,21 +69,40 @@ struct List<Spec> {
     items: Vec<Object<Spec>>,
 }
 
+/// A read's claim to seats in its priority level. In its extensions, it is for memory to take.
+#[derive(Clone)]
+pub struct Seat(Shared<BoxFuture<'static, Result<(), Refusal>>>);
+
+impl Seat {
+    /// Waits until the level has room, if it has a cap. Later calls take no more.
+    pub async fn take(&self) -> Result<(), Refusal> {
+        self.0.clone().await
+    }
+
+    /// Fails if the level has refused the read.
+    pub(crate) fn check(&self) -> Result<(), Refusal> {
+        self.0.peek().cloned().unwrap_or(Ok(()))
+    }
+}
+
 impl FlowControl {
-    /// Waits until the read's priority level has a seat for it, if that level has a cap.
-    pub async fn admit(
+    /// Only a read in one of the operator's levels needs a seat.
+    pub fn admit(
         &self,
         user: &User,
         read: &Attributes,
         meter: Arc<Meter>,
-    ) -> Result<Admitted, Refusal> {
+    ) -> (Admitted, Option<Seat>) {
         let Some((level, flow)) = self.classify(user, read) else {
-            return Ok(Admitted { meter, level: None });
+            return (Admitted { meter, level: None }, None);
         };
-        // Boxed, because few reads get here and all would pay for its size.
-        Box::pin(level.seat(flow, read, &meter)).await?;
-        let level = Some((level.number, level.shares));
-        Ok(Admitted { meter, level })
+        let admitted = Admitted {
+            meter: meter.clone(),
+            level: Some((level.number, level.shares)),
+        };
+        let seats = if read.is_wide() { WIDE_READ_SEATS } else { 1 };
+        let seating = async move { level.seat(flow, seats, &meter).await };
+        (admitted, Some(Seat(seating.boxed().shared())))
     }
 
     /// The read's level, and its flow within that level.
@@ -186,7 +207,7 @@ impl FlowControl {
 }
 
 impl Level {
-    async fn seat(&self, flow: FlowId, read: &Attributes, meter: &Meter) -> Result<(), Refusal> {
+    async fn seat(&self, flow: FlowId, seats: usize, meter: &Meter) -> Result<(), Refusal> {
         let full = || Refusal::LevelIsFull(self.name.clone());
         if let Some(rate) = self.requests_per_second {
             let taken = self.requests.lock().take_one(rate, Instant::now().into());
@@ -195,7 +216,6 @@ impl Level {
         let Some((cap, queue)) = &self.seats else {
             return Ok(());
         };
-        let seats = if read.is_wide() { WIDE_READ_SEATS } else { 1 };
         let arrived = Instant::now();
         let permit = match cap.waiting {
             0 => queue.try_admit(flow, seats),

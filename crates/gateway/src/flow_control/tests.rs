@@ -127,6 +127,10 @@ fn a_cap_is_a_levels_own_seats_and_what_it_may_borrow() {
     }
 }
 
+async fn seated((admitted, seat): (Admitted, Option<Seat>)) -> Result<Admitted, Refusal> {
+    seat.unwrap().take().await.map(|()| admitted)
+}
+
 #[tokio::test]
 async fn a_full_level_refuses_or_queues_until_a_watch_has_sent_its_objects() {
     for queues in [false, true] {
@@ -136,7 +140,8 @@ async fn a_full_level_refuses_or_queues_until_a_watch_has_sent_its_objects() {
             control.configure(schemas, &[level("held", 0, Some(0), queues)], 600);
         };
         let (ann, read) = (user("ann"), of("/api/v1/pods?watch=1").unwrap());
-        let admit = || control.admit(&ann, &read, clients.meter(&Description::default()).into());
+        let admit =
+            || seated(control.admit(&ann, &read, clients.meter(&Description::default()).into()));
         configure();
         let first = admit().await.unwrap();
         configure();
@@ -161,7 +166,8 @@ async fn a_levels_rate_outlives_a_new_reading_and_a_bad_one_is_named() {
         control.configure(schemas, &[level], 600)
     };
     let (ann, read) = (user("ann"), of(PODS).unwrap());
-    let admit = || control.admit(&ann, &read, clients.meter(&Description::default()).into());
+    let admit =
+        || seated(control.admit(&ann, &read, clients.meter(&Description::default()).into()));
     for is_first in [true, false] {
         assert_eq!(configure("0.001"), None);
         assert_eq!(admit().await.is_ok(), is_first);

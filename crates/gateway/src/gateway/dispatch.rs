@@ -153,8 +153,8 @@ impl Gateway {
             && matches!(caller, Credential::Bearer(_))
             && (visit.user.is_some() || self.rights.reviews.is_accepted(caller).await);
         let mut rewritten = match why.is_denial() {
-            true => self.continued(visit).unwrap_or_default(),
-            false => self.continued(visit)?,
+            true => self.continued(visit).await.unwrap_or_default(),
+            false => self.continued(visit).await?,
         };
         if rewritten.is_none() && !why.is_denial() && !self.servers.is_api_only() {
             rewritten = Box::pin(leave_old_form(&*self.memory, &self.routes, visit)).await?;
@@ -367,9 +367,17 @@ impl Gateway {
         }
         let meter = self.new_meter(visit, Some(user));
         visit.meter = Some(meter.clone());
-        let admitted = self.flow_control.admit(user, read, meter.clone()).await?;
+        let (admitted, seat) = self.flow_control.admit(user, read, meter.clone());
         let mut asked = request.clone();
         asked.extensions.insert(admitted);
+        match &seat {
+            // The proof can take a second or two, in which the read costs nothing.
+            Some(seat) if self.servers.is_api_only() && read.lists_objects => {
+                asked.extensions.insert(seat.clone());
+            }
+            Some(seat) => seat.take().await?,
+            None => {}
+        }
         if read.verb == Verb::Watch {
             let authorization = || self.authorization(peer, request, read);
             if let Some(timeout) = self.watch_timeouts.of(request, authorization) {
@@ -389,6 +397,7 @@ impl Gateway {
             return Err(Refusal::AuthoritiesChanged);
         }
         visit.is_allowed = true;
+        seat.map_or(Ok(()), |it| it.check())?;
         let began_at = self.own_token(request).map(|token| token.revision);
         // While the read waited, the kind may have been withdrawn, or the cache may have caught up
         // with a new definition of it.
@@ -447,11 +456,17 @@ impl Gateway {
 
     /// The request to pass on in place of one that has a cache's continue token. If there is none,
     /// the token has expired, since only that makes clients start over.
-    fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
+    async fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
         let (Some(read), Some(token)) = (visit.read, self.own_token(visit.request)) else {
             return Ok(None);
         };
-        let prefix = self.routes.prefix_for_page(read, token.revision);
+        // No store shows a change of its CRD, and the survey may be behind.
+        let must_ask = self.servers.is_api_only() && self.routes.is_custom(read);
+        let written_at = match must_ask && visit.user.is_some() {
+            true => Box::pin(self.servers.definition_written_at(&read.resource())).await?,
+            false => None,
+        };
+        let prefix = (self.routes).prefix_for_page(read, token.revision, written_at);
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
         request.map(Some).ok_or(Refusal::ContinueExpired)

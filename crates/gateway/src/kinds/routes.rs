@@ -306,14 +306,24 @@ impl Routes {
     }
 
     /// What the keys of a read's kind start with, if kube-apiserver can go on with a list that
-    /// memory began at `revision`: in our store, and with objects of the same form.
-    pub fn prefix_for_page(&self, read: &Attributes, revision: i64) -> Option<String> {
+    /// memory began at `revision`: in our store, and with objects of the same form. Without a store, a
+    /// custom kind needs the revision that its CRD was `written_at`.
+    pub fn prefix_for_page(
+        &self,
+        read: &Attributes,
+        revision: i64,
+        written_at: Option<i64>,
+    ) -> Option<String> {
         let entry = self.entry(&read.kind())?;
         let entry = entry.borrow();
         // A kind that only discovery names has no prefix, whatever its reason is.
         let is_ours = !entry.prefix.is_empty()
             && !matches!(entry.reason, Reason::Aggregated | Reason::Elsewhere);
-        (is_ours && self.is_unchanged(&entry, read, revision)).then(|| entry.prefix.clone())
+        let is_unchanged = match written_at {
+            Some(written_at) => entry.defined_at.max(written_at) <= revision,
+            None => self.is_unchanged(&entry, read, revision),
+        };
+        (is_ours && is_unchanged).then(|| entry.prefix.clone())
     }
 
     /// Whether a read's kind is known to have the form that it had at `revision`. Unlike
@@ -368,7 +378,7 @@ impl Routes {
         })
     }
 
-    pub(super) fn is_custom(&self, read: &Attributes) -> bool {
+    pub fn is_custom(&self, read: &Attributes) -> bool {
         (self.entry(&read.kind())).is_some_and(|entry| entry.borrow().is_custom)
     }
 

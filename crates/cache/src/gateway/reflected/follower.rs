@@ -59,6 +59,8 @@ async fn write(
     let began = Instant::now();
     let mut looking_back = Fuse::<AbortOnDropHandle<Past>>::terminated();
     let (mut batch, mut ages, mut ticks) = (Vec::new(), Ages::default(), interval(TICK));
+    // These pile up until the list has come.
+    let (mut watched, mut listable) = (Vec::new(), Revision(0));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let give_up_below = |revision: Revision| kind.lowest.send_modify(|it| *it = revision.max(*it));
     loop {
@@ -89,21 +91,30 @@ async fn write(
         }
         tokio::select! {
             1.. = news.recv_many(&mut batch, NEWS_AT_ONCE) => {
-                let mut watched = Vec::new();
+                let mut asked = Vec::new();
                 for news in batch.drain(..) {
                     match news {
                         News::Watched(news) => watched.push(news),
-                        News::Listed(list, accepted) => {
-                            apply(kind, &mut writer, std::mem::take(&mut watched))?;
-                            match writer.history.draft().has_state {
-                                true => compare(kind, writer.admitter.clone(), list).await?,
-                                false => begin(kind, &mut writer, list, began).await,
-                            }
-                            _ = accepted.send(());
+                        News::Listed(list) => {
+                            listable = Revision(list.revision);
+                            begin(kind, &mut writer, list, began).await;
                         }
+                        News::Listable(revision) => {
+                            watched.push(Replayed::Through(revision));
+                            listable = listable.max(Revision(revision));
+                        }
+                        News::Asked(answer) => asked.push(answer),
                     }
                 }
-                apply(kind, &mut writer, watched)?;
+                if writer.history.draft().has_state {
+                    apply(kind, &mut writer, std::mem::take(&mut watched))?;
+                    kind.listable.send_replace(listable);
+                    for answer in asked {
+                        let (state, admitter) = (kind.history.view().head.clone(), admitter.clone());
+                        let revision = state.revision.0;
+                        _ = answer.send((revision, Box::new(|list| equals(state, admitter, list).boxed())));
+                    }
+                }
             }
             past = &mut looking_back, if is_listed => {
                 let Past { floor, events, lowest } = past.expect("a look back does not panic");
@@ -117,7 +128,9 @@ async fn write(
             _ = ticks.tick(), if is_listed && looking_back.is_terminated() => {
                 let limit = settings.window_limit(writer.history.draft().head.bytes());
                 kind.has_short_past.store(ages.outruns_watch_cache(writer.history.draft()), Relaxed);
-                let new_floor = ages.floor(&writer.history, settings, limit, &kind.holds).min(head);
+                // Lists may have to leave out the latest change.
+                let latest_floor = listable.max(head - 1);
+                let new_floor = ages.floor(&writer.history, settings, limit, &kind.holds).min(latest_floor);
                 if new_floor > floor {
                     kind.trimmed.lock().note(writer.history.draft(), new_floor);
                     writer.history.trim(new_floor);
@@ -142,30 +155,26 @@ async fn begin(kind: &Reflected, writer: &mut Writer, list: List, began: Instant
     kind.lowest.send_modify(|_| {});
 }
 
-/// Fails unless `list` has exactly the objects of the latest state.
-async fn compare(kind: &Reflected, admitter: Admitter, list: List) -> Result<(), Ending> {
-    let view = kind.history.view();
+async fn equals(state: Snapshot, admitter: Admitter, list: List) -> bool {
     let comparing = run_pooled(async move {
-        list.items.len() == view.head.records().len()
+        list.items.len() == state.records().len()
             && list.items.par_iter().all(|version| {
                 let listed = admitter.unshared(version);
-                view.head.get(&listed.key).is_some_and(|held| {
+                state.get(&listed.key).is_some_and(|held| {
                     held.mod_revision == listed.mod_revision && admitter.are_alike(held, &listed)
                 })
             })
     });
-    comparing.await.then_some(()).ok_or(Ending::Redefined)
+    comparing.await
 }
 
 fn apply(kind: &Reflected, writer: &mut Writer, news: Vec<Replayed>) -> Result<(), Ending> {
     let head = writer.history.draft().revision();
-    if writer.history.draft().has_state {
-        writer.apply(news)?;
-        let view = writer.history.draft();
-        for event in view.events(head, view.revision()) {
-            kind.metrics.events.inc();
-            kind.metrics.replaced_bytes.inc_by(event.bytes() as u64);
-        }
+    writer.apply(news)?;
+    let view = writer.history.draft();
+    for event in view.events(head, view.revision()) {
+        kind.metrics.events.inc();
+        kind.metrics.replaced_bytes.inc_by(event.bytes() as u64);
     }
     Ok(())
 }
@@ -174,8 +183,12 @@ async fn beat(kind: &Reflected) -> Infallible {
     let mut last_moved = (Revision(0), Instant::now());
     loop {
         sleep(TICK).await;
+        let is_listable = *kind.listable.borrow() >= kind.history.view().revision();
+        if kind.has_listed_behind.swap(false, Relaxed) && !is_listable {
+            _ = kind.view(Age::Fresh).await;
+        }
         let patience = match kind.history.cursors() {
-            0 => HEARTBEAT_WITHOUT_WATCHERS,
+            0 if is_listable => HEARTBEAT_WITHOUT_WATCHERS,
             _ => HEARTBEAT,
         };
         // Only a proof ends the staleness that a failed one has begun.

@@ -32,6 +32,8 @@ use crate::http::Store;
 
 /// How long the last deletions of a kind that is gone have to reach its watchers.
 const LAST_DELETIONS: std::time::Duration = std::time::Duration::from_secs(2);
+/// How long they may wait before that, for a reading of its CRD.
+const FLUSH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 const NO_STORE: &str = "the cache has no --upstream";
 
 pub struct ApiOnlyMemory {
@@ -122,7 +124,9 @@ impl Memory for ApiOnlyMemory {
     }
 
     async fn finish(&self, kind: &KindName) {
-        if self.kinds.kinds.read().contains_key(kind) {
+        let upstream = (self.kinds.kinds.read().get(kind)).and_then(|it| it.upstream.clone());
+        if let Some(upstream) = upstream {
+            _ = tokio::time::timeout(FLUSH_TIMEOUT, upstream.flush()).await;
             tokio::time::sleep(LAST_DELETIONS).await;
         }
     }

@@ -26,9 +26,13 @@ pub struct Reflected {
     pub catalog: Arc<Catalog>,
     pub history: Reader<Index>,
     /// A source that stands for no kind has none, and proves nothing.
-    upstream: Option<Arc<dyn Upstream>>,
+    pub upstream: Option<Arc<dyn Upstream>>,
     /// See [`tidemark_gateway::Reflection::defined_at`].
     defined_at: Revision,
+    /// Objects are served at no later revision, though watchers get later changes. Zero at first.
+    pub listable: watch::Sender<Revision>,
+    /// Whether a list has left out such changes since the last heartbeat.
+    pub has_listed_behind: AtomicBool,
     /// The window cannot be extended below this. It is sent again after each attempt.
     pub lowest: watch::Sender<Revision>,
     /// The lowest revision that a reader waits for the window to reach back to.
@@ -56,6 +60,8 @@ impl Reflected {
             history: writer.history.reader(),
             upstream,
             defined_at,
+            listable: watch::Sender::default(),
+            has_listed_behind: false.into(),
             lowest: watch::Sender::new(defined_at),
             wanted_past: Mutex::default(),
             past_is_wanted: Notify::new(),
@@ -69,15 +75,27 @@ impl Reflected {
         })
     }
 
-    /// Waits for a view with a state. What cannot be proven in time is left to kube-apiserver.
+    async fn prove(&self) -> Option<i64> {
+        let (upstream, was_listed) = (self.upstream.as_ref()?, self.history.view().has_state);
+        match upstream.pass_barrier().await {
+            None if !was_listed => {
+                self.history.wait_until(|it| it.has_state).await;
+                upstream.pass_barrier().await
+            }
+            proven => proven,
+        }
+    }
+
+    /// Waits for a view with a listable revision of that `age`. What cannot be proven in time is left
+    /// to kube-apiserver.
     pub async fn view(&self, age: Age) -> Result<Arc<View>, Refusal> {
         let waiting = async {
             let revision = match age {
-                Age::Fresh => Revision(self.upstream.as_ref()?.pass_barrier().await?),
-                Age::Any => Revision(0),
+                Age::Fresh => self.prove().await?,
+                Age::Any => 1,
             };
-            let is_reached = |view: &View| view.has_state && view.revision() >= revision;
-            Some(self.history.wait_until(is_reached).await)
+            _ = (self.listable.subscribe().wait_for(|it| it.0 >= revision)).await;
+            Some(self.history.wait_until(|it| it.has_state).await)
         };
         let began = Instant::now();
         let outcome = self.ended.run_until_cancelled(timeout(PATIENCE, waiting));
@@ -125,7 +143,13 @@ impl Reflected {
             .run_until_cancelled(timeout(BACKFILL_TIMEOUT, reaching));
         let late = Refusal::NotYet("the cache is still fetching older events");
         reached.await.ok_or(ENDED)?.or(Err(late))?;
-        self.view(Age::Any).await
+        let view = self.view(Age::Any).await?;
+        // kube-apiserver may well have those changes.
+        let lacks_bookmarks = (self.upstream.as_ref()).is_some_and(|it| it.lacks_bookmarks());
+        match lacks_bookmarks && (self.defined_at..view.floor).contains(&revision) {
+            true => Err(Refusal::PassOn),
+            false => Ok(view),
+        }
     }
 }
 
@@ -136,7 +160,16 @@ impl Source for Reflected {
     }
 
     async fn state(&self, _: &Read, age: Age) -> Result<State, Refusal> {
-        State::latest(self.counted_view(age).await?)
+        self.counted_view(age).await?;
+        let listable = *self.listable.borrow();
+        let view = self.history.view();
+        if listable < view.revision() {
+            self.has_listed_behind.store(true, Relaxed);
+        }
+        match State::at(view, listable) {
+            Err(Refusal::TooOld { .. }) => Err(Refusal::PassOn),
+            outcome => outcome,
+        }
     }
 
     /// One from before the window is left to kube-apiserver, which would have to list it for us anyway.
@@ -152,7 +185,7 @@ impl Source for Reflected {
         match after {
             // A resume asks for its own revision too, only to count that one's events.
             Some(past) => self.back_to(past.revision + 1).await,
-            None => self.counted_view(Age::Fresh).await,
+            None => self.position(Age::Fresh).await,
         }
     }
 

@@ -11,7 +11,7 @@ use tidemark_gateway::{
 use tidemark_history::Revision;
 use tidemark_kube::{Definition, Read, Request};
 use tidemark_mirror::source::{Age, Past, Refusal, Source};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::follower::follow;
@@ -82,9 +82,15 @@ impl Upstream for Model {
         0
     }
 
+    fn lacks_bookmarks(&self) -> bool {
+        false
+    }
+
     async fn pass_barrier(&self) -> Option<i64> {
         None
     }
+
+    async fn flush(&self) {}
 }
 
 struct Followed {
@@ -108,7 +114,7 @@ impl Followed {
             Arc::new(model),
             mpsc::channel(8),
         );
-        (sender.try_send(News::Listed(list(START), oneshot::channel().0))).unwrap();
+        sender.try_send(News::Listed(list(START))).unwrap();
         let kind = Reflected::new(
             &writer,
             Some(model.clone()),

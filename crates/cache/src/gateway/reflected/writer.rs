@@ -33,7 +33,7 @@ impl Writer {
     }
 
     /// Applies and publishes `news`. It fails at a change of a revision that has been published, whose
-    /// readers were then given only a part of it.
+    /// watchers were then given only a part of it.
     pub fn apply(&mut self, news: impl IntoIterator<Item = Replayed>) -> Result<(), Ending> {
         let mut unpublished = None;
         for news in news {

@@ -275,6 +275,7 @@ impl Request<'_> {
             may_gzip: false,
             rights: Rights::Selection,
             withdrawn: None,
+            seat: None,
             server_timeout: None.into(),
         })
     }

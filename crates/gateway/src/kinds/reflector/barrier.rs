@@ -1,6 +1,6 @@
 //! The barrier of one kind, for a cache that has only the Kubernetes API. It touches no socket and no clock.
 //!
-//! A read passes once the position has reached the revision of a probe that was sent after the read
+//! A read passes once the cache has all of the revision of a probe that was sent after the read
 //! arrived. journal/api-only.md has the argument.
 
 #[cfg(test)]
@@ -8,34 +8,49 @@ mod tests;
 
 use std::collections::VecDeque;
 
+use super::mark::Mark;
+
 /// While the position stands still, the oldest answers and ranges beyond this many are forgotten.
 /// That can only delay a read.
 const MAX_REMEMBERED: usize = 1024;
 
 pub struct Barrier {
-    /// The cache has been given every change up to this revision.
-    position: i64,
+    /// The cache has been given every change up to here.
+    position: Mark,
     /// The number of the latest probe. They count from one.
     sent: u64,
     /// That of the latest read.
     wanted: Ticket,
-    /// The highest number of a probe whose revision the position has reached.
+    /// The highest number of a probe whose revision the cache has whole.
     reached: u64,
     /// The number and revision of each later probe that has been answered.
     answers: VecDeque<(u64, i64)>,
     /// Ranges without a change that begin beyond the position.
-    quiet_ranges: VecDeque<(i64, i64)>,
+    quiet_ranges: VecDeque<(Mark, Mark)>,
+    /// The latest mark at which another watch has had a bookmark that went no further.
+    rests_at: Option<Mark>,
     /// The latest change that any watch has shown.
-    latest_change: i64,
+    latest_change: Mark,
     /// The latest position from which a server has refused to watch.
     refused: Option<i64>,
     is_stranded: bool,
     lags: bool,
     has_gone_back: bool,
-    /// The long watch has lost its server. The next may have another history or other defaults,
-    /// under the same revisions.
-    is_suspended: bool,
+    is_watching: bool,
+    /// How often a process that vouched for the objects has been lost. The next may have another
+    /// history or other defaults, under the same revisions. The lack of a first list counts too.
+    doubts: Doubt,
+    /// As many of those as a list has cleared.
+    cleared: Doubt,
+    /// The position at which the objects last came into doubt.
+    trusted_until: Option<i64>,
+    /// The latest [`crate::apiservers::Link::epoch`] that has been used.
+    epoch: u64,
 }
+
+/// The doubts that a list clears if it begins now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Doubt(u64);
 
 /// The number of the first probe that can let a read pass.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +65,8 @@ pub struct Probe {
 }
 
 impl Barrier {
-    pub fn new(position: i64) -> Self {
+    pub fn new(start: i64) -> Self {
+        let position = Mark::whole(start);
         Self {
             position,
             sent: 0,
@@ -59,16 +75,35 @@ impl Barrier {
             answers: VecDeque::new(),
             quiet_ranges: VecDeque::new(),
             latest_change: position,
+            rests_at: None,
             refused: None,
             is_stranded: false,
             lags: false,
             has_gone_back: false,
-            is_suspended: false,
+            is_watching: false,
+            doubts: Doubt(1),
+            cleared: Doubt(0),
+            trusted_until: None,
+            epoch: 0,
         }
     }
 
     pub fn position(&self) -> i64 {
-        self.position
+        self.position.revision
+    }
+
+    /// Short watches start here, so that they count the changes of a revision that may not be whole.
+    pub fn last_whole(&self) -> i64 {
+        self.position.last_whole()
+    }
+
+    /// The latest revision whose objects may be served, unless they are in doubt.
+    pub fn listable(&self) -> Option<i64> {
+        self.is_trusted().then(|| self.last_whole())
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.cleared == self.doubts && !self.has_gone_back
     }
 
     pub fn latest_ticket(&self) -> Ticket {
@@ -76,7 +111,22 @@ impl Barrier {
     }
 
     pub fn has_passed(&self, ticket: Ticket) -> bool {
-        ticket.0 <= self.reached && !self.has_gone_back && !self.is_suspended
+        ticket.0 <= self.reached && self.is_trusted()
+    }
+
+    /// Whether the read lacks only a later revision than the position, and the store has none.
+    pub fn stands_still(&self, ticket: Ticket) -> bool {
+        self.is_trusted()
+            && self.answers.iter().any(|it| it.0 >= ticket.0)
+            && self.answers.iter().all(|it| it.1 == self.position())
+    }
+
+    /// Takes the position for whole if kube-apiserver has sent a bookmark there, after the same changes.
+    /// While the store stands still there is no better proof, and a forwarded list would rest on the same.
+    pub fn believe_bookmark(&mut self) {
+        if self.rests_at == Some(self.position) && !self.is_behind() {
+            self.deliver(Mark::whole(self.position()));
+        }
     }
 
     /// Whether a read has arrived since the latest probe was sent.
@@ -96,17 +146,48 @@ impl Barrier {
 
     /// Changes whenever a read may have passed, or needs another probe.
     pub fn summary(&self) -> impl PartialEq + use<> {
-        (
-            self.wanted,
-            self.reached,
-            self.has_gone_back,
-            self.is_suspended,
-        )
+        let trust = (self.is_trusted(), self.doubt(), self.has_gone_back);
+        (self.wanted, self.reached, trust)
     }
 
-    /// No read passes while it is suspended.
-    pub fn set_suspended(&mut self, is_suspended: bool) {
-        self.is_suspended = is_suspended;
+    pub fn open_watch(&mut self) {
+        self.is_watching = true;
+    }
+
+    pub fn lose_watch(&mut self) {
+        self.is_watching = false;
+        self.raise_doubt();
+    }
+
+    /// No read passes until a list that begins after this has cleared it.
+    pub fn raise_doubt(&mut self) {
+        if self.is_trusted() {
+            self.trusted_until = Some(self.position());
+        }
+        self.doubts.0 += 1;
+    }
+
+    pub fn has_moved_in_doubt(&self) -> bool {
+        !self.is_trusted() && self.trusted_until.is_some_and(|it| it < self.position())
+    }
+
+    /// Call it before a link of `epoch` is used.
+    pub fn enter(&mut self, epoch: u64) {
+        if epoch > self.epoch {
+            self.epoch = epoch;
+            self.raise_doubt();
+        }
+    }
+
+    /// `None` unless a list is due. Without a watch, one would be in vain.
+    pub fn doubt(&self) -> Option<Doubt> {
+        (self.is_watching && self.cleared != self.doubts).then_some(self.doubts)
+    }
+
+    /// A list of all of `revision` has equalled the cache's objects.
+    pub fn clear(&mut self, doubt: Doubt, revision: i64) {
+        self.cleared = doubt;
+        self.deliver(Mark::whole(revision));
     }
 
     pub fn arrive(&mut self) -> Ticket {
@@ -119,7 +200,7 @@ impl Barrier {
         self.sent += 1;
         Probe {
             serves: Ticket(self.sent),
-            position: self.position,
+            position: self.position(),
         }
     }
 
@@ -136,19 +217,22 @@ impl Barrier {
         self.settle();
     }
 
-    /// The long watch has brought a change or a bookmark at `revision`, and the cache has been given it.
-    pub fn deliver(&mut self, revision: i64) {
-        self.position = self.position.max(revision);
+    /// The long watch has come as far as `mark`, and the cache has been given its news.
+    pub fn deliver(&mut self, mark: Mark) {
+        self.position = self.position.max(mark);
         self.settle();
     }
 
-    /// Another watch has shown a change at `revision`.
-    pub fn note_change(&mut self, revision: i64) {
-        self.latest_change = self.latest_change.max(revision);
+    /// A change has taken another watch to `mark`.
+    pub fn note_change(&mut self, mark: Mark) {
+        self.latest_change = self.latest_change.max(mark);
     }
 
-    /// Another watch has shown that nothing changed after `after` and up to `through`.
-    pub fn note_quiet(&mut self, after: i64, through: i64) {
+    /// A bookmark has taken another watch from `after` to `through`.
+    pub fn note_quiet(&mut self, after: Mark, through: Mark) {
+        if after == through {
+            self.rests_at = self.rests_at.max(Some(after));
+        }
         remember(&mut self.quiet_ranges, (after, through));
         self.settle();
     }
@@ -160,8 +244,12 @@ impl Barrier {
 
     /// A read has waited in vain. If the position is too old for the servers that answer, no watch of theirs
     /// will ever show that the long one is behind.
-    pub fn note_failed_read(&mut self) {
-        self.is_stranded = self.refused == Some(self.position);
+    pub fn note_failed_read(&mut self, ticket: Ticket) {
+        // It has waited only for a list, and moving the watch would call for another.
+        if ticket.0 <= self.reached {
+            return;
+        }
+        self.is_stranded = self.refused == Some(self.last_whole());
         self.lags = self.is_behind() && !self.answers.is_empty();
     }
 
@@ -180,7 +268,7 @@ impl Barrier {
             let (_, through) = self.quiet_ranges.remove(index).expect("it was found");
             self.position = self.position.max(through);
         }
-        let reached = self.answers.iter().filter(|it| it.1 <= self.position);
+        let reached = self.answers.iter().filter(|it| it.1 <= self.last_whole());
         self.reached = reached.fold(self.reached, |highest, it| highest.max(it.0));
         self.answers.retain(|it| it.0 > self.reached);
     }

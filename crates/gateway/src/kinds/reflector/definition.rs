@@ -16,13 +16,13 @@ use tokio::time::{sleep, timeout};
 
 use super::RETRY;
 use super::prover::{PROBE_GAP, PROBE_TIMEOUT};
-use super::requests::revision_of;
+use super::requests::{names_other_server, revision_of, service_path};
 use super::survey::{ApiOnly, definitions};
 use crate::apiservers::{Answer, ApiServers, JSON, Query, Server};
 use crate::kinds::definitions::METADATA;
-use crate::kinds::discovery::{SERVICES_PATH, service_name};
 use crate::kinds::location::Failure;
 use crate::kinds::string;
+use crate::refusal::Refusal;
 use crate::{Kind, News, Replayed};
 
 /// No survey confirms a CRD that has been deleted meanwhile, so it is read again after this time.
@@ -53,11 +53,10 @@ impl Definition {
         api_only: Arc<ApiOnly>,
         unchanged_through: watch::Receiver<i64>,
     ) -> Self {
-        let named = |list: &str, name| format!("{list}?fieldSelector=metadata.name%3D{name}");
         Self {
             api_only,
-            definition_path: named(&definitions().list_path(None), kind.resource()),
-            service_path: named(SERVICES_PATH, service_name(&kind.group, &kind.version)),
+            definition_path: definition_path(&kind.resource()),
+            service_path: service_path(kind),
             unchanged_through,
             publishable: 0.into(),
         }
@@ -75,11 +74,10 @@ impl Definition {
         )?;
         Failure::unless_ok(definition.status, "list of CRDs", server)?;
         Failure::unless_ok(service.status, "list of APIServices", server)?;
-        let written_at = &definition.json::<Value>()?["items"][0]["metadata"]["resourceVersion"];
         Ok(Reading {
             revision: revision_of(&definition)?,
-            written_at: string(written_at).parse().ok(),
-            is_aggregated: !service.json::<Value>()?["items"][0]["spec"]["service"].is_null(),
+            written_at: written_at(&definition)?,
+            is_aggregated: names_other_server(&service)?,
         })
     }
 
@@ -121,10 +119,10 @@ impl Definition {
     ) -> Infallible {
         while let Some(news) = held.recv().await {
             let revision = match &news {
-                News::Listed(list, _) => list.revision,
+                News::Listed(list) => list.revision,
                 News::Watched(Replayed::Change(change)) => change.version.revision,
-                News::Watched(Replayed::Through(revision)) => *revision,
-                News::Watched(Replayed::TooOld) => 0,
+                News::Watched(Replayed::Through(revision)) | News::Listable(revision) => *revision,
+                News::Watched(Replayed::TooOld) | News::Asked(_) => 0,
             };
             while self.publishable.load(Relaxed) < revision {
                 let (pause, server) = (sleep(PROBE_GAP), servers.next());
@@ -139,4 +137,23 @@ impl Definition {
         }
         pending().await
     }
+}
+
+impl ApiServers {
+    /// When the CRD of `resource` was last written, unless it is gone.
+    pub async fn definition_written_at(&self, resource: &str) -> Result<Option<i64>, Refusal> {
+        let path = definition_path(resource);
+        let answer = self.ask(Query::get(&path, METADATA)).await;
+        (answer.and_then(|it| written_at(&it)))
+            .map_err(|why| Refusal::RetryLater(format!("the kind's CRD cannot be read: {why}")))
+    }
+}
+
+fn definition_path(resource: &str) -> String {
+    definitions().list_path(None) + "?fieldSelector=metadata.name%3D" + resource
+}
+
+fn written_at(definitions: &Answer) -> anyhow::Result<Option<i64>> {
+    let revision = &definitions.json::<Value>()?["items"][0]["metadata"]["resourceVersion"];
+    Ok(string(revision).parse().ok())
 }

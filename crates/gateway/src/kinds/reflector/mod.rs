@@ -1,12 +1,14 @@
 //! Supplies one kind to a cache that has only the Kubernetes API, for as long as the kind is in use.
 //!
-//! A run begins at a probe's revision. The [`feed`] brings the objects there and the changes after it, and
-//! the [`prover`] shows reads that nothing is missing. A custom kind's news waits for its [`definition`].
+//! A run begins at a probe's revision. The [`lister`] brings the objects there, the [`feed`] the changes after it,
+//! and the [`prover`] shows reads that nothing is missing. A custom kind's news waits for its [`definition`].
 //! When the feed cannot go on, the run's watchers get 410 and another run begins.
 
 mod barrier;
 mod definition;
 mod feed;
+mod lister;
+mod mark;
 mod prover;
 mod requests;
 mod survey;
@@ -22,6 +24,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::definition::Definition;
+use self::lister::Unlisted;
 use self::prover::{Prover, Stop};
 use self::requests::{check_schema, dial_and_probe, revision_of};
 pub use self::requests::{current_revision, probe_path};
@@ -33,7 +36,7 @@ use super::location::{Conduct, Failure, refused_fields};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::supplier::Supplier;
-use crate::apiservers::{ApiServers, Dedicated, JSON, Pinned, Query, SPREAD};
+use crate::apiservers::{ApiServers, Dedicated, JSON, Pinned, Query, SPREAD, Spread};
 use crate::{Ending, Kind, Reflection};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -44,8 +47,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const HOLD: Duration = Duration::from_secs(3);
 const WARMING_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// The changes that may wait for the cache. The long watch is not read beyond them.
-const MAX_UNREAD_NEWS: usize = 100_000;
+/// A balancer that picks among three at random misses one this often in a row in 1% of cases.
+const MAX_MISSES: usize = 12;
+/// The news that may wait for the cache. The long watch is not read beyond it.
+const MAX_UNREAD_NEWS: usize = 200_000;
 
 pub struct Reflector {
     shared: Arc<Shared>,
@@ -94,16 +99,17 @@ impl Reflector {
             self.defined_at = now.ok().and_then(Result::ok);
         }
         routes.wait_for_use(&self.kind).await;
+        let share = self.api_only.share_of_links();
         let (mut pause, mut release) = (FIRST_PAUSE, None::<Pinned>);
         loop {
             let began = Instant::now();
-            let reason = match self.begin(&servers).await {
+            let reason = match self.begin(&servers, &share.spread).await {
                 Ok(start) => {
                     let earlier = release.replace(start.release.clone());
                     if earlier.is_some_and(|it| !it.is_same_release(&start.release)) {
                         self.defined_at = None;
                     }
-                    self.follow(start).await
+                    self.follow(start, share.spread.clone()).await
                 }
                 Err(reason) => reason,
             };
@@ -119,10 +125,14 @@ impl Reflector {
     }
 
     /// Fails if the kind has to be passed on.
-    async fn begin<'a>(&self, servers: &'a Arc<ApiServers>) -> Result<Start<'a>, Reason> {
+    async fn begin<'a>(
+        &self,
+        servers: &'a Arc<ApiServers>,
+        spread: &Spread,
+    ) -> Result<Start<'a>, Reason> {
         let (mut held_since, mut is_reported) = (Instant::now(), false);
         loop {
-            let why = match self.try_to_begin(servers).await {
+            let why = match self.try_to_begin(servers, spread).await {
                 Ok(start) => return Ok(start),
                 Err(Failure::Found(Reason::Unlistable(_))) => return Err(Reason::NotPermitted),
                 Err(Failure::Found(reason)) => return Err(reason),
@@ -143,10 +153,14 @@ impl Reflector {
         }
     }
 
-    async fn try_to_begin<'a>(&self, servers: &'a Arc<ApiServers>) -> Result<Start<'a>, Failure> {
+    async fn try_to_begin<'a>(
+        &self,
+        servers: &'a Arc<ApiServers>,
+        spread: &Spread,
+    ) -> Result<Start<'a>, Failure> {
         let kind = &self.kind;
         if self.definition.is_some() {
-            _ = timeout(WARMING_TIMEOUT, self.warm_watch_caches()).await;
+            _ = timeout(WARMING_TIMEOUT, self.warm_watch_caches(spread)).await;
         }
         let (mut connection, probe) = dial_and_probe(servers.next(), kind).await?;
         let revision = revision_of(&probe)
@@ -181,10 +195,13 @@ impl Reflector {
 
     /// Each process starts a custom kind's watch cache at its first request, and refuses watches from
     /// before that. So a run has to begin later, or the barrier's short watches would be refused.
-    async fn warm_watch_caches(&self) {
+    async fn warm_watch_caches(&self, spread: &Spread) {
         let path = probe_path(&self.kind);
         let warm = async |slot| {
-            while let Some(link) = self.api_only.spread.get(slot)
+            while spread.get(slot).is_none() {
+                sleep(RETRY / 4).await;
+            }
+            while let Some(link) = spread.get(slot)
                 && (link.ask(Query::get(&path, JSON)).await).is_ok_and(|it| it.status == 429)
             {
                 sleep(RETRY / 4).await;
@@ -202,6 +219,7 @@ impl Reflector {
             connection,
             conduct,
         }: Start<'_>,
+        spread: Arc<Spread>,
     ) -> Reason {
         let defined_at = *self.defined_at.get_or_insert(revision);
         let (
@@ -229,10 +247,12 @@ impl Reflector {
             prover: Arc::new(Prover::new(
                 kind.clone(),
                 self.api_only.clone(),
+                spread,
                 self.definition.clone(),
                 revision,
             )),
             news: sender,
+            lacks_bookmarks: Arc::default(),
             unanswered_replays: Arc::default(),
             oldest_accepted: Arc::default(),
             release,
@@ -248,6 +268,20 @@ impl Reflector {
         };
         let reflecting = memory.reflect(kind, reflection);
         routes.set(kind, Reason::Shown);
+        let supplying = async {
+            let why = tokio::select! {
+                why = upstream.feed(connection) => why,
+                unlisted = upstream.keep_listing(revision) => match unlisted {
+                    Unlisted::Differs => return ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
+                    Unlisted::Failed => "no kube-apiserver of the same release lists it",
+                },
+            };
+            // If its CRD has been deleted, no later list can tell watchers what is still held back.
+            if self.definition.is_some() {
+                memory.finish(&kind.name()).await;
+            }
+            (why, false)
+        };
         let (why, is_past_void) = tokio::select! {
             biased;
             stop = upstream.prover.run() => match stop {
@@ -256,18 +290,19 @@ impl Reflector {
             },
             ending = reflecting => match ending {
                 Ending::Unsupported(why) => return Reason::Unsupported(why),
-                Ending::Redefined => ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
-                _ => ("one revision has changed several of its objects", false),
+                _ => ("a change does not fit its history, as when one revision changes several objects", true),
             },
             Some(never) = OptionFuture::from(releasing) => match never {},
-            why = upstream.feed(connection) => (why, false),
+            ending = supplying => ending,
         };
         tracing::warn!(
             resource = kind.resource(),
             why,
             "a kind's history cannot go on; listing it again"
         );
-        self.defined_at.take_if(|_| is_past_void);
+        // No list has shown that the changes which watchers were given last belong to their history.
+        let is_unchecked = upstream.prover.with_barrier(|it| it.has_moved_in_doubt());
+        self.defined_at.take_if(|_| is_past_void || is_unchecked);
         Reason::Checking
     }
 }

@@ -6,21 +6,27 @@
 //! each of a few connections carries both probes and short watches.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use anyhow::anyhow;
 use futures::StreamExt;
 use futures::future::select_all;
 use futures::stream::FuturesUnordered;
+use http::StatusCode;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::barrier::{Barrier, Ticket};
+use super::barrier::{Barrier, Doubt, Ticket};
 use super::definition::{Definition, Reading};
-use super::requests::{SHORT_WATCH_LIMIT, probe_path, revision_of, short_watch_path};
+use super::mark::Mark;
+use super::requests::{
+    SHORT_WATCH_LIMIT, names_other_server, probe_path, revision_of, service_path, short_watch_path,
+};
 use super::survey::ApiOnly;
 use crate::Kind;
-use crate::apiservers::{JSON, Link, Query, SPREAD};
+use crate::apiservers::{JSON, Link, Query, SPREAD, Spread};
 use crate::kinds::location::Failure;
 use crate::kinds::reason::Reason;
 use crate::kinds::wire::Wire;
@@ -34,6 +40,10 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW: Duration = Duration::from_millis(50);
 /// No read waits at the barrier for longer.
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a later write proves that the store's latest revision is whole. Reads and lists wait this long for
+/// one, and probe for it at these intervals, before they go by kube-apiserver's word.
+pub const STANDSTILL: Duration = Duration::from_secs(1);
+pub const STANDSTILL_GAP: Duration = Duration::from_millis(200);
 /// Slow reads that follow each other within this time keep the short watches going for as long again.
 /// The first bookmark takes a second longer than the later ones.
 const STEADY: Duration = Duration::from_secs(3);
@@ -46,6 +56,8 @@ const MAX_CHANGES: usize = 32;
 pub struct Prover {
     kind: Kind,
     api_only: Arc<ApiOnly>,
+    spread: Arc<Spread>,
+    may_list_services: AtomicBool,
     /// Only a custom kind has one.
     definition: Option<Arc<Definition>>,
     state: watch::Sender<State>,
@@ -66,6 +78,7 @@ impl Prover {
     pub fn new(
         kind: Kind,
         api_only: Arc<ApiOnly>,
+        spread: Arc<Spread>,
         definition: Option<Arc<Definition>>,
         position: i64,
     ) -> Self {
@@ -76,6 +89,8 @@ impl Prover {
         Self {
             kind,
             api_only,
+            spread,
+            may_list_services: true.into(),
             definition,
             state,
         }
@@ -96,17 +111,43 @@ impl Prover {
         outcome.expect("the step has run")
     }
 
-    /// Waits for a position that holds every write which was acknowledged before this call.
+    /// See [`crate::Upstream::pass_barrier`].
     pub async fn pass(&self) -> Option<i64> {
-        let ticket = self.with_barrier(Barrier::arrive);
-        if timeout(BARRIER_TIMEOUT, self.passing(ticket))
-            .await
-            .is_err()
-        {
-            self.with_barrier(Barrier::note_failed_read);
-            return None;
+        let (ticket, began) = (self.with_barrier(Barrier::arrive), Instant::now());
+        while began.elapsed() < BARRIER_TIMEOUT {
+            _ = timeout(STANDSTILL_GAP, self.passing(ticket)).await;
+            let proof = self.with_barrier(|it| {
+                if it.stands_still(ticket) {
+                    it.arrive();
+                    if began.elapsed() >= STANDSTILL {
+                        it.believe_bookmark();
+                    }
+                }
+                it.listable().filter(|_| it.has_passed(ticket))
+            });
+            if proof.is_some() {
+                return proof;
+            }
         }
-        Some(self.with_barrier(|it| it.position()))
+        self.with_barrier(|it| it.note_failed_read(ticket));
+        None
+    }
+
+    /// Waits until a list is due.
+    pub async fn next_doubt(&self) -> Doubt {
+        loop {
+            self.wait_for(|it| it.barrier.doubt().is_some()).await;
+            self.with_barrier(|it| it.enter(self.spread.epoch()));
+            if let Some(doubt) = self.with_barrier(|it| it.doubt()) {
+                return doubt;
+            }
+        }
+    }
+
+    fn link(&self, slot: usize) -> Option<Arc<Link>> {
+        let link = self.spread.get(slot)?;
+        self.with_barrier(|it| it.enter(link.epoch));
+        Some(link)
     }
 
     /// Serves the waiting reads.
@@ -167,7 +208,7 @@ impl Prover {
             };
             self.wait_for(is_due).await;
             let pause = sleep(PROBE_GAP);
-            if let Some(link) = self.api_only.spread.get(slot) {
+            if let Some(link) = self.link(slot) {
                 let probe = self.with_barrier(Barrier::send_probe);
                 match timeout(PROBE_TIMEOUT, self.probe(&link)).await {
                     Ok(Ok((revision, reading))) => {
@@ -181,9 +222,7 @@ impl Prover {
                             served = probe.serves;
                         }
                     }
-                    Err(_) | Ok(Err(Failure::Unanswered(_))) => {
-                        self.api_only.spread.discard(slot, &link)
-                    }
+                    Err(_) | Ok(Err(Failure::Unanswered(_))) => self.spread.discard(slot, &link),
                     Ok(Err(Failure::Found(Reason::Unlistable(_))))
                         if timeout(PROBE_TIMEOUT, self.is_forbidden(&link)).await == Ok(true) =>
                     {
@@ -202,15 +241,24 @@ impl Prover {
             Failure::unless_ok(answer.status, "list", link.server())?;
             revision_of(&answer).map_err(Failure::Refused)
         };
-        let reading = async {
-            match &self.definition {
-                Some(definition) => {
-                    (definition.read(link.server(), |it| link.ask(it)).await).map(Some)
-                }
-                None => Ok(None),
-            }
-        };
-        tokio::try_join!(revision, reading)
+        if let Some(definition) = &self.definition {
+            let reading = definition.read(link.server(), |it| link.ask(it));
+            let (revision, reading) = tokio::try_join!(revision, reading)?;
+            return Ok((revision, Some(reading)));
+        } else if !self.may_list_services.load(Relaxed) {
+            return Ok((revision.await?, None));
+        }
+        // A process routes by what its watch cache has, so this need not wait for etcd.
+        let path = service_path(&self.kind) + "&resourceVersion=0";
+        let service = async { Ok(link.ask(Query::get(&path, JSON)).await?) };
+        let (revision, service) = tokio::try_join!(revision, service)?;
+        if service.status == StatusCode::FORBIDDEN {
+            self.may_list_services.store(false, Relaxed);
+        } else if names_other_server(&service).map_err(Failure::Refused)? {
+            self.api_only.wants_survey.notify_one();
+            return Err(Failure::Refused(anyhow!("another server has its group")));
+        }
+        Ok((revision, None))
     }
 
     /// A starting server refuses what it will soon allow, so only a refusal after `/readyz` counts.
@@ -227,7 +275,7 @@ impl Prover {
     async fn keep_warm(&self, slot: usize) -> Infallible {
         let (path, mut warmed) = (probe_path(&self.kind), Weak::new());
         loop {
-            if let Some(link) = self.api_only.spread.get(slot)
+            if let Some(link) = self.spread.get(slot)
                 && warmed.as_ptr() != Arc::as_ptr(&link)
                 && let Ok(Ok(answer)) =
                     timeout(PROBE_TIMEOUT, link.ask(Query::get(&path, JSON))).await
@@ -258,24 +306,18 @@ impl Prover {
 
     /// Its objects are never used, so its process may be of any release.
     async fn watch_briefly(&self, slot: usize) -> Option<()> {
-        let (link, mut after) = (
-            self.api_only.spread.get(slot)?,
-            self.with_barrier(|it| it.position()),
-        );
-        let path = short_watch_path(&self.kind, after);
+        let (link, start) = (self.link(slot)?, self.with_barrier(|it| it.last_whole()));
+        let (path, mut mark) = (short_watch_path(&self.kind, start), Mark::whole(start));
         let response = link.open(Query::get(&path, self.kind.accept())).await.ok();
         let mut wire = Wire::new(response.filter(|it| it.status().is_success())?);
         for _ in 0..MAX_CHANGES {
-            match wire.replayed().await? {
-                Replayed::Change(change) => {
-                    after = change.version.revision;
-                    self.with_barrier(|it| it.note_change(after));
-                }
-                Replayed::Through(revision) => {
-                    self.with_barrier(|it| it.note_quiet(after, revision))
-                }
+            let (news, before) = (wire.replayed().await?, mark);
+            mark = mark.after(&news);
+            match news {
+                Replayed::Change(_) => self.with_barrier(|it| it.note_change(mark)),
+                Replayed::Through(_) => self.with_barrier(|it| it.note_quiet(before, mark)),
                 Replayed::TooOld => {
-                    self.with_barrier(|it| it.note_refusal(after));
+                    self.with_barrier(|it| it.note_refusal(start));
                     break;
                 }
             }

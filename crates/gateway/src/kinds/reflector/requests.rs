@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use super::CHECK_TIMEOUT;
 use crate::Kind;
 use crate::apiservers::{Answer, ApiServers, Dedicated, JSON, Query, Server};
+use crate::kinds::discovery::{SERVICES_PATH, service_name};
 use crate::kinds::location::Failure;
 use crate::kinds::schema::Shape;
 use crate::kinds::string;
@@ -26,6 +27,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 pub fn probe_path(kind: &Kind) -> String {
     kind.list_path(kind.namespaced.then_some("default"))
         + "?fieldSelector=metadata.name%3Dtidemark.probe"
+}
+
+/// A list of the one APIService that says who serves `kind`. The cache may have no right to get it.
+pub fn service_path(kind: &Kind) -> String {
+    let name = service_name(&kind.group, &kind.version);
+    format!("{SERVICES_PATH}?fieldSelector=metadata.name%3D{name}")
+}
+
+pub fn names_other_server(services: &Answer) -> anyhow::Result<bool> {
+    Ok(!services.json::<Value>()?["items"][0]["spec"]["service"].is_null())
 }
 
 pub fn short_watch_path(kind: &Kind, after: i64) -> String {

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use http::StatusCode;
+use parking_lot::Mutex;
+use tidemark_net::threads::run_apart;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::RETRY;
@@ -13,19 +16,43 @@ use crate::apiservers::{ApiServers, JSON, Query, Spread};
 use crate::kinds::discovery::SERVICES_PATH;
 use crate::kinds::reason::Reason;
 
+/// A kind has up to nine probes and short watches under way on a connection. kube-apiserver takes 100 by
+/// default, and any more would wait for those.
+const KINDS_PER_SPREAD: usize = 11;
+
 pub struct ApiOnly {
-    pub(super) spread: Arc<Spread>,
+    /// Each further reference stands for one kind in use.
+    spreads: Mutex<Vec<Arc<SharedSpread>>>,
+    dialing: Mutex<JoinSet<()>>,
     caches_secrets: bool,
     pub(super) wants_survey: Notify,
+}
+
+pub(super) struct SharedSpread {
+    pub spread: Arc<Spread>,
 }
 
 impl ApiOnly {
     pub fn new(spread: Arc<Spread>, caches_secrets: bool) -> Self {
         Self {
-            spread,
+            spreads: Mutex::new(vec![SharedSpread { spread }.into()]),
+            dialing: Mutex::default(),
             caches_secrets,
             wants_survey: Notify::new(),
         }
+    }
+
+    /// Connections with room for one more kind's proofs, which is taken for as long as the result is held.
+    pub(super) fn share_of_links(&self) -> Arc<SharedSpread> {
+        let mut spreads = self.spreads.lock();
+        let with_room = (spreads.iter()).find(|it| Arc::strong_count(it) <= KINDS_PER_SPREAD);
+        with_room.cloned().unwrap_or_else(|| {
+            let spread = Arc::new(spreads[0].spread.another());
+            (self.dialing.lock()).spawn(run_apart(spread.clone().keep_dialing()));
+            let dialed = Arc::new(SharedSpread { spread });
+            spreads.push(dialed.clone());
+            dialed
+        })
     }
 
     pub(in crate::kinds) fn obstacle_to(&self, kind: &Kind) -> Option<Reason> {

@@ -1,17 +1,17 @@
 //! What the cache may ask about a reflected kind: its objects, its past, and a proof of freshness.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::RETRY;
 use super::prover::Prover;
 use super::requests::{
-    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, probe, revision_of,
+    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, revision_of,
     short_watch_path,
 };
 use crate::apiservers::{Dedicated, Pinned, Query, SPREAD};
@@ -20,7 +20,7 @@ use crate::kinds::listing::list_on;
 use crate::kinds::location::Failure;
 use crate::kinds::schema::Shape;
 use crate::kinds::wire::Wire;
-use crate::reflection::{News, Upstream};
+use crate::reflection::{Held, News, Upstream};
 use crate::showing::{List, Replayed, Unfetched, WatchCache};
 
 /// Each may reach another process. One that has just started remembers less than the others.
@@ -37,22 +37,17 @@ pub struct KindUpstream {
     /// The lowest revision that the refusals of the latest replay named.
     pub oldest_accepted: Arc<AtomicI64>,
     pub unanswered_replays: Arc<AtomicU64>,
+    pub lacks_bookmarks: Arc<AtomicBool>,
     pub news: mpsc::Sender<News>,
 }
 
 impl KindUpstream {
-    /// A connection from which the kind's objects may be taken: `kept`, or else a new one. Each can lead to
-    /// another process, so each is checked. `None` if it leads to another release or an earlier history.
-    pub async fn connect<'a>(
-        &'a self,
-        kept: Option<Dedicated<'a>>,
-    ) -> Result<Option<Dedicated<'a>>, Failure> {
+    /// A new connection from which the kind's objects may be taken. Each can lead to another process, so
+    /// each is checked. `None` if it leads to another release or an earlier history.
+    pub async fn connect(&self) -> Result<Option<Dedicated<'_>>, Failure> {
         let (kind, prover) = (&self.archive.kind, &self.prover);
         let position = prover.with_barrier(|it| it.position());
-        let (mut connection, answer) = match kept {
-            Some(mut kept) => probe(&mut kept, kind).await.map(|answer| (kept, answer))?,
-            None => dial_and_probe(self.archive.servers.next(), kind).await?,
-        };
+        let (mut connection, answer) = dial_and_probe(self.archive.servers.next(), kind).await?;
         let revision = revision_of(&answer)?;
         prover.with_barrier(|it| it.check_history(position, revision));
         if !self.release.is_reached_by(&connection) || prover.with_barrier(|it| it.has_gone_back())
@@ -62,13 +57,29 @@ impl KindUpstream {
         check_schema(&mut connection, kind, self.changed_shape.as_deref()).await?;
         Ok(Some(connection))
     }
+
+    /// Tells the cache which objects it may serve.
+    pub async fn announce(&self) {
+        if let Some(revision) = self.prover.with_barrier(|it| it.listable()) {
+            _ = self.news.send(News::Listable(revision)).await;
+        }
+    }
+
+    /// The cache's objects, once it has taken all the news so far.
+    pub async fn held(&self) -> Option<Held> {
+        let position = Replayed::Through(self.prover.with_barrier(|it| it.position()));
+        _ = self.news.send(News::Watched(position)).await;
+        let (answer, answered) = oneshot::channel();
+        _ = self.news.send(News::Asked(answer)).await;
+        answered.await.ok()
+    }
 }
 
 #[async_trait::async_trait]
 impl Upstream for KindUpstream {
     async fn list_at(&self, revision: i64) -> Result<List, Unfetched> {
         for _ in 0..ATTEMPTS {
-            if let Ok(Some(mut connection)) = self.connect(None).await
+            if let Ok(Some(mut connection)) = self.connect().await
                 && let Ok(list) = list_on(&mut connection, &self.archive.kind, revision).await
             {
                 return list.ok_or(Unfetched::Compacted);
@@ -82,11 +93,18 @@ impl Upstream for KindUpstream {
         self.unanswered_replays.load(Relaxed)
     }
 
+    fn lacks_bookmarks(&self) -> bool {
+        self.lacks_bookmarks.load(Relaxed)
+    }
+
     async fn pass_barrier(&self) -> Option<i64> {
-        let position = self.prover.pass().await?;
-        let news = News::Watched(Replayed::Through(position));
-        self.news.send(news).await.ok()?;
-        Some(position)
+        let revision = self.prover.pass().await?;
+        self.news.send(News::Listable(revision)).await.ok()?;
+        Some(revision)
+    }
+
+    async fn flush(&self) {
+        self.held().await;
     }
 }
 
@@ -112,7 +130,7 @@ impl WatchCache for KindUpstream {
             let kind = &upstream.archive.kind;
             let (path, mut refusals) = (short_watch_path(kind, after), Vec::new());
             for _ in 0..ATTEMPTS {
-                let Ok(Some(mut connection)) = upstream.connect(None).await else {
+                let Ok(Some(mut connection)) = upstream.connect().await else {
                     continue;
                 };
                 let began = Instant::now();
@@ -130,13 +148,21 @@ impl WatchCache for KindUpstream {
                 if next.is_err() || matches!(next, Ok(None)) && began.elapsed().as_secs() < SHORT_WATCH_SECONDS {
                     continue;
                 }
+                let mut has_bookmark = false;
                 while let Ok(Some(replayed)) = next {
+                    if let Replayed::Through(_) = replayed {
+                        has_bookmark = true;
+                        upstream.lacks_bookmarks.store(false, Relaxed);
+                    }
                     yield replayed;
                     next = timeout_at(deadline, wire.replayed()).await;
                 }
+                let has_timed_out = wire.has_ended_cleanly && began.elapsed().as_secs() >= SHORT_WATCH_SECONDS;
+                upstream.lacks_bookmarks.store(has_timed_out && !has_bookmark, Relaxed);
                 return;
             }
             if let Some(lowest) = refusals.into_iter().min() {
+                upstream.lacks_bookmarks.store(false, Relaxed);
                 upstream.oldest_accepted.store(lowest, Relaxed);
                 yield Replayed::TooOld;
             } else {

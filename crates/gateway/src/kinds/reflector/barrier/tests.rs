@@ -3,24 +3,38 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-/// An etcd in which some revisions change our kind, and watches of it that lag by any amount.
+/// An etcd in which some revisions change one or more objects of our kind, and watches of it that lag by any amount.
 struct Model {
     revision: i64,
-    changes: Vec<i64>,
+    changes: Vec<Mark>,
     random: SmallRng,
 }
 
 impl Model {
     /// The next thing that a watch at `position` gets, and whether that is a change or a bookmark.
-    fn next_after(&mut self, position: i64) -> (i64, bool) {
-        let server_has = self.random.random_range(position..=self.revision);
+    fn next_after(&mut self, position: Mark) -> (Mark, bool) {
+        let server_has = self.random.random_range(position.revision..=self.revision);
         let next = self.changes.iter().find(|it| **it > position);
-        (next.filter(|it| **it <= server_has)).map_or((server_has, false), |it| (*it, true))
+        match next.filter(|it| it.revision <= server_has) {
+            // Between two changes of one revision.
+            Some(next) if next.revision == position.revision && self.random.random_bool(0.3) => {
+                (position.after_bookmark(next.revision), false)
+            }
+            Some(next) => (position.after_change(next.revision), true),
+            None => (position.after_bookmark(server_has), false),
+        }
     }
 
     fn pick(&mut self, count: usize) -> usize {
         self.random.random_range(0..count)
     }
+}
+
+fn listed_at(start: i64) -> Barrier {
+    let mut barrier = Barrier::new(start);
+    barrier.open_watch();
+    barrier.clear(barrier.doubt().unwrap(), start);
+    barrier
 }
 
 #[test]
@@ -33,15 +47,19 @@ fn no_read_passes_before_the_cache_has_every_change_from_before_its_arrival() {
             random: SmallRng::seed_from_u64(seed),
         };
         let share_of_writes = [0.0, 0.05, 0.5, 1.0][seed as usize % 4];
-        let (mut barrier, mut long_watch, mut given) = (Barrier::new(10), 10, Vec::new());
-        let (mut reads, mut short_watches) = (Vec::new(), vec![10]);
+        let (mut barrier, mut long_watch, mut given) = (listed_at(10), Mark::whole(10), Vec::new());
+        let (mut reads, mut short_watches) = (Vec::new(), vec![long_watch]);
         let (mut asked, mut answered) = (Vec::new(), Vec::new());
         for _ in 0..400 {
             match model.pick(9) {
                 0 => {
                     model.revision += 1;
                     if model.random.random_bool(share_of_writes) {
-                        model.changes.push(model.revision);
+                        let mut mark = Mark::whole(0);
+                        for _ in 0..=model.pick(3) / 2 {
+                            mark = mark.after_change(model.revision);
+                            model.changes.push(mark);
+                        }
                     }
                 }
                 1 => reads.push((barrier.arrive(), model.revision)),
@@ -53,14 +71,14 @@ fn no_read_passes_before_the_cache_has_every_change_from_before_its_arrival() {
                     let (probe, revision) = answered.remove(model.pick(answered.len()));
                     barrier.take_answer(probe, revision);
                 }
-                5 if model.pick(4) == 0 => long_watch = barrier.position(),
+                5 if model.pick(4) == 0 => long_watch = barrier.position,
                 5 => {
                     let is_change;
                     (long_watch, is_change) = model.next_after(long_watch);
                     given.extend(is_change.then_some(long_watch));
                     barrier.deliver(long_watch);
                 }
-                6 if model.pick(8) == 0 => short_watches.push(barrier.position()),
+                6 if model.pick(8) == 0 => short_watches.push(Mark::whole(barrier.last_whole())),
                 _ => {
                     let index = model.pick(short_watches.len());
                     let (after, is_change) = (short_watches[index], &mut false);
@@ -71,10 +89,12 @@ fn no_read_passes_before_the_cache_has_every_change_from_before_its_arrival() {
                     }
                 }
             }
-            let due = model.changes.iter().filter(|it| **it <= barrier.position());
-            assert!(due.eq(&given), "seed {seed}");
+            let is_listed = |it: &&Mark| Some(it.revision) <= barrier.listable();
+            let due = model.changes.iter().filter(is_listed);
+            assert!(due.eq(given.iter().filter(is_listed)), "seed {seed}");
+            assert!(model.changes.starts_with(&given), "seed {seed}");
             for (_, revision) in reads.extract_if(.., |it| barrier.has_passed(it.0)) {
-                assert!(barrier.position() >= revision, "seed {seed}");
+                assert!(barrier.listable() >= Some(revision), "seed {seed}");
                 passed += 1;
             }
         }
@@ -85,19 +105,20 @@ fn no_read_passes_before_the_cache_has_every_change_from_before_its_arrival() {
 
 #[test]
 fn a_bookmark_on_another_watch_counts_only_once_the_long_one_has_brought_the_change_before_it() {
-    let mut barrier = Barrier::new(10);
+    let mut barrier = listed_at(10);
     let (read, probe) = (barrier.arrive(), barrier.send_probe());
     barrier.take_answer(probe, 20);
-    barrier.note_change(15);
-    barrier.note_quiet(15, 20);
+    let change = Mark::whole(10).after_change(15);
+    barrier.note_change(change);
+    barrier.note_quiet(change, Mark::whole(20));
     assert!(barrier.is_behind() && !barrier.has_passed(read));
-    barrier.deliver(15);
+    barrier.deliver(change);
     assert!(!barrier.is_behind() && barrier.has_passed(read));
 }
 
 #[test]
 fn nothing_passes_once_the_store_has_gone_back() {
-    let mut barrier = Barrier::new(10);
+    let mut barrier = listed_at(10);
     let (read, probe) = (barrier.arrive(), barrier.send_probe());
     barrier.take_answer(probe, 9);
     assert!(barrier.has_gone_back() && !barrier.has_passed(read));
@@ -105,13 +126,60 @@ fn nothing_passes_once_the_store_has_gone_back() {
 
 #[test]
 fn the_long_watch_is_stranded_once_a_read_has_failed_at_a_position_that_servers_refuse() {
-    let mut barrier = Barrier::new(10);
-    barrier.note_failed_read();
+    let mut barrier = listed_at(10);
+    let read = barrier.arrive();
+    barrier.note_failed_read(read);
     barrier.note_refusal(10);
     assert!(!barrier.take_stranding());
-    barrier.note_failed_read();
+    barrier.note_failed_read(read);
     assert!(barrier.take_stranding() && !barrier.take_stranding());
-    barrier.deliver(11);
-    barrier.note_failed_read();
+    barrier.deliver(Mark::whole(11));
+    barrier.note_failed_read(read);
     assert!(!barrier.take_stranding());
+}
+
+#[test]
+fn a_list_clears_only_the_doubts_from_before_it_began() {
+    let mut barrier = listed_at(10);
+    barrier.enter(1);
+    let doubt = barrier.doubt().unwrap();
+    barrier.lose_watch();
+    barrier.open_watch();
+    barrier.clear(doubt, 10);
+    assert_eq!(barrier.listable(), None);
+    barrier.clear(barrier.doubt().unwrap(), 10);
+    barrier.enter(1);
+    assert_eq!(barrier.listable(), Some(10));
+}
+
+#[test]
+fn a_read_that_has_waited_only_for_a_list_moves_no_watch() {
+    let mut barrier = listed_at(10);
+    barrier.raise_doubt();
+    let read = barrier.arrive();
+    for revision in [10, 11] {
+        let probe = barrier.send_probe();
+        barrier.take_answer(probe, revision);
+    }
+    barrier.note_change(Mark::whole(10).after_change(11));
+    barrier.note_failed_read(read);
+    assert!(!barrier.has_passed(read) && !barrier.take_lag());
+}
+
+#[test]
+fn a_store_that_stands_still_needs_a_bookmark_after_the_same_changes() {
+    let (mut barrier, first) = (listed_at(10), Mark::whole(10).after_change(11));
+    let (read, probe, second) = (
+        barrier.arrive(),
+        barrier.send_probe(),
+        first.after_change(11),
+    );
+    barrier.take_answer(probe, 11);
+    barrier.deliver(first);
+    barrier.note_quiet(second, second);
+    barrier.believe_bookmark();
+    assert!(barrier.stands_still(read) && !barrier.has_passed(read));
+    barrier.deliver(second);
+    barrier.believe_bookmark();
+    assert!(barrier.has_passed(read));
 }

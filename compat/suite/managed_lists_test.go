@@ -1,0 +1,354 @@
+package suite
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/rest"
+
+	"tidemark/compat/internal/harness"
+)
+
+// oneDeletion passes on a watch in JSON as far as the end of its first deletion.
+type oneDeletion struct {
+	http.ResponseWriter
+	sent []byte
+}
+
+func (w *oneDeletion) Write(data []byte) (int, error) {
+	for line := range bytes.Lines(data) {
+		if !bytes.Contains(w.sent, []byte(`"DELETED"`)) || !bytes.HasSuffix(w.sent, []byte("\n")) {
+			w.sent = append(w.sent, line...)
+			_, _ = w.ResponseWriter.Write(line)
+		}
+	}
+	return len(data), nil
+}
+
+func (w *oneDeletion) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// answer lets `handler` take the requests that it wants, in place of any earlier one.
+func (p *processProxy) answer(wants func(*http.Request) bool, handler http.HandlerFunc) {
+	intercept := func(w http.ResponseWriter, request *http.Request) bool {
+		if !wants(request) {
+			return false
+		}
+		handler(w, request)
+		return true
+	}
+	p.intercept.Store(&intercept)
+}
+
+func isLongWatch(request *http.Request) bool {
+	return request.URL.Query().Get("timeoutSeconds") == "31536000"
+}
+
+func isExactList(request *http.Request) bool {
+	return request.URL.Query().Get("resourceVersionMatch") == "Exact"
+}
+
+func TestManagedClusterListsBesideItsWatch(t *testing.T) {
+	const definitions = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions"
+	const definition = `{"metadata":{"name":"NAMEs.example.com"},"spec":{"group":"example.com","scope":"Cluster",
+		"names":{"plural":"NAMEs","kind":"XNAME"},"versions":[{"name":"v1","served":true,"storage":true,"schema":{"openAPIV3Schema":{"type":"object"}}}]}}`
+	eachRelease(t, func(t *testing.T, release harness.Release) {
+		store := harness.OnEtcd.Start(t, 1)
+		cluster := release.StartControlPlane(t, store, 1, "--watch-cache-sizes=limitranges#0").Install()
+		client, forwarder := sure(rest.HTTPClientFor(cluster.TokenConfig("", cluster.NewReader()))), forwarderTo(cluster)
+		cluster.Kubectl("create clusterrolebinding writer --clusterrole=cluster-admin --serviceaccount=default:reader")
+		cluster.Kubectl("create clusterrole more --verb=list,watch --resource=*.example.com")
+		cluster.Kubectl("create clusterrolebinding more --clusterrole=more --serviceaccount=tidemark:tidemark")
+		write := func(t *testing.T, method, path, body string) {
+			require.Eventually(t, func() bool {
+				code, _ := fetch(t, client, method, cluster.URL()+path, body, "Content-Type", "application/json")
+				return code < 300
+			}, harness.Patience, 20*time.Millisecond, path)
+		}
+		define := func(t *testing.T, kind string, names ...string) (path string, create func(name string)) {
+			path = "/apis/example.com/v1/" + kind + "s"
+			create = func(name string) {
+				write(t, "POST", path, `{"apiVersion":"example.com/v1","kind":"X`+kind+`","metadata":{"name":"`+name+`"}}`)
+			}
+			write(t, "POST", definitions, strings.ReplaceAll(definition, "NAME", kind))
+			for _, name := range names {
+				create(name)
+			}
+			return path, create
+		}
+		cluster.Kubectl("create serviceaccount limited")
+		cluster.Kubectl("create clusterrolebinding limited --clusterrole=reader --serviceaccount=default:limited")
+		write(t, "POST", "/apis/flowcontrol.apiserver.k8s.io/v1/prioritylevelconfigurations", `{"metadata":{"name":"one-list"},
+			"spec":{"type":"Limited","limited":{"nominalConcurrencyShares":1,"borrowingLimitPercent":0,"limitResponse":{"type":"Reject"}}}}`)
+		write(t, "POST", "/apis/flowcontrol.apiserver.k8s.io/v1/flowschemas", `{"metadata":{"name":"one-list"},
+			"spec":{"priorityLevelConfiguration":{"name":"one-list"},"rules":[{
+			"subjects":[{"kind":"ServiceAccount","serviceAccount":{"namespace":"default","name":"limited"}}],
+			"resourceRules":[{"verbs":["list"],"apiGroups":[""],"resources":["pods"],"clusterScope":true}]}]}}`)
+		other := cluster.StartCaches(1)[0]
+		run := func(name string, test func(*testing.T, managedReader, *processProxy)) {
+			proxy := new(processProxy)
+			cache := proxy.startCache(t, cluster)
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				test(t, managedReader{t, client, cache.HTTP}, proxy)
+			})
+		}
+
+		run("no list has a part of a revision", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "nut", "a", "b", "c")
+			count := func(query string) int {
+				body, _ := reader.get(path + query)
+				var list struct{ Items []any }
+				require.NoError(t, json.Unmarshal([]byte(body), &list))
+				return len(list.Items)
+			}
+			proxy.answer(isLongWatch, func(w http.ResponseWriter, request *http.Request) {
+				forwarder.ServeHTTP(&oneDeletion{ResponseWriter: w}, request)
+			})
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
+			require.EqualValues(t, 3, sure(etcd.Delete(t.Context(), "/registry/example.com/nuts/", clientv3.WithPrefix())).Deleted)
+			require.Contains(t, next(), "DELETED")
+			assert.Contains(t, []int{0, 3}, count("?resourceVersion=0"))
+			assert.Zero(t, count(""))
+		})
+
+		run("watchers do not wait for a frozen list", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "bolt", "a")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			proxy.answer(isExactList, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+			proxy.breakLongWatches()
+			create("b")
+			assert.Contains(t, next(), "ADDED")
+		})
+
+		run("a compacted list expires no watcher", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "screw", "a")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			var wasRefused atomic.Bool
+			proxy.answer(isExactList, func(w http.ResponseWriter, _ *http.Request) {
+				w.WriteHeader(http.StatusGone)
+				wasRefused.Store(true)
+			})
+			proxy.breakLongWatches()
+			require.Eventually(t, wasRefused.Load, harness.Patience, time.Millisecond)
+			create("b")
+			assert.Contains(t, next(), "ADDED")
+			proxy.intercept.Store(nil)
+			items, _ := reader.fromMemory(path)
+			assert.Contains(t, items, `"name":"b"`)
+		})
+
+		run("the first watch does not wait for the list", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "nail", "a")
+			watching := make(chan struct{})
+			noteWatch, change := sync.OnceFunc(func() { close(watching) }), sync.OnceFunc(func() { create("b") })
+			proxy.answer(func(request *http.Request) bool {
+				if isLongWatch(request) {
+					noteWatch()
+				}
+				return isExactList(request)
+			}, func(w http.ResponseWriter, request *http.Request) {
+				select {
+				case <-watching:
+					change()
+					forwarder.ServeHTTP(w, request)
+				case <-t.Context().Done():
+				}
+			})
+			reader.fromMemory(path)
+			items, _ := reader.fromMemory(path)
+			assert.Contains(t, items, `"name":"b"`)
+		})
+
+		run("the last deletions outlast a late reading of their CRD", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "rivet", "a")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			var hasFoundItGone atomic.Bool
+			var laterReadings atomic.Int64
+			proxy.answer(func(request *http.Request) bool {
+				if request.URL.Path == path && statusOf(client, cluster.URL()+path) == http.StatusNotFound {
+					hasFoundItGone.Store(true)
+				}
+				return request.URL.Path == definitions && (!hasFoundItGone.Load() || laterReadings.Add(1) < 20)
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+			write(t, "DELETE", definitions+"/rivets.example.com", "")
+			assert.Contains(t, next(), "DELETED")
+		})
+
+		run("all new connections have another history", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "pin", "lost-one")
+			reader.fromMemory(path)
+			proxy.leadTo(oddProcess{refusesConnections: true})
+			proxy.breakConnections(false)
+			proxy.leadTo(oddProcess{from: "lost-one", to: "made-one"})
+			items, _ := reader.fromMemory(path)
+			assert.Contains(t, items, "made-one")
+		})
+
+		run("a connection leads to another process after its watch", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			const path = "/api/v1/namespaces/default/configmaps"
+			write(t, "POST", path, `{"metadata":{"name":"a"},"data":{"a":"old-default"}}`)
+			process, stopped := proxy.leadTo(oddProcess{}), make(chan struct{})
+			var watches atomic.Int64
+			proxy.answer(func(request *http.Request) bool {
+				return isLongWatch(request) && watches.Add(1) == 1
+			}, func(w http.ResponseWriter, _ *http.Request) {
+				w.(http.Flusher).Flush()
+				select {
+				case <-stopped:
+				case <-t.Context().Done():
+				}
+			})
+			reader.fromMemory(path)
+			process.Store(&oddProcess{from: "old-default", to: "new-default"})
+			close(stopped)
+			require.Eventually(t, func() bool { return watches.Load() > 1 }, harness.Patience, time.Millisecond)
+			items, _ := reader.fromMemory(path)
+			assert.Contains(t, items, "new-default")
+		})
+
+		run("only the process that listed is replaced", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "hook", "old-form")
+			var lister atomic.Value
+			proxy.answer(func(request *http.Request) bool {
+				if isExactList(request) {
+					lister.Store(request.Context().Value(connectionKey{}))
+				}
+				return false
+			}, nil)
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			proxy.leadTo(oddProcess{from: "old-form", to: "new-form"})
+			_ = lister.Load().(proxiedConnection).Close()
+			assert.Contains(t, next(), `"code":410`)
+			items, _ := reader.fromMemory(path)
+			assert.Contains(t, items, "new-form")
+		})
+
+		run("an APIService takes a built-in group", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			const path = "/apis/policy/v1/poddisruptionbudgets"
+			reader.fromMemory(path)
+			proxy.answer(func(request *http.Request) bool {
+				return request.URL.Query().Get("fieldSelector") == "metadata.name=v1.policy"
+			}, func(w http.ResponseWriter, _ *http.Request) {
+				_, _ = io.WriteString(w, `{"items":[{"metadata":{"name":"v1.policy"},"spec":{"service":{"name":"other"}}}]}`)
+			})
+			_, isFromMemory := reader.get(path)
+			assert.False(t, isFromMemory)
+		})
+
+		run("the proofs of many kinds get further connections", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			var lock sync.Mutex
+			kinds := map[string]map[string]bool{}
+			proxy.answer(func(request *http.Request) bool {
+				return request.ProtoMajor == 2 && strings.Contains(request.URL.RawQuery, "tidemark.probe")
+			}, func(w http.ResponseWriter, request *http.Request) {
+				lock.Lock()
+				if kinds[request.RemoteAddr] == nil {
+					kinds[request.RemoteAddr] = map[string]bool{}
+				}
+				kinds[request.RemoteAddr][request.URL.Path] = true
+				lock.Unlock()
+				forwarder.ServeHTTP(w, request)
+			})
+			for prefix, plurals := range map[string]string{
+				"/api/v1/":       "configmaps namespaces nodes persistentvolumes pods resourcequotas serviceaccounts services",
+				"/apis/apps/v1/": "daemonsets deployments replicasets statefulsets",
+			} {
+				for plural := range strings.FieldsSeq(plurals) {
+					reader.fromMemory(prefix + plural)
+				}
+			}
+			lock.Lock()
+			defer lock.Unlock()
+			const streamsOfKind, streamsOfConnection = 9, 100
+			require.NotEmpty(t, kinds)
+			for _, probed := range kinds {
+				assert.LessOrEqual(t, len(probed)*streamsOfKind, streamsOfConnection)
+			}
+		})
+
+		run("a kind with no watch cache resumes", func(t *testing.T, reader managedReader, _ *processProxy) {
+			const path = "/api/v1/namespaces/default/limitranges"
+			_, list := fetch(t, client, "GET", cluster.URL()+path, "")
+			_, revision := partsOfList(t, list)
+			write(t, "POST", path, `{"metadata":{"name":"missed"}}`)
+			write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"name":"later"}}`)
+			event := `"code":429`
+			for strings.Contains(event, `"code":429`) {
+				event = reader.watch(path+"?", revision)()
+			}
+			assert.Contains(t, event, `"missed"`)
+		})
+
+		run("a later page of a custom kind goes on at a new cache", func(t *testing.T, reader managedReader, _ *processProxy) {
+			path, create := define(t, "peg", "a", "b")
+			first := managedReader{t, client, other.HTTP}
+			var page struct{ Metadata metav1.ListMeta }
+			require.Eventually(t, func() bool {
+				body, isFromMemory := first.get(path + "?limit=1")
+				return isFromMemory && json.Unmarshal([]byte(body), &page) == nil
+			}, harness.Patience, time.Millisecond)
+			create("c")
+			path += "?continue=" + url.QueryEscape(page.Metadata.Continue)
+			body, _ := reader.get(path)
+			assert.Contains(t, body, `"name":"b"`)
+			assert.NotRegexp(t, `"name":"[ac]"`, body)
+		})
+
+		run("a list that waits for its proof has no seat", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			const path = "/api/v1/pods"
+			limited := managedReader{t, sure(rest.HTTPClientFor(cluster.TokenConfig("", cluster.Kubectl("create token limited")))), reader.url}
+			limited.fromMemory(path)
+			proxy.answer(func(request *http.Request) bool {
+				return strings.HasSuffix(request.URL.RawQuery, "tidemark.probe")
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+			harness.Eventually(t, func() error {
+				go statusOf(limited.client, reader.url+path)
+				_, metrics := fetch(t, sure(cluster.Certificates.HTTPClient()), "GET", reader.url+"/metrics", "")
+				if !regexp.MustCompile(`\ntidemark_cache_waiting_reads ([2-9]|\d\d)`).MatchString(metrics) {
+					return errors.New("at most one list waits")
+				}
+				return nil
+			})
+		})
+
+		run("no review counts from a process that has just lost etcd", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			const path = "/api/v1/pods?resourceVersion=0"
+			reader.fromMemory(path)
+			proxy.answer(func(request *http.Request) bool {
+				return request.Method == "GET" && strings.HasPrefix(request.URL.Path, "/apis/") && !request.URL.Query().Has("resourceVersion")
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) })
+			_, isFromMemory := reader.get(path)
+			assert.False(t, isFromMemory)
+		})
+
+		t.Run("the readings that events wait for are in no queue", func(t *testing.T) {
+			own := sure(rest.HTTPClientFor(cluster.TokenConfig("", cluster.Kubectl("create token -n tidemark tidemark"))))
+			exempt := cluster.Kubectl("get prioritylevelconfiguration exempt -o jsonpath={.metadata.uid}")
+			for _, path := range []string{definitions, "/apis/apiregistration.k8s.io/v1/apiservices"} {
+				response := sure(own.Get(cluster.URL() + path + "?fieldSelector=metadata.name%3Dany"))
+				require.NoError(t, response.Body.Close())
+				assert.Equal(t, exempt, response.Header.Get("X-Kubernetes-PF-PriorityLevel-UID"))
+			}
+		})
+	})
+}

@@ -1,0 +1,182 @@
+//! Lists a kind beside its long watch, which never waits for that.
+//!
+//! Nothing names a process, its feature gates or its etcd's history. So the cache's objects are trusted
+//! only while the process that listed them and the one that watches them both run. When either is lost,
+//! the kind is listed again, and no newer state is served until that list has equalled the cache's.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use http::StatusCode;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::barrier::Barrier;
+use super::prover::{STANDSTILL, STANDSTILL_GAP};
+use super::requests::{probe, probe_path, revision_of};
+use super::upstream::KindUpstream;
+use super::{CHECK_TIMEOUT, MAX_MISSES, RETRY};
+use crate::apiservers::{Dedicated, JSON, Query};
+use crate::kinds::listing::list_on;
+use crate::kinds::location::Failure;
+use crate::kinds::wire::Wire;
+use crate::{List, News};
+
+/// The least time from the end of one list to the start of the next.
+const LIST_GAP: Duration = Duration::from_secs(1);
+/// How long each watch of no object lasts. Balancers close a connection that is silent for long.
+const EMPTY_WATCH: Duration = Duration::from_secs(10);
+
+/// Why the run cannot go on.
+pub enum Unlisted {
+    /// A list has differed from the cache's objects.
+    Differs,
+    Failed,
+}
+
+enum Outcome {
+    Equal {
+        revision: i64,
+        /// Otherwise kube-apiserver may have been stuck in the middle of that revision.
+        is_surely_whole: bool,
+    },
+    Differs,
+    Compacted,
+}
+
+impl KindUpstream {
+    /// Gives the cache the objects at `start`, and compares them again whenever they are in doubt.
+    pub async fn keep_listing(&self, start: i64) -> Unlisted {
+        let (prover, mut first) = (&self.prover, Some(start));
+        let (mut misses, mut next_list) = (0, Instant::now());
+        while misses < MAX_MISSES {
+            sleep_until(next_list).await;
+            let doubt = prover.next_doubt().await;
+            let mut connection = match self.connect().await {
+                Ok(Some(connection)) => connection,
+                failure => {
+                    // While no list can be had, it would not help watchers to start over.
+                    let is_miss = matches!(failure, Ok(_) | Err(Failure::Found(_)));
+                    misses += usize::from(is_miss || first.is_some());
+                    sleep(RETRY).await;
+                    continue;
+                }
+            };
+            // A process that cannot resume the watch has usually refused it by now.
+            if prover.with_barrier(|it| it.doubt()) != Some(doubt) {
+                continue;
+            }
+            misses = 0;
+            let outcome = self.list(&mut connection, &mut first, STANDSTILL).await;
+            next_list = Instant::now() + LIST_GAP;
+            match outcome {
+                Ok(Outcome::Equal {
+                    revision,
+                    is_surely_whole,
+                }) => {
+                    prover.with_barrier(|it| it.clear(doubt, revision));
+                    self.announce().await;
+                    let differs_later = async {
+                        if !is_surely_whole {
+                            match self.list(&mut connection, &mut None, Duration::MAX).await {
+                                Ok(Outcome::Equal { .. }) => {}
+                                outcome => return matches!(outcome, Ok(Outcome::Differs)),
+                            }
+                        }
+                        self.outlive(connection).await;
+                        false
+                    };
+                    tokio::select! {
+                        differs = differs_later => match differs {
+                            true => return Unlisted::Differs,
+                            false => prover.with_barrier(Barrier::raise_doubt),
+                        },
+                        _ = prover.next_doubt() => {}
+                    }
+                }
+                Ok(Outcome::Differs) => return Unlisted::Differs,
+                _ if first.is_some() => break,
+                // A proof brings the position up to date.
+                Ok(Outcome::Compacted) => _ = prover.pass().await,
+                Err(_) => {}
+            }
+        }
+        Unlisted::Failed
+    }
+
+    /// Lists at `first`, which it then takes, or else compares. It waits at most `patience` for the
+    /// process to pass the list's revision.
+    async fn list(
+        &self,
+        connection: &mut Dedicated<'_>,
+        first: &mut Option<i64>,
+        patience: Duration,
+    ) -> Result<Outcome, Failure> {
+        let kind = &self.archive.kind;
+        let (revision, equals_held) = match *first {
+            Some(start) => (start, None),
+            None => {
+                let (revision, equals) =
+                    self.held().await.context("the cache has ended the run")?;
+                (revision, Some(equals))
+            }
+        };
+        let began = Instant::now();
+        let has_passed = loop {
+            let has_passed = revision_of(&probe(connection, kind).await?)? > revision;
+            if has_passed || began.elapsed() >= patience {
+                break has_passed;
+            }
+            sleep(STANDSTILL_GAP).await;
+        };
+        let Some(list) = list_on(connection, kind, revision).await? else {
+            return Ok(Outcome::Compacted);
+        };
+        let is_surely_whole = has_passed || self.has_no_change(connection, &list).await;
+        if let Some(equals_held) = equals_held {
+            if !equals_held(list).await {
+                return Ok(Outcome::Differs);
+            }
+        } else {
+            *first = None;
+            _ = self.news.send(News::Listed(list)).await;
+        }
+        Ok(Outcome::Equal {
+            revision,
+            is_surely_whole,
+        })
+    }
+
+    /// Whether the list's revision is known to have changed none of the kind's objects. A process that
+    /// has reached a revision has taken in at least one of its changes.
+    async fn has_no_change(&self, connection: &mut Dedicated<'_>, list: &List) -> bool {
+        let kind = &self.archive.kind;
+        let (all, before) = (kind.list_path(None), list.revision - 1);
+        let path = format!("{all}?limit=1&resourceVersionMatch=Exact&resourceVersion={before}");
+        let counting = async {
+            let response = connection.open(Query::get(&path, kind.accept())).await?;
+            anyhow::ensure!(response.status().is_success());
+            let page = Wire::new(response).page().await?;
+            anyhow::ensure!(page.token.is_empty() || page.remaining > 0);
+            Ok(page.remaining as usize + page.items().await?.len())
+        };
+        list.items.iter().all(|it| it.revision < list.revision)
+            && matches!(timeout(CHECK_TIMEOUT, counting).await, Ok(Ok(it)) if it == list.items.len())
+    }
+
+    /// Returns once the process has gone, or has ended a watch early, as it does when it begins to show a
+    /// custom kind otherwise.
+    async fn outlive(&self, mut connection: Dedicated<'_>) {
+        let (nothing, seconds) = (probe_path(&self.archive.kind), EMPTY_WATCH.as_secs());
+        let path = format!("{nothing}&watch=true&resourceVersion=0&timeoutSeconds={seconds}");
+        loop {
+            let began = Instant::now();
+            let answer = connection.ask(Query::get(&path, JSON)).await;
+            match answer.map(|it| it.status) {
+                // Its clock may be a little faster than ours.
+                Ok(StatusCode::OK) if began.elapsed() > EMPTY_WATCH.mul_f32(0.99) => {}
+                Ok(StatusCode::TOO_MANY_REQUESTS) => sleep(LIST_GAP).await,
+                _ => return,
+            }
+        }
+    }
+}
