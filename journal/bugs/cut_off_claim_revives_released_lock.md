@@ -1,6 +1,6 @@
 # A Lock call whose member is cut off just as its turn comes takes the lock again after the retry has released it
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of restores of etcd, forwarded reads and locks.
 
@@ -8,4 +8,10 @@ Status: open.
 
 **Cause.** By reading, `crates/etcd/src/waiting_line/waiter.rs:146`. A claim that was under way at the cut fails afterwards, since the key is gone. `position.own` is still set, so the guard at line 162 is skipped, and line 168 joins again.
 
-**Test.** `bugs/scripts/cut_off_claim_revives_released_lock.py`, which is expected to fail.
+**Fix.** A claim that fails now reads its position again. Only a key that is gone leads to another join, and [one check](cut_off_cache_revives_released_lock.md) stands before all of those.
+
+**Test.** `a_call_whose_claim_comes_after_its_retry_and_the_unlock_does_not_join_again` in `crates/etcd/src/waiting_line/waiter.rs`. The script is `bugs/scripts/cut_off_claim_revives_released_lock.py`.
+
+**Cost.** One more barrier after a failed claim.
+
+**What failed.** Nothing.

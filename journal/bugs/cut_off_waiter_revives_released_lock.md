@@ -16,6 +16,6 @@ eviction, so it joins again. The line is empty, so the new key gets no mark and 
 
 **Fix.** Before a call at a member joins the line again, it passes a barrier and looks at the events of its key. If a later call has written the key, and it is gone, the call fails as expired. The cost is that barrier.
 
-**What is left.** A cache in front of etcd does not have those events, so by reading a call that it runs can still join again after such a cut. So can one at a member that has compacted them.
+**What it left** is fixed too: [a cache in front of etcd](cut_off_cache_revives_released_lock.md), and [a claim that was under way](cut_off_claim_revives_released_lock.md).
 
 **Test.** `etcd_api::late_calls::a_call_that_slept_through_its_retry_and_the_unlock_does_not_take_the_lock_again`. The script is `bugs/scripts/cut_off_waiter_revives_released_lock.py`.

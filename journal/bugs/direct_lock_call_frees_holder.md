@@ -31,6 +31,8 @@ So send all calls on one lease to caches. Or guard each write under the lock wit
 The first two were then tried on etcd 3.7.4, with the keys written by a script. Under `NAME/LEASE.cache` alone, the holder's own retry at etcd waited. With both keys in one revision the retry was granted,
 but after its Unlock at etcd, every caller waited, and so did its own next call.
 
+A third model asked whether [the fence of a join](failed_join_revives_released_lock.md) helps, and built nothing. It does not: it lies outside the line, where etcd's waiters do not look. After a retry at etcd and its Unlock, the lock must be free. After a cancelled call at etcd, it must be held. Both runs write exactly one deletion of `NAME/LEASE`, so no layout of keys serves both.
+
 None would make such a client safe. One that ever sends Lock to etcd can lose its lock in the same way between two calls at etcd, which no cache sees.
 
 **Test.** `bugs/scripts/direct_lock_call_frees_holder.py`, which is expected to fail. `TestACallInFrontOfEtcdIsNotGrantedOnAKeyThatEtcdHasDeleted` in `compat/suite` checks what holds.

@@ -1,6 +1,6 @@
 # Forwarded ranges use up ports
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** RangeStream, a Txn or DeleteRange that may return over four values (kv/write.rs:119), reads from before the window, and each stream's first forwarded watch. Go's mutex outside the prefix makes one such Range for each wait. It is the same code in front of Tidemark's store.
 
-**Fix.** None has been tried.
+**Fix.** Such a connection still carries one call at a time, but takes further ones for 2 s after it was made (`crates/net/src/dedicated_pool.rs`). So the ports grow with the calls that are under way at once, 30 for each, and not with their rate. Large writes, RangeStreams and forwarded watches use the same connections.
 
-**Test.** `bugs/scripts/forwarded_ranges_use_up_ports.py`, which is expected to fail.
+**Test.** `etcd_api::forwarded::forwarded_ranges_do_not_take_a_port_each`. The script is `bugs/scripts/forwarded_ranges_use_up_ports.py`.
+
+**Cost.** A connection stays open for up to 2 s after its call.
+
+**What failed.** Nothing.

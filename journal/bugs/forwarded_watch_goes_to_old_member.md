@@ -1,6 +1,6 @@
 # A new forwarded watch goes to a paused member that the cache has left, and stops every watch of its stream
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's locks, leases and watches.
 
@@ -14,4 +14,10 @@ serves a forwarded watch, and this one served none.
 **Cause.** `crates/etcd/src/watch/create.rs:125` chooses `relay_channel` at a stream's first forwarded watch, and keeps it after the last has ended. `open_relay` then waits for that member in the
 stream's only task. `late_forwarded_watch_holds_stream` concerns a watch that is still open there.
 
-**Test.** `bugs/scripts/forwarded_watch_goes_to_old_member.py`, which is expected to fail.
+**Fix.** A stream reuses its connection only while that leads to the member which the cache uses.
+
+**Test.** `etcd_api::forwarded::a_new_forwarded_watch_goes_to_the_member_that_the_cache_uses_now`. The script is `bugs/scripts/forwarded_watch_goes_to_old_member.py`.
+
+**Cost.** One more connection for such a stream after a move.
+
+**What failed.** Nothing.

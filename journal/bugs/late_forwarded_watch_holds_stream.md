@@ -1,6 +1,6 @@
 # Late forwarded watch holds stream
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -8,6 +8,12 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/watch/notify.rs:55 and 88. `catch_up` holds the stream's only task until the relay has reached the head. The limit of 5 s in relay.rs (`await_advance`) starts again with every message. crates/etcd/src/watch/create.rs:125 chooses the relay's member once, and nothing judges its lag.
 
-**Fix.** None has been tried.
+**Fix.** The 5 s now bound all of a watch's waits for upstream during one progress request, and no message starts them again. The stream then ends with `Unavailable`, and its client resumes by the member that the cache uses now.
 
-**Test.** `bugs/scripts/late_forwarded_watch_holds_stream.py`, which is expected to fail.
+**What is left.** Without a progress request, a forwarded watch stays at its member and is as late as that link. It holds up no other watch.
+
+**Test.** `etcd_api::forwarded::a_forwarded_watch_that_trickles_does_not_hold_its_stream_for_ever`. The script is `bugs/scripts/late_forwarded_watch_holds_stream.py`.
+
+**Cost.** A progress request also ends a stream whose forwarded watch needs over 5 s to fetch a long past.
+
+**What failed.** Nothing was built and dropped. Moving open watches whenever the cache moves would cancel quiet ones whose last revision has been compacted.

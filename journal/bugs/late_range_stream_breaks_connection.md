@@ -16,4 +16,4 @@ Status: fixed.
 
 **Cost.** The cache decodes and encodes those messages.
 
-**What failed.** Nothing. A large forwarded Range is still copied in pieces, and by reading can still break its connection.
+**What failed.** Nothing. A large forwarded Range took [a fix of its own](lost_read_drops_lock_waiter.md).

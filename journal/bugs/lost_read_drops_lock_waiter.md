@@ -1,6 +1,6 @@
 # When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of restores of etcd, forwarded reads and locks.
 
@@ -8,4 +8,10 @@ Status: open.
 
 **Cause.** `crates/etcd/src/pass_on.rs:187` aborts the whole connection at any error of upstream's body.
 
-**Test.** `bugs/scripts/lost_read_drops_lock_waiter.py`, which is expected to fail.
+**Fix.** Only the read's stream is reset, with `REFUSED_STREAM`, which gRPC reports as `Unavailable`. A write's answer never gets that code, since it denies any effect. It ends with a status.
+
+**Test.** `etcd_api::chain::a_store_that_dies_inside_a_passed_on_answer_fails_only_that_call`. The script is `bugs/scripts/lost_read_drops_lock_waiter.py`.
+
+**Cost.** A write whose large answer breaks off may read as an internal error. Its outcome was unknown before, too.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
 # Observe misses short leadership
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** None. After a leader's key is deleted, etcd too looks at the newest state.
 
-**Fix.** None has been tried.
+**Fix.** The first put into an empty line is announced as the leader, and its key is followed from that revision, as in etcd.
 
-**Test.** `bugs/scripts/observe_misses_short_leadership.py`, which is expected to fail.
+**Test.** `etcd_api::forwarded::an_observer_at_a_member_that_lags_sees_a_short_leadership`. The script is `bugs/scripts/observe_misses_short_leadership.py`.
+
+**Cost.** None.
+
+**What failed.** Nothing.

@@ -1,6 +1,6 @@
 # Proxy makes client write twice
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,6 +8,12 @@ Status: open.
 
 **Cause,** with the lines of e512f444. The server sends nothing before it applies a write, so HAProxy resets with REFUSED_STREAM, and gRPC repeats.
 
-**Fix.** None has been tried.
+**Fix.** Once a server has read a client's write, it sends the response's headers and a PING. It makes the write only when the PING is acknowledged (`crates/etcd/src/grpc/early_head.rs`). HAProxy refuses no stream whose headers it has, so gRPC repeats nothing. This covers every call that writes, Lock, Campaign and leases included. Tidemark's own processes are spared, as they take no reset for proof.
 
-**Test.** `bugs/scripts/proxy_makes_client_write_twice.py`, which is expected to fail.
+**What is left.** A proxy that acknowledges the PING, and still refuses the stream afterwards.
+
+**Test.** `TestAWriteIsMadeOnlyOnceItsClientHasTheHeadersOfTheResponse` in `compat/suite`. The script is `bugs/scripts/proxy_makes_client_write_twice.py`.
+
+**Cost.** One round trip to the client or its proxy for each write, and for each Txn that only reads. Most refusals of a write now come in trailers. A client must answer pings, as HTTP/2 demands.
+
+**What failed.** Nothing.

@@ -11,7 +11,7 @@ HAProxy also gives that reset when its server dies after the request was forward
 
 **Fix.** A reset proves nothing, and the write's outcome is [unknown](../upstream-calls.md). Tidemark's servers used that reset for a caller whose certificate has been replaced. They now refuse their own processes with a status.
 
-**What remains.** gRPC's Go library resends after that reset too, whatever its retry policy. So a client that itself dials such a proxy can still write twice: 15 of about 14,000 writes did in a run with 193 faults, and the library had resent each. No server can tell that from two writes.
+**What remains.** gRPC's Go library resends after that reset too, whatever its retry policy. So a client that itself dials such a proxy can still write twice: 15 of about 14,000 writes did in a run with 193 faults, and the library had resent each. [A later fix](proxy_makes_client_write_twice.md) closed that.
 
 **Test.** `outcomes::a_reset_stream_proves_nothing`, and `bugs/scripts/proxy_refusal_repeats_write.py`.
 

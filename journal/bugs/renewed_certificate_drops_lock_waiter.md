@@ -1,6 +1,6 @@
 # When a renewed cache's old certificate expires, its clients lose their places at locks, and their forwarded watches
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the changes to certificates.
 
@@ -10,4 +10,12 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, replacing the CA, and an edge's forwarded watches. Waiters at the three members of a store kept their places when the members' old certificates expired.
 
-**Test.** `bugs/scripts/renewed_certificate_drops_lock_waiter.py`, which is expected to fail.
+**Fix.** Four seconds before the reset, the server sends a cache's calls away. The cache repeats a Lock on a new connection, and the member leaves its marked key in line for that. If no repeat comes, the mark has the key evicted. The cache also reopens a forwarded watch from where it was.
+
+**What is left.** A call with lease 0, or under `/registry/secrets/`, goes on waiting at the end of the line. An Observe stream ends, and so does a forwarded watch in a chain of caches in front of etcd. Their clients call again.
+
+**Test.** `etcd_api::late_joins::a_waiter_and_a_forwarded_watch_outlast_their_caches_former_certificate`. The script is `bugs/scripts/renewed_certificate_drops_lock_waiter.py`.
+
+**Cost.** None that was noticed. The reset comes as early as before.
+
+**What failed.** Nothing.

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Test.** `etcd_api::late_calls::a_lock_is_not_granted_while_its_first_join_may_yet_take_effect`. The script is `bugs/scripts/repeated_join_revives_released_lock.py`.
 
-**Cost.** A Lock or Campaign fails if its member is lost during the join. One that already waits survives that. After such an error the join can still take effect late, and only revoking the lease rules that out.
+**Cost.** A Lock or Campaign fails if its member is lost during the join. One that already waits survives that. After such an error the join could still take effect late, until [a fence](failed_join_revives_released_lock.md) ruled that out.

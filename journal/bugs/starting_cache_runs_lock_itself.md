@@ -1,6 +1,6 @@
 # Starting cache runs lock itself
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the etcd API.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** Kv/mod.rs:29 (harmless there). Such a call that is cancelled when its key is first also keeps the key.
 
-**Fix.** None has been tried.
+**Fix.** A cache that has not heard from its store holds a Lock or Campaign until it has, and only then decides who runs it.
 
-**Test.** `bugs/scripts/starting_cache_runs_lock_itself.py`, which is expected to fail.
+**Test.** `etcd_api::late_joins::a_starting_cache_leaves_a_lock_call_to_a_member`. The script is `bugs/scripts/starting_cache_runs_lock_itself.py`.
+
+**Cost.** None that was noticed. The call could not have been sent earlier.
+
+**What failed.** The first fix asked for a ready window at every such call. That refused locks at a cache whose prefix is empty, and a test of `writers` failed.

@@ -23,7 +23,7 @@ use crate::access::Footprint;
 use crate::acknowledged::Write;
 use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
-use crate::grpc::{self, Head, Reply, RequestReader, ResponseWriter};
+use crate::grpc::{self, EarlyHead, Head, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
 use crate::route::{Route, allowed_runs};
 use crate::tally::Tally;
@@ -54,6 +54,8 @@ pub struct Call<B> {
     pub may_wait_for_ever: bool,
     /// An answer from upstream that may lack this write counts as a failure.
     pub must_include: Option<Write>,
+    /// Present until a client's write has had its response's headers sent.
+    pub early_head: Option<EarlyHead>,
     /// Behind a lock only because a body is not `Sync`.
     reader: Option<parking_lot::Mutex<RequestReader>>,
 }
@@ -103,6 +105,7 @@ impl<B: Backend> Call<B> {
             accepts_zstd: grpc::accepts_zstd(&head.headers),
             may_wait_for_ever: false,
             must_include: None,
+            early_head: None,
             reader,
         })
     }
@@ -160,11 +163,26 @@ impl<B: Backend> Call<B> {
 
     /// The call's one request.
     pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
-        grpc::decode(self.encoded_request().await?)
+        let request = grpc::decode(self.receive().await?)?;
+        self.deliver_head().await?;
+        Ok(request)
     }
 
     /// The same, as it came.
     pub async fn encoded_request(&mut self) -> Result<bytes::Bytes, Status> {
+        let encoded = self.receive().await?;
+        self.deliver_head().await?;
+        Ok(encoded)
+    }
+
+    async fn deliver_head(&mut self) -> Result<(), Status> {
+        match self.early_head.take() {
+            Some(head) => head.deliver(&self.peer.connection).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn receive(&mut self) -> Result<bytes::Bytes, Status> {
         let encoded = self.requests().only(MAX_REQUEST_BYTES).await?;
         self.tally.meter().charge(Usage {
             received: encoded.len(),
@@ -459,12 +477,6 @@ fn classify(
 /// A response that begins with etcd's header.
 pub trait Headed: Message + Default + 'static {
     fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader>;
-}
-
-impl Headed for pb::RangeStreamResponse {
-    fn header_mut(&mut self) -> &mut Option<pb::ResponseHeader> {
-        &mut self.range_response.get_or_insert_default().header
-    }
 }
 
 macro_rules! headed {

@@ -133,21 +133,23 @@ async fn announce_leaders<B: Backend>(
     loop {
         front.backend.barrier().await?;
         let view = front.view();
-        let Some(mut leader) = waiting_line::holder(&view, line).await else {
-            let mut candidates =
-                Changes::after(front, view.identity, view.revision(), line.clone());
-            drop(view);
-            writer.unless_abandoned(candidates.next()).await?;
-            continue;
-        };
-        let mut changes = Changes::after(
-            front,
-            view.identity,
-            view.revision(),
-            KeyRange::key(&leader.key),
-        );
-        let mut revision = view.revision();
+        let (identity, mut revision) = (view.identity, view.revision());
+        let holder = waiting_line::holder(&view, line).await;
         drop(view);
+        let mut leader = match holder {
+            Some(holder) => holder,
+            None => {
+                // The first candidate leads, even if it has resigned by now.
+                let mut candidates = Changes::after(front, identity, revision, line.clone());
+                let first = writer.unless_abandoned(candidates.next()).await?;
+                let Some(first) = first.filter(|it| !it.is_tombstone()) else {
+                    continue;
+                };
+                revision = first.mod_revision;
+                first
+            }
+        };
+        let mut changes = Changes::after(front, identity, revision, KeyRange::key(&leader.key));
         loop {
             writer.put(&announcement(front, &leader, revision)).await?;
             writer.flush().await?;

@@ -30,6 +30,7 @@ mod revocable;
 mod rights;
 mod route;
 mod routes;
+mod seat;
 mod slices;
 mod tally;
 mod upstream;

@@ -55,15 +55,6 @@ impl<B: Backend> Call<B> {
         decode(self.exchange(upstream, lane, path, request).await?)
     }
 
-    /// Like [`Call::ask_upstream`] for this call's own method, with the answer left as upstream framed it.
-    pub async fn ask_upstream_framed(
-        &self,
-        upstream: &dyn Upstream,
-        request: impl Message,
-    ) -> Result<Vec<u8>, Status> {
-        (self.exchange(upstream, Lane::Shared, self.method.path, request)).await
-    }
-
     /// Makes a unary call, and returns its one message as upstream framed it.
     pub async fn exchange(
         &self,
@@ -125,31 +116,20 @@ impl<B: Backend> Call<B> {
         Ok(guarded(answers, guard))
     }
 
-    /// Passes on a request that is answered with a stream that lasts. Keep the channel as long as the stream.
+    /// Passes on a request that is answered with a stream that lasts. Keep the target as long as the stream.
     pub async fn subscribe_upstream<A: Headed>(
         &mut self,
         upstream: &dyn Upstream,
         request: impl Message,
-    ) -> Result<(Messages<A>, Channel), Status> {
+    ) -> Result<(Messages<A>, Target), Status> {
         // A server that is cut off from the store would only stay silent.
         (self.route.needs_leader, self.may_wait_for_ever) = (true, true);
-        self.messages_from(upstream, request)
-            .await
-            .map_err(ended_by)
-    }
-
-    /// Passes on a request that is answered with a stream. Keep the channel as long as the stream.
-    pub async fn messages_from<A: Headed>(
-        &self,
-        upstream: &dyn Upstream,
-        request: impl Message,
-    ) -> Result<(Messages<A>, Channel), Status> {
         let delivery = self.deliver(upstream, Lane::Dedicated, self.method.path, request);
-        let (answer, target) = delivery.await?;
+        let (answer, target) = delivery.await.map_err(ended_by)?;
         let (head, body) = answer.into_parts();
         let decoder = ProstDecoder::new(Default::default());
         let answers = Streaming::new_response(decoder, body, head.status, None, Some(usize::MAX));
-        Ok((guarded(answers, target.guard), target.channel))
+        Ok((guarded(answers, target.guard.clone()), target))
     }
 
     /// For a connection upstream that lasts as long as this call. Large reads need none, since
@@ -160,11 +140,10 @@ impl<B: Backend> Call<B> {
 
     /// Passes on a request whose answer may be huge, and copies the answer back without parsing it.
     pub async fn pipe(&self, upstream: &dyn Upstream, request: impl Message + 'static) -> Reply {
-        let slot = self.admit_large_read(0).await?;
+        let slot = (&self.front.large_reads, self.admit_large_read(0).await?);
         let (writer, response) = self.begin_response(bulk::CHUNK_BYTES);
-        let (answer, target) = self
-            .deliver(upstream, Lane::Dedicated, self.method.path, request)
-            .await?;
+        let delivery = self.deliver(upstream, Lane::Dedicated, self.method.path, request);
+        let ((answer, target), slot) = self.seated(upstream, slot, delivery).await?;
         self.copy_into(writer, (target, slot), upstream, answer);
         Ok(response)
     }
@@ -177,16 +156,15 @@ impl<B: Backend> Call<B> {
         upstream: &dyn Upstream,
         answer: Answer,
     ) {
-        let (connection, store) = (self.peer.connection.clone(), upstream.store_kind());
+        let store = upstream.store_kind();
         let (front, is_write) = (self.front.clone(), self.method.kind == Kind::Write);
         tokio::spawn(async move {
             let (mut body, mut start) = (answer.into_body(), Vec::<u8>::new());
             let copy = async {
                 while let Some(frame) = body.frame().await {
-                    // Upstream was lost, perhaps in the middle of a message. Sending a status there
-                    // would read as an internal error, which clients do not retry. They do retry
-                    // when the connection breaks.
-                    let frame = frame.inspect_err(|_| connection.abort());
+                    if frame.is_err() && !is_write {
+                        writer.refuse();
+                    }
                     match frame.map_err(unreachable)?.into_data() {
                         Ok(bytes) => {
                             if is_write && start.len() < HEADER_BYTES {

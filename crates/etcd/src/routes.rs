@@ -9,13 +9,14 @@ use axum::body::Body;
 use axum::routing::{MethodRouter, get, post};
 use http::Request;
 use prometheus_client::registry::Registry;
+use tidemark_net::HOPS;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
-use crate::grpc::{Head, Reply, shortened};
+use crate::grpc::{EarlyHead, Head, Reply, shortened};
 use crate::metrics::Kind::{self, Health, Other, Write};
 use crate::{
     admin, election, health, kv, lease, lock, peers, refill, renewals, rights, slices,
@@ -133,7 +134,7 @@ impl<B: Backend> Front<B> {
             handler,
         ));
         let serve = move |request: Request<Body>| async move {
-            let (front, method, handler) = &*shared;
+            let method = &shared.1;
             let tally = Arc::new(method.begin());
             let head = match Head::of(&request) {
                 Ok(head) => head,
@@ -143,19 +144,28 @@ impl<B: Backend> Front<B> {
                     return malformed.into_http();
                 }
             };
-            let reply = async {
-                let call =
-                    Call::admit(front.clone(), method.clone(), tally.clone(), head, request)?;
-                call.check_position().await?;
-                call.learn_rules().await?;
-                let mut reply = pin!(handler(call));
-                poll_fn(|cx| tally.meter().timed(|| reply.as_mut().poll(cx))).await
-            };
-            reply.await.unwrap_or_else(|status| {
-                method.refusals.inc();
-                tally.ends_with(Some(&status));
-                shortened(status).into_http()
+            // Tidemark's own processes take no reset for proof that nothing has happened.
+            let may_be_repeated = kind == Write && !request.headers().contains_key(HOPS);
+            EarlyHead::offer_to(move |early_head| async move {
+                let (front, method, handler) = &*shared;
+                let reply = async {
+                    let mut call =
+                        Call::admit(front.clone(), method.clone(), tally.clone(), head, request)?;
+                    if may_be_repeated && call.peer.connection.is_multiplexed() {
+                        call.early_head = Some(early_head);
+                    }
+                    call.check_position().await?;
+                    call.learn_rules().await?;
+                    let mut reply = pin!(handler(call));
+                    poll_fn(|cx| tally.meter().timed(|| reply.as_mut().poll(cx))).await
+                };
+                reply.await.map_err(|status| {
+                    method.refusals.inc();
+                    tally.ends_with(Some(&status));
+                    shortened(status)
+                })
             })
+            .await
         };
         (path, post(serve))
     }

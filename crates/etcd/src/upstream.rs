@@ -40,9 +40,15 @@ pub trait Upstream: Send + Sync + 'static {
         1
     }
 
-    /// A new connection, for streams whose reader may stall and would then use up the shared
-    /// connection's flow-control window.
-    fn dedicated_channel(&self) -> Channel;
+    /// Tells the server that calls go to now from the others.
+    fn chosen_server(&self) -> usize {
+        0
+    }
+
+    /// Completes when calls begin to go to another server.
+    async fn moved(&self) {
+        std::future::pending().await
+    }
 
     /// Replaces the shared connection, unless that was done since it was given out in `target`. Calls
     /// that are under way keep the old one.
@@ -58,7 +64,7 @@ pub trait Upstream: Send + Sync + 'static {
 pub enum Lane<'a> {
     /// The one that small calls share.
     Shared,
-    /// A new one, for an answer that may be huge.
+    /// One that no other call has meanwhile, for an answer that may be huge or whose reader may stall.
     Dedicated,
     /// One for calls that may wait for ever. It may count among this caller's descriptors.
     Waiting(&'a Caller),
@@ -79,7 +85,7 @@ pub struct Target {
     pub channel: Channel,
     /// It is chosen once for each history.
     pub guard: Arc<dyn Guard>,
-    /// The call's place on a connection of [`Lane::Waiting`].
+    /// The call's place on a connection of [`Lane::Waiting`] or [`Lane::Dedicated`].
     pub waiting: Option<Arc<WaitingConnection>>,
     /// How often the shared connection had been replaced.
     pub redials: u64,

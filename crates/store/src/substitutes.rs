@@ -80,7 +80,10 @@ impl Upstream for Search {
     fn target(&self, lane: Lane<'_>) -> Option<Target> {
         match lane {
             Lane::Shared | Lane::Waiting(_) => Some(self.member().1.clone().into()),
-            Lane::Dedicated => Some(self.dedicated_channel().into()),
+            Lane::Dedicated => {
+                let channel = self.all.channels.dialer.channel(&self.member().0);
+                Some(channel.expect("the URL was accepted before").into())
+            }
             Lane::Renewals(path) => {
                 let (url, _) = &self.members[path % self.members.len()];
                 self.all.for_renewals.to(url).map(Target::from)
@@ -91,14 +94,6 @@ impl Upstream for Search {
 
     fn server_count(&self) -> usize {
         self.members.len()
-    }
-
-    fn dedicated_channel(&self) -> Channel {
-        self.all
-            .channels
-            .dialer
-            .channel(&self.member().0)
-            .expect("the URL was accepted before")
     }
 
     async fn find_another(&self) {

@@ -1,10 +1,8 @@
 //! gRPC's message prefixes, headers and trailers.
 
-use std::convert::Infallible;
-
 use axum::body::Body;
 use bytes::{BufMut, Bytes};
-use futures::{Stream, StreamExt};
+use futures::Stream;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue};
 use http_body::Frame;
@@ -71,15 +69,17 @@ pub fn put_message(out: &mut Vec<u8>, message: &impl Message) -> Result<(), Stat
 /// A successful response whose framed messages are already at hand.
 pub fn complete(messages: Bytes) -> http::Response<Body> {
     response(futures::stream::iter([
-        Frame::data(messages),
-        trailers(Ok(())),
+        Ok(Frame::data(messages)),
+        Ok(trailers(Ok(()))),
     ]))
 }
 
+/// A frame of a response, or the error with which its stream is reset.
+pub type Piece = Result<Frame<Bytes>, axum::Error>;
+
 /// A gRPC response with this body.
-pub fn response(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> http::Response<Body> {
-    let body = StreamBody::new(frames.map(Ok::<_, Infallible>));
-    let mut response = http::Response::new(Body::new(body));
+pub fn response(frames: impl Stream<Item = Piece> + Send + 'static) -> http::Response<Body> {
+    let mut response = http::Response::new(Body::new(StreamBody::new(frames)));
     response.headers_mut().insert(CONTENT_TYPE, GRPC);
     response
 }

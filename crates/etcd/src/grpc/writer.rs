@@ -68,7 +68,7 @@ pub struct ResponseWriter {
     /// Framed messages that have not been flushed. A flush may fall inside a message.
     pub buffer: Vec<u8>,
     chunk_bytes: usize,
-    frames: mpsc::UnboundedSender<Frame<Bytes>>,
+    frames: mpsc::UnboundedSender<framing::Piece>,
     /// Bytes that may yet be queued. A chunk returns its share when the connection drops it.
     window: Arc<Semaphore>,
     connection: Connection,
@@ -171,11 +171,18 @@ impl ResponseWriter {
         }
     }
 
+    /// Fails a read in the middle of a message. A status there would read as an internal error, which
+    /// clients do not retry. They take this reset for `Unavailable`, and for proof that nothing has changed.
+    pub fn refuse(&self) {
+        let refusal = h2::Error::from(h2::Reason::REFUSED_STREAM);
+        _ = self.frames.send(Err(axum::Error::new(refusal)));
+    }
+
     /// Ends the response, and returns once the connection has let go of every chunk.
     pub async fn finish(mut self, outcome: Result<(), Status>) {
         let outcome = outcome.and(self.flush().await);
         self.tally.ends_with(outcome.as_ref().err());
-        if self.frames.send(framing::trailers(outcome)).is_ok() {
+        if self.frames.send(Ok(framing::trailers(outcome))).is_ok() {
             // If the reader stalls, `room` resets its stream, and nothing is left to do here.
             _ = self.room(usize::MAX).await;
         }
@@ -193,7 +200,7 @@ impl ResponseWriter {
             self.sent_bytes.inc_by(chunk.len() as u64);
             self.tally.meter().sent(chunk.len());
             self.frames
-                .send(Frame::data(framing::claimed(chunk, room)))
+                .send(Ok(Frame::data(framing::claimed(chunk, room))))
                 .map_err(|_| gone())?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use tidemark_history::Revision;
 use tidemark_kv::TxnOutcome;
 use tidemark_kv::answer::Answer;
 use tidemark_kv::{Error, validate};
-use tidemark_net::{Permit, threads};
+use tidemark_net::{Permit, Queue, threads};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     CompactionRequest, DeleteRangeRequest, PutRequest, RequestOp, ResponseHeader, TxnRequest,
@@ -120,13 +120,14 @@ async fn write_at_etcd<B: Backend, Q: Message + Clone + 'static>(
         return pass_on(call, etcd, request, footprint).await;
     }
     let request = (&txn, call.method.path != TXN_PATH);
-    if let Some(_seat) = wait_to_pass_on(call, footprint, txn.encoded_len()).await? {
-        let (answer, _target) =
-            (call.deliver_judged(etcd, Lane::Shared, request, footprint)).await?;
+    if let Some(seat) = wait_to_pass_on(call, footprint, txn.encoded_len()).await? {
+        let delivery = call.deliver_judged(etcd, Lane::Shared, request, footprint);
+        let ((answer, _target), _seat) = call.seated(etcd, seat, delivery).await?;
         return (call.reply_copied(call.whole_answer(etcd, answer).await?)).await;
     }
-    let slot = call.admit_large_read(0).await?;
-    let (answer, target) = (call.deliver_judged(etcd, Lane::Dedicated, request, footprint)).await?;
+    let slot = (&call.front.large_reads, call.admit_large_read(0).await?);
+    let delivery = call.deliver_judged(etcd, Lane::Dedicated, request, footprint);
+    let ((answer, target), slot) = call.seated(etcd, slot, delivery).await?;
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     call.copy_into(writer, (target, slot), etcd, answer);
     Ok(response)
@@ -140,19 +141,21 @@ pub async fn pass_on<B: Backend>(
     request: impl Message + 'static,
     footprint: &Footprint,
 ) -> Reply {
-    let Some(_seat) = wait_to_pass_on(call, footprint, request.encoded_len()).await? else {
+    let Some(seat) = wait_to_pass_on(call, footprint, request.encoded_len()).await? else {
         return Box::pin(call.pipe(upstream, request)).await;
     };
-    let answer = call.ask_upstream_framed(upstream, request).await?;
-    call.reply_copied(answer).await
+    let delivery = call.deliver(upstream, Lane::Shared, call.method.path, request);
+    let ((answer, _target), _seat) = call.seated(upstream, seat, delivery).await?;
+    call.reply_copied(call.whole_answer(upstream, answer).await?)
+        .await
 }
 
 /// Returns the seat of a request whose answer is held whole, and `None` for one whose answer may be huge.
-async fn wait_to_pass_on<B: Backend>(
-    call: &Call<B>,
+async fn wait_to_pass_on<'a, B: Backend>(
+    call: &'a Call<B>,
     footprint: &Footprint,
     request_bytes: usize,
-) -> Result<Option<Permit>, Status> {
+) -> Result<Option<(&'a Queue, Permit)>, Status> {
     if let Some(&oldest) = footprint.past_reads.iter().min() {
         (Origin::of(call).check_passed_on(&*call.front.backend, oldest)).await?;
     }
@@ -162,7 +165,8 @@ async fn wait_to_pass_on<B: Backend>(
         _ => return Ok(None),
     };
     let flow = call.flow.or_priority(footprint.priority());
-    Ok(Some(call.wait_in(queue, flow, 1, request_bytes).await?))
+    let seat = call.wait_in(queue, flow, 1, request_bytes).await?;
+    Ok(Some((queue, seat)))
 }
 
 /// A write whose answer may be large waits for a turn, and holds it until it has been answered.

@@ -13,7 +13,7 @@ use tidemark_proto::etcdserverpb::{Compare, PutRequest};
 use tonic::Status;
 
 use super::Rights;
-use crate::waiting_line::MARKS;
+use crate::waiting_line::{FENCES, MARKS};
 
 pub static ALL_LISTINGS: LazyLock<KeyRange> =
     LazyLock::new(|| KeyRange::prefix(LISTINGS.as_bytes()));
@@ -22,7 +22,7 @@ pub static ALL_LISTINGS: LazyLock<KeyRange> =
 #[derive(Clone, Copy, Default)]
 pub struct OwnKeyWrites {
     pub(super) needs_cache: bool,
-    /// It names a waiter's mark, which needs a cache too.
+    /// It names a waiter's mark or fence, which needs a cache too.
     pub(super) has_mark: bool,
     pub(super) needs_administrator: bool,
 }
@@ -58,7 +58,10 @@ impl OwnKeyWrites {
     }
 
     fn add_name(&mut self, key: &[u8]) {
-        match key.starts_with(MARKS.as_bytes()) && !key.contains(&b'/') {
+        let is_waiters = [MARKS, FENCES]
+            .iter()
+            .any(|it| key.starts_with(it.as_bytes()));
+        match is_waiters && !key.contains(&b'/') {
             true => self.has_mark = true,
             false => self.needs_cache |= is_reserved(key),
         }

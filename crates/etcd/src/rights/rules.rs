@@ -17,7 +17,7 @@ use super::own_keys::{ALL_LISTINGS, OwnKeyWrites};
 use super::{Conditions, Rights, Writer};
 use crate::access::{self, Footprint};
 use crate::front::HistoryKey;
-use crate::waiting_line::{MARKS, written_at};
+use crate::waiting_line::{FENCES, MARKS, written_at};
 
 /// It needs no listing.
 const DEFAULT_PREFIX: &str = "/registry/";
@@ -202,8 +202,8 @@ impl Rules {
         if !rights.writer.keeps_own_keys() {
             closed.prefixes.push(RESERVED.into());
             closed.names.push(OWN_NAME.into());
-            // A waiter's mark is on its caller's own lease.
-            closed.exceptions.push(MARKS.into());
+            // A waiter's mark and fence are on its caller's own lease.
+            closed.exceptions.extend([MARKS.into(), FENCES.into()]);
         }
         closed
     }

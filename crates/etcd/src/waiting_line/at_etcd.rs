@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_kv::Error;
 use tidemark_net::held_open;
@@ -24,6 +25,7 @@ use tokio::time::sleep;
 use tonic::Status;
 use tonic::transport::Channel;
 
+use super::fence::fenced;
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
 use super::{branch, puts_key, written_at};
 use crate::access::Footprint;
@@ -32,6 +34,7 @@ use crate::call::Call;
 use crate::delivery::was_answered;
 use crate::route::Route;
 use crate::upstream::{Lane, TXN_PATH, Upstream};
+use crate::write_error::unreachable;
 
 const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
 /// A watch that has failed may fail again at once. The call then looks at its line this often.
@@ -41,13 +44,34 @@ const PAUSE_AFTER_WATCH: Duration = Duration::from_millis(500);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct AtEtcd<B> {
-    pub call: Arc<Call<B>>,
-    pub upstream: Arc<dyn Upstream>,
+    call: Arc<Call<B>>,
+    upstream: Arc<dyn Upstream>,
     /// That of the whole line.
-    pub footprint: Footprint,
+    footprint: Footprint,
+    /// A revision that etcd has reached, by which the next join is fenced.
+    seen: Mutex<Revision>,
+    /// When the key was created that the last join made or found.
+    created: Mutex<Option<Revision>>,
 }
 
 impl<B: Backend> AtEtcd<B> {
+    pub fn new(call: Arc<Call<B>>, upstream: Arc<dyn Upstream>, footprint: Footprint) -> Self {
+        Self {
+            seen: call.front.view().revision().into(),
+            created: Mutex::default(),
+            call,
+            upstream,
+            footprint,
+        }
+    }
+
+    async fn ask_if_allowed(&self, request: &TxnRequest) -> Result<TxnResponse, Status> {
+        (self
+            .call
+            .judged_txn_at_etcd(&*self.upstream, request, &self.footprint))
+        .await
+    }
+
     async fn ask(&self, request: TxnRequest) -> Result<TxnResponse, Status> {
         self.call
             .ask_upstream(&*self.upstream, TXN_PATH, request)
@@ -56,11 +80,6 @@ impl<B: Backend> AtEtcd<B> {
 
     /// The position, provided that the call's own key was created at `created`.
     async fn read(&self, keys: &Keys, created: Revision) -> Result<Position, Status> {
-        let one = |key: &Bytes| RangeRequest {
-            key: key.clone(),
-            keys_only: true,
-            ..RangeRequest::default()
-        };
         let ahead = RangeRequest {
             range_end: keys.line.end.clone().unwrap_or_default(),
             // No key is created at revision 1, so this is never the 0 that means no limit.
@@ -68,11 +87,11 @@ impl<B: Backend> AtEtcd<B> {
             sort_target: SortTarget::Create.into(),
             sort_order: SortOrder::Descend.into(),
             limit: 1,
-            ..one(&keys.line.start)
+            ..revisions_of(&keys.line.start)
         };
         let reads = [
-            Some(one(&keys.own)),
-            keys.mark.as_ref().map(one),
+            Some(revisions_of(&keys.own)),
+            keys.mark.as_ref().map(revisions_of),
             Some(ahead),
         ];
         let operations = reads.iter().flatten().cloned().map(Request::RequestRange);
@@ -109,6 +128,14 @@ impl<B: Backend> AtEtcd<B> {
             target.waiting.inspect(|connection| connection.retire());
             sleep(PAUSE_AFTER_WATCH).await;
         }
+    }
+}
+
+fn revisions_of(key: &Bytes) -> RangeRequest {
+    RangeRequest {
+        key: key.clone(),
+        keys_only: true,
+        ..RangeRequest::default()
     }
 }
 
@@ -152,11 +179,7 @@ impl<B: Backend> LineStore for AtEtcd<B> {
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {
         let answer = match puts_key(&request) {
-            true => {
-                self.call
-                    .judged_txn_at_etcd(&*self.upstream, &request, &self.footprint)
-                    .await?
-            }
+            true => self.ask_if_allowed(&request).await?,
             false => self.ask(request).await?,
         };
         Ok(Committed {
@@ -165,16 +188,48 @@ impl<B: Backend> LineStore for AtEtcd<B> {
         })
     }
 
-    /// A join is repeated only if the first is over. Otherwise a success would hide that the first
-    /// may yet take effect, even after the Unlock.
-    async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-        let first = self.txn(request.clone()).await;
-        if !first.as_ref().is_err_and(was_answered) {
-            return first;
+    async fn join(
+        &self,
+        keys: &Keys,
+        lease: i64,
+        request: TxnRequest,
+    ) -> Result<Option<Committed>, Status> {
+        let operations = [
+            Request::RequestTxn(request),
+            Request::RequestRange(revisions_of(&keys.own)),
+        ];
+        let request = fenced(&keys.own, lease, *self.seen.lock(), operations);
+        let mut answer = self.ask_if_allowed(&request).await;
+        if answer.as_ref().is_err_and(was_answered) {
+            self.upstream.find_another().await;
+            // A refusal says nothing about the attempt before it.
+            answer = self.ask_if_allowed(&request).await.or(answer);
         }
-        self.upstream.find_another().await;
-        // A refusal says nothing about the attempt before it.
-        self.txn(request).await.or(first)
+        let answer = answer?;
+        let revision = Revision(answer.header.unwrap_or_default().revision);
+        *self.seen.lock() = revision;
+        if !answer.succeeded {
+            return Ok(None);
+        }
+        let mut responses = answer.responses.into_iter().filter_map(|it| it.response);
+        let (Some(Response::ResponseTxn(joined)), Some(Response::ResponseRange(own))) =
+            (responses.next(), responses.next())
+        else {
+            return Err(unreachable("its answer is incomplete"));
+        };
+        *self.created.lock() = own.kvs.first().map(|it| Revision(it.create_revision));
+        Ok(Some(Committed {
+            succeeded: joined.succeeded,
+            revision,
+        }))
+    }
+
+    /// No call on the lease can have been first while an older key is still in line.
+    async fn may_have_been_granted(&self, keys: &Keys, _: Revision) -> Result<bool, Status> {
+        let Some(created) = *self.created.lock() else {
+            return Ok(true);
+        };
+        Ok(self.read(keys, created).await?.ahead.is_none())
     }
 
     async fn position(&self, keys: &Keys, joined: Revision, _: bool) -> Result<Position, Status> {

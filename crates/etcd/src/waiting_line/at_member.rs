@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidemark_history::{HistoryId, KeyRange, Record, Revision};
 use tidemark_kv::{Error, TxnOutcome};
-use tidemark_net::FlowId;
+use tidemark_net::{Connection, FlowId, State};
 use tidemark_proto::etcdserverpb::{LeaseGrantRequest, TxnRequest};
 use tonic::Status;
 
@@ -26,6 +26,8 @@ pub struct AtMember<B> {
     rights: Rights,
     /// That of the whole line.
     footprint: Footprint,
+    /// The connection of the cache that has passed the call on, if a repeat would have the same key.
+    cache: Option<Connection>,
 }
 
 impl<B> AtMember<B> {
@@ -34,12 +36,14 @@ impl<B> AtMember<B> {
         store: Arc<dyn Store>,
         (flow, rights): (FlowId, Rights),
         footprint: Footprint,
+        cache: Option<Connection>,
     ) -> Self {
         Self {
             delay: store.delay_stop(),
             flow,
             rights,
             footprint,
+            cache,
             front,
             store,
         }
@@ -69,7 +73,12 @@ impl<B: Backend> LineStore for AtMember<B> {
         outcome.map(committed)
     }
 
-    async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
+    async fn join(
+        &self,
+        _: &Keys,
+        _: i64,
+        request: TxnRequest,
+    ) -> Result<Option<Committed>, Status> {
         let run = |request| self.store.patient_txn(self.flow, request);
         let joining = self
             .front
@@ -77,7 +86,7 @@ impl<B: Backend> LineStore for AtMember<B> {
         let outcome = committed(joining.await?);
         let (history, revision) = (self.front.backend.history(), outcome.revision);
         history.wait_until(|view| view.revision() >= revision).await;
-        Ok(outcome)
+        Ok(Some(outcome))
     }
 
     async fn position(
@@ -125,9 +134,13 @@ impl<B: Backend> LineStore for AtMember<B> {
         }
     }
 
-    async fn was_written_since(&self, key: &Bytes, joined: Revision) -> Result<bool, Status> {
+    /// Such a call has written the key.
+    async fn may_have_been_granted(&self, keys: &Keys, joined: Revision) -> Result<bool, Status> {
         self.front.backend.barrier().await?;
-        let (keys, after) = (KeyRange::key(key), joined.max(self.front.view().floor));
+        let (keys, after) = (
+            KeyRange::key(&keys.own),
+            joined.max(self.front.view().floor),
+        );
         let mut events = self
             .front
             .backend
@@ -144,6 +157,10 @@ impl<B: Backend> LineStore for AtMember<B> {
     async fn interruption(&self) -> Status {
         self.delay.stopping.cancelled().await;
         Error::Stopped.into()
+    }
+
+    fn will_be_repeated(&self) -> bool {
+        (self.cache.as_ref()).is_some_and(|it| it.state() == State::Closing)
     }
 
     async fn stopped(&self) {

@@ -55,8 +55,14 @@ pub trait LineStore: Send + Sync + 'static {
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status>;
 
-    /// Runs `request` at most once, and waits for the outcome as long as it can. Later positions include it.
-    async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status>;
+    /// Runs `request`, which creates the call's key on `lease` if that is absent, and waits for the outcome
+    /// as long as it can. Later positions include it. `None` if it was not run, and never will be.
+    async fn join(
+        &self,
+        keys: &Keys,
+        lease: i64,
+        request: TxnRequest,
+    ) -> Result<Option<Committed>, Status>;
 
     /// Where a call stands whose key was in line at `joined`.
     async fn position(
@@ -69,14 +75,16 @@ pub trait LineStore: Send + Sync + 'static {
     /// Completes when the call's own key or the one ahead may have changed since `seen`.
     async fn changed(&self, keys: &Keys, seen: &Position);
 
-    /// Whether a later call on the same lease is known to have written the key since it was in line at
-    /// `joined`. Only a member has the events at hand.
-    async fn was_written_since(&self, _key: &Bytes, _joined: Revision) -> Result<bool, Status> {
-        Ok(false)
-    }
+    /// Whether a later call on the same lease may have got the lock since this one `joined`.
+    async fn may_have_been_granted(&self, keys: &Keys, joined: Revision) -> Result<bool, Status>;
 
     /// Completes, with the status to end on, when the call must stop waiting.
     async fn interruption(&self) -> Status;
+
+    /// Whether the call has been sent away to a cache, which sends it again.
+    fn will_be_repeated(&self) -> bool {
+        false
+    }
 
     /// Completes when this process can write no more.
     async fn stopped(&self);

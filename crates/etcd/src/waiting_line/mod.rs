@@ -7,6 +7,7 @@
 
 mod at_etcd;
 mod at_member;
+mod fence;
 mod line_store;
 mod marks;
 mod takeover;
@@ -29,6 +30,7 @@ use tonic::{Code, Status};
 
 use self::at_etcd::AtEtcd;
 use self::at_member::AtMember;
+pub use self::fence::FENCES;
 pub use self::marks::{MARKS, start_sweeping};
 pub use self::takeover::{pass_on_with_added_write, write_key_if_taken_over};
 pub use self::waiter::Candidate;
@@ -65,22 +67,27 @@ pub async fn serve<B: Backend, A: Headed>(
 ) -> Reply {
     let footprint = Footprint::of_change(candidate.line.clone());
     call.authorize_write(&footprint)?;
+    if call.front.view().revision() == Revision(0) {
+        // A cache takes any store for etcd until it has heard from it.
+        call.front.backend.ready_to_watch().await?;
+    }
     if let Some(upstream) = call.front.upstream_if_etcd() {
         // The place has to be given up after the deadline too.
         call.route.deadline = None;
         let call = Arc::new(call);
-        let store = AtEtcd {
-            call: call.clone(),
-            footprint,
-            upstream,
-        };
+        let store = AtEtcd::new(call.clone(), upstream, footprint);
         return call.reply(answer(acquire(store, candidate).await?)).await;
     }
     let (front, caller) = (call.front.clone(), urgent_caller(&call));
+    let is_from_cache = call.route.hops > 0 && candidate.lease != 0;
+    let cache = is_from_cache.then(|| call.peer.connection.clone());
     let waiting = call.ask_until_interrupted(request, async move |store, _| {
-        acquire(AtMember::new(front, store, caller, footprint), candidate)
-            .await
-            .map(answer)
+        acquire(
+            AtMember::new(front, store, caller, footprint, cache),
+            candidate,
+        )
+        .await
+        .map(answer)
     });
     let answer = waiting.await?;
     call.reply(answer).await

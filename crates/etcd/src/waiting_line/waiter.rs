@@ -6,6 +6,10 @@
 //! deletes it only while it has its [mark](super::marks) and is not first. A client that
 //! [takes it over](super::takeover) writes it too. A caller at etcd itself does not, so in front of
 //! etcd no call deletes a key that is first. So a holder's key is never deleted.
+//!
+//! A call that finds its key gone joins again only if no other call on its lease can have been granted
+//! meanwhile. Otherwise its caller may have called again and unlocked, with the cancellation still on
+//! its way.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -105,7 +109,7 @@ const PERHAPS_JOINED: Joined = Joined {
 };
 
 /// A write that goes on when the wait for it is given up.
-type Joining<'a> = Shared<BoxFuture<'a, Result<Joined, Status>>>;
+type Joining<'a> = Shared<BoxFuture<'a, Result<Option<Joined>, Status>>>;
 
 impl<S: LineStore> Waiter<S> {
     async fn run(
@@ -132,45 +136,64 @@ impl<S: LineStore> Waiter<S> {
         &'a self,
         latest: &mut Option<Joining<'a>>,
     ) -> Result<Place, Status> {
+        let mut last_join = None;
         loop {
-            let was_in_line = latest.is_some();
+            if let Some(revision) = last_join
+                && self
+                    .store
+                    .may_have_been_granted(&self.keys, revision)
+                    .await?
+            {
+                return Err(expired());
+            }
             let joining = latest.insert(self.join().boxed().shared()).clone();
             let joined = timeout(S::JOIN_TIMEOUT, joining).await;
             let joined = match joined.or(Err(Error::Timeout))? {
-                Err(status) if was_in_line && Error::LeaseNotFound.is(&status) => Err(expired()),
+                Err(status) if last_join.is_some() && Error::LeaseNotFound.is(&status) => {
+                    Err(expired())
+                }
                 joined => joined,
             }?;
-            let position = self.wait_until_first_or_deleted(joined).await;
-            let is_marked = position.mark.is_some();
-            match position.own.filter(|own| own.created <= joined.revision) {
-                Some(own) if self.claim(joined, own, is_marked).await? => {
-                    return Ok(Place {
-                        key: self.keys.own.clone(),
-                        lease: self.lease,
-                        created: own.created,
-                        header: position.header,
-                    });
-                }
-                // A client has deleted the key.
-                None if joined.is_creator && is_marked && position.own.is_none() => {
-                    return Err(expired());
-                }
-                // The caller has called again, and has unlocked. Its cancellation may still be on its way.
-                None if position.own.is_none()
-                    && self
-                        .store
-                        .was_written_since(&self.keys.own, joined.revision)
-                        .await? =>
-                {
-                    return Err(expired());
-                }
-                // The call that created the key may have given up, or this one was taken for gone.
-                _ => {}
+            let Some(joined) = joined else {
+                continue;
+            };
+            last_join = Some(joined.revision);
+            if let Some(place) = self.wait_for_turn(joined).await? {
+                return Ok(place);
             }
         }
     }
 
-    async fn join(&self) -> Result<Joined, Status> {
+    /// `None` if the key is gone. The call that created it may have given up, or this one was taken for gone.
+    async fn wait_for_turn(&self, mut joined: Joined) -> Result<Option<Place>, Status> {
+        loop {
+            let position = self.wait_until_first_or_deleted(joined).await;
+            let is_marked = position.mark.is_some();
+            match position.own {
+                // A client has deleted the key.
+                None if joined.is_creator && is_marked => return Err(expired()),
+                None => return Ok(None),
+                // Another call on the lease has created it again.
+                Some(own) if own.created > joined.revision => {
+                    joined = Joined {
+                        revision: own.created,
+                        is_creator: false,
+                    }
+                }
+                Some(own) if self.claim(joined, own, is_marked).await? => {
+                    return Ok(Some(Place {
+                        key: self.keys.own.clone(),
+                        lease: self.lease,
+                        created: own.created,
+                        header: position.header,
+                    }));
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    async fn join(&self) -> Result<Option<Joined>, Status> {
         let Keys { line, own, mark } = &self.keys;
         let is_absent = created_at(own.clone(), Revision(0));
         let marking = mark.clone().map(|mark| {
@@ -184,11 +207,11 @@ impl<S: LineStore> Waiter<S> {
             Request::RequestTxn(branch([line_is_empty], self.unmarking(), [put]))
         });
         let request = transaction([is_absent], [self.writing()].into_iter().chain(marking))?;
-        let outcome = self.store.patient_txn(request).await?;
-        Ok(Joined {
-            revision: outcome.revision,
-            is_creator: outcome.succeeded,
-        })
+        let outcome = self.store.join(&self.keys, self.lease, request).await?;
+        Ok(outcome.map(|it| Joined {
+            revision: it.revision,
+            is_creator: it.succeeded,
+        }))
     }
 
     async fn wait_until_first_or_deleted(&self, joined: Joined) -> Position {
@@ -265,7 +288,8 @@ impl<S: LineStore> Waiter<S> {
             return;
         };
         let joined = match joining.await {
-            Ok(joined) => joined,
+            // An attempt before the one that was fenced off may have taken effect.
+            Ok(joined) => joined.unwrap_or(PERHAPS_JOINED),
             Err(status) if may_have_been_committed(&status) => PERHAPS_JOINED,
             Err(_) => return,
         };
@@ -286,6 +310,10 @@ impl<S: LineStore> Waiter<S> {
     /// The transaction that deletes the key unless a caller may rely on it. `None` if it is sure to stay.
     async fn leaving(&self, joined: Joined) -> Option<TxnRequest> {
         let Keys { own, mark, .. } = &self.keys;
+        // The repeat keeps the place. If none comes, the mark has the key evicted.
+        if self.store.will_be_repeated() && self.position(joined, false).await.mark.is_some() {
+            return None;
+        }
         if joined.is_creator {
             let own_mark = mark.clone().map(|mark| written_at(mark, joined.revision));
             let tidying =
@@ -324,6 +352,7 @@ impl<S: LineStore> Waiter<S> {
 mod tests {
     use std::future::pending;
     use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
     use parking_lot::Mutex;
     use tidemark_net::{FlowId, referral};
@@ -359,8 +388,17 @@ mod tests {
             })
         }
 
-        async fn patient_txn(&self, request: TxnRequest) -> Result<Committed, Status> {
-            self.txn(request).await
+        async fn join(
+            &self,
+            _: &Keys,
+            _: i64,
+            request: TxnRequest,
+        ) -> Result<Option<Committed>, Status> {
+            self.txn(request).await.map(Some)
+        }
+
+        async fn may_have_been_granted(&self, _: &Keys, _: Revision) -> Result<bool, Status> {
+            unreachable!("the call never finds its key gone")
         }
 
         async fn position(&self, _: &Keys, _: Revision, _: bool) -> Result<Position, Status> {
@@ -378,20 +416,86 @@ mod tests {
         }
     }
 
+    /// The call's turn has come, but its claim arrives after a retry has taken the lock and released it.
+    #[derive(Default)]
+    struct CutOffMember {
+        joins: AtomicUsize,
+        has_caught_up: AtomicBool,
+    }
+
+    #[async_trait::async_trait]
+    impl LineStore for Arc<CutOffMember> {
+        const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+        const SEES_EVERY_TAKEOVER: bool = true;
+
+        async fn grant(&self, _: LeaseGrantRequest) -> Result<i64, Status> {
+            unreachable!("the caller has a lease")
+        }
+
+        async fn txn(&self, _: TxnRequest) -> Result<Committed, Status> {
+            self.has_caught_up.store(true, SeqCst);
+            Ok(Committed {
+                succeeded: false,
+                revision: Revision(5),
+            })
+        }
+
+        async fn join(&self, _: &Keys, _: i64, _: TxnRequest) -> Result<Option<Committed>, Status> {
+            match self.joins.fetch_add(1, SeqCst) {
+                0 => Ok(Some(Committed {
+                    succeeded: true,
+                    revision: Revision(2),
+                })),
+                _ => Err(Status::already_exists("the key is back")),
+            }
+        }
+
+        async fn may_have_been_granted(&self, _: &Keys, _: Revision) -> Result<bool, Status> {
+            Ok(true)
+        }
+
+        async fn position(&self, _: &Keys, _: Revision, _: bool) -> Result<Position, Status> {
+            let (created, written) = (Revision(2), Revision(2));
+            let own = (!self.has_caught_up.load(SeqCst)).then_some(Revisions { created, written });
+            Ok(Position {
+                header: Default::default(),
+                is_current: true,
+                own,
+                mark: own,
+                ahead: None,
+            })
+        }
+
+        async fn changed(&self, _: &Keys, _: &Position) {}
+
+        async fn interruption(&self) -> Status {
+            pending().await
+        }
+
+        async fn stopped(&self) {}
+    }
+
+    fn candidate() -> Candidate {
+        let memory = crate::front::budget(8).try_admit(FlowId::SERVER, 1);
+        Candidate {
+            line: KeyRange::prefix(b"lock/"),
+            lease: 7,
+            value: Bytes::new(),
+            memory: memory.unwrap(),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_call_whose_claim_comes_after_its_retry_and_the_unlock_does_not_join_again() {
+        let member = Arc::<CutOffMember>::default();
+        assert!(acquire(member.clone(), candidate()).await.is_err());
+        assert_eq!(member.joins.load(SeqCst), 1);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_call_that_is_cancelled_at_a_sick_member_deletes_its_key() {
         let (member, second) = (Arc::<SickMember>::default(), Duration::from_secs(1));
-        let lock = || {
-            let candidate = Candidate {
-                line: KeyRange::prefix(b"lock/"),
-                lease: 7,
-                value: Bytes::new(),
-                memory: crate::front::budget(8)
-                    .try_admit(FlowId::SERVER, 1)
-                    .unwrap(),
-            };
-            timeout(second, acquire(member.clone(), candidate))
-        };
+        let lock = || timeout(second, acquire(member.clone(), candidate()));
         assert!(matches!(lock().await, Ok(Err(_))), "it is referred");
         assert!(lock().await.is_err(), "its caller gives up");
         sleep(second).await;

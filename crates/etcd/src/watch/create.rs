@@ -12,14 +12,15 @@ use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
 use tokio::time::{Instant, timeout};
 use tonic::Status;
 
-use super::relay::{Relay, RelayChannel};
+use super::relay::{Relay, RelayChannel, RelayConnection};
 use super::sharing::Shape;
 use super::source::{Local, Source};
 use super::stream::{NO_WATCH, Watch, WatchStream};
-use crate::backend::Backend;
+use crate::backend::{Authority, Backend};
 use crate::call::Call;
+use crate::delivery::no_server;
 use crate::old_revisions::Origin;
-use crate::upstream::Upstream;
+use crate::upstream::{Lane, Upstream};
 
 /// The most watches on one stream. A progress request has to visit them all.
 const MAX_WATCHES: usize = 100_000;
@@ -50,9 +51,9 @@ impl<B: Backend> WatchStream<B> {
     pub(super) fn needs_barrier(&self, request: &WatchCreateRequest) -> bool {
         match request.start_revision {
             ..0 => false,
-            // On a cache "now" means the store's now, or a client would be sent changes that were
+            // "Now" means the store's now, or a client would be sent changes that were
             // acknowledged to it before it asked.
-            0 => self.call.front.is_cache(),
+            0 => true,
             _ if Origin::of(&self.call).needs_barrier(&*self.call.front.backend) => true,
             // A start beyond the head may come from another history, or this server may only be
             // behind. The barrier tells the two apart.
@@ -120,8 +121,8 @@ impl<B: Backend> WatchStream<B> {
             WATCH_BYTES
         } + request.key.len()
             + request.range_end.len();
-        if let (Some(upstream), None, None) = (&upstream, &objection, &self.relay_channel) {
-            self.relay_channel = self.dial(&**upstream);
+        if let (Some(upstream), None) = (&upstream, &objection) {
+            self.choose_relay_channel(&**upstream)?;
         }
         let relay_channel = upstream.as_ref().and(self.relay_channel.as_ref());
         let memory = match objection {
@@ -254,9 +255,57 @@ impl<B: Backend> WatchStream<B> {
         self.writer.put(&refusal).await
     }
 
-    fn dial(&self, upstream: &dyn Upstream) -> Option<RelayChannel> {
-        let descriptor = Descriptor::for_client(&self.call.peer.caller)?;
-        Some(Arc::new((upstream.dedicated_channel(), descriptor)))
+    /// Keeps the connection that the stream has, unless the cache has left that server.
+    fn choose_relay_channel(&mut self, upstream: &dyn Upstream) -> Result<(), Status> {
+        let server = upstream.chosen_server();
+        self.relay_channel.take_if(|it| it.server != server);
+        if self.relay_channel.is_none()
+            && let Some(_descriptor) = Descriptor::for_client(&self.call.peer.caller)
+        {
+            let target = upstream.target(Lane::Dedicated).ok_or_else(no_server)?;
+            self.relay_channel = Some(Arc::new(RelayConnection {
+                target,
+                server,
+                _descriptor,
+            }));
+        }
+        Ok(())
+    }
+
+    /// Gives a connection that is full or closing no further watches.
+    fn retire(&mut self, channel: &RelayChannel) {
+        (channel.target.waiting.iter()).for_each(|it| it.retire());
+        self.relay_channel.take_if(|it| Arc::ptr_eq(it, channel));
+    }
+
+    /// Fails with a watch's `ending`, unless a member has only closed the connection of its relay. It does
+    /// that when the cache's former certificate expires.
+    pub(super) async fn reopen_if_sent_away(
+        &mut self,
+        id: i64,
+        ending: Status,
+    ) -> Result<(), Status> {
+        let front = self.call.front.clone();
+        let (Source::Relay(relay), Authority::Upstream(upstream)) =
+            (&self.watches[&id].source, &front.authority)
+        else {
+            return Err(ending);
+        };
+        let ((mut request, era), channel) = (relay.origin.clone(), relay.channel.clone());
+        if !Error::Stopped.is(&ending) || upstream.store_kind().is_etcd() {
+            return Err(ending);
+        }
+        request.start_revision = relay.position().0 + 1;
+        self.retire(&channel);
+        self.choose_relay_channel(&**upstream)?;
+        match self.open_relay(&**upstream, request, false).await? {
+            Some((relay, answer)) if !answer.canceled && era == front.backend.era() => {
+                let watch = self.watches.get_mut(&id).expect("it was found above");
+                watch.source = Source::Relay(Box::new(relay));
+                Ok(())
+            }
+            _ => Err(ending),
+        }
     }
 
     /// `None` if upstream does not answer in time, as the stream's other watches wait meanwhile. A
@@ -275,6 +324,7 @@ impl<B: Backend> WatchStream<B> {
         }
         while let Some(channel) = &self.relay_channel {
             let has_other_watches = Arc::strong_count(channel) > 1;
+            let channel = channel.clone();
             let patience = match has_other_watches {
                 true => FULL_CONNECTION_PATIENCE,
                 false => RELAY_TIMEOUT,
@@ -286,9 +336,12 @@ impl<B: Backend> WatchStream<B> {
                 is_caches_revision,
             );
             if let Ok(outcome) = timeout(patience, opening).await {
-                return outcome.map(Some);
+                return outcome.map(Some).inspect_err(|_| self.retire(&channel));
             }
-            self.relay_channel = has_other_watches.then(|| self.dial(upstream)).flatten();
+            self.retire(&channel);
+            if has_other_watches {
+                self.choose_relay_channel(upstream)?;
+            }
         }
         self.relays_refused_until = Some(Instant::now() + RELAY_TIMEOUT);
         Ok(None)

@@ -22,8 +22,9 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidemark_history::Indexes;
+use tidemark_kv::Error;
 use tidemark_kv::validate::MAX_KEY_BYTES;
-use tidemark_net::threads;
+use tidemark_net::{not_serving, threads};
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchRequest, WatchResponse};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -125,7 +126,9 @@ impl<B: Backend> WatchStream<B> {
                 biased;
                 status = ending.select_next_some() => return Err(status.unwrap_or_else(|| self.send_elsewhere())),
                 status = self.writer.abandoned() => return Err(status),
-                () = self.progress.awaited() => {}
+                must_begin_again = self.progress.awaited() => if must_begin_again {
+                    self.request_progress();
+                },
                 _ = ticks.tick() => self.send_periodic_progress().await?,
                 first = requests.next(MAX_REQUEST_BYTES), if sending => match first? {
                     Some(first) => self.handle(with_those_waiting(first, &mut requests)?).await?,
@@ -142,6 +145,16 @@ impl<B: Backend> WatchStream<B> {
         }
     }
 
+    async fn pass_barrier(&mut self) -> Result<(), Status> {
+        match self.call.front.backend.barrier_for_watches().await {
+            // etcd's Go client would give up all its watches, though it has not asked for a leader.
+            Err(why) if Error::NoLeader.is(&why) && !self.call.route.needs_leader => {
+                Err(not_serving("it has no leader"))
+            }
+            outcome => outcome,
+        }
+    }
+
     async fn handle(&mut self, requests: Vec<WatchRequest>) -> Result<(), Status> {
         // All of these have arrived, so one barrier serves them all.
         let mut passed_barrier = false;
@@ -149,7 +162,7 @@ impl<B: Backend> WatchStream<B> {
             match request.request_union {
                 Some(RequestUnion::CreateRequest(request)) => {
                     if !passed_barrier && self.needs_barrier(&request) {
-                        self.call.front.backend.barrier_for_watches().await?;
+                        self.pass_barrier().await?;
                         passed_barrier = true;
                     }
                     self.create(request).await?;

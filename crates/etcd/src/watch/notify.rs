@@ -4,15 +4,22 @@
 //! follow every event up to R, or events are lost; and it must precede every event after R and
 //! not be below any watch's start, or events come twice.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_proto::etcdserverpb::WatchResponse;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::progress::State;
 use super::source::Source;
 use super::stream::{NO_WATCH, WatchStream};
 use crate::backend::Backend;
+
+/// The stream's other watches wait while a relay catches up. If it has waited for upstream this long in
+/// all, the stream is ended, and its client resumes by the member that the cache uses now.
+const RELAY_PATIENCE: Duration = Duration::from_secs(5);
 
 impl<B: Backend> WatchStream<B> {
     pub(super) fn request_progress(&mut self) {
@@ -79,13 +86,16 @@ impl<B: Backend> WatchStream<B> {
 
     /// Sends a watch's events up to `revision`, and no later ones.
     async fn catch_up(&mut self, id: i64, revision: Revision) -> Result<(), Status> {
+        let mut patience = RELAY_PATIENCE;
         loop {
             self.deliver(id, Some(revision)).await?;
             match self.watches.get_mut(&id).map(|watch| &mut watch.source) {
                 Some(source) if source.position() >= revision => return Ok(()),
                 Some(Source::Relay(relay)) if relay.is_waiting() => {
                     self.writer.flush().await?;
-                    relay.await_advance().await;
+                    let deadline = Instant::now() + patience;
+                    relay.await_advance(deadline).await;
+                    patience = deadline.saturating_duration_since(Instant::now());
                 }
                 Some(_) => {}
                 None => return Ok(()),

@@ -25,13 +25,15 @@ pub enum State {
 }
 
 impl Progress {
-    /// Completes when a request has become due. Safe to cancel.
-    pub async fn awaited(&mut self) {
+    /// Completes when a wait is over, and says whether the request must begin again. That is so if
+    /// events have flowed, since a relay may then be ahead once more. Safe to cancel.
+    pub async fn awaited(&mut self) -> bool {
         match &mut self.state {
             State::Refreshing(wait) | State::AwaitingHead(wait) => wait.await,
             State::Idle | State::Due => std::future::pending().await,
         }
-        self.state = State::Due;
+        let waited = std::mem::replace(&mut self.state, State::Due);
+        matches!(waited, State::AwaitingHead(_))
     }
 
     /// Call when a watch has ended, since the request may have been waiting for that one alone.
@@ -43,5 +45,18 @@ impl Progress {
 
     pub fn holds_back_relays(&self) -> bool {
         matches!(self.state, State::Refreshing(_) | State::Due)
+    }
+}
+
+#[tokio::test]
+async fn only_a_wait_during_which_relays_have_run_on_makes_a_request_begin_again() {
+    for wait in [State::Refreshing, State::AwaitingHead] {
+        let (state, requested_again) = (wait(Box::pin(async {})), false);
+        let mut progress = Progress {
+            state,
+            requested_again,
+        };
+        let have_run_on = !progress.holds_back_relays();
+        assert_eq!(progress.awaited().await, have_run_on);
     }
 }

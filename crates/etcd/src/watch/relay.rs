@@ -20,26 +20,32 @@ use tidemark_proto::mvccpb::Event;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
-use tonic::transport::Channel;
 
 use super::ending::Ending;
 use super::events::Change;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::pass_on::{ended, ended_by};
+use crate::upstream::Target;
 
 /// etcd forgets a progress request that it cannot answer at once.
 const PROGRESS_RETRY: Duration = Duration::from_millis(25);
-/// The stream's other watches wait while progress is asked for. If upstream does not move after
-/// this many attempts, the stream is ended.
-const PROGRESS_ATTEMPTS: usize = 200;
 
 /// A connection that some of one stream's relays share.
-pub type RelayChannel = Arc<(Channel, Descriptor)>;
+pub struct RelayConnection {
+    pub target: Target,
+    /// See [`Upstream::chosen_server`](crate::Upstream::chosen_server).
+    pub server: usize,
+    pub _descriptor: Descriptor,
+}
+
+pub type RelayChannel = Arc<RelayConnection>;
 
 pub struct Relay {
     /// Without a handle, the connection would stop the pings that notice a frozen server.
-    _channel: RelayChannel,
+    pub channel: RelayChannel,
+    /// What it was opened with, and in which of the backend's eras.
+    pub origin: (WatchCreateRequest, u64),
     requests: mpsc::Sender<WatchRequest>,
     responses: BoxStream<'static, Result<WatchResponse, Status>>,
     identity: HistoryId,
@@ -63,6 +69,7 @@ impl Relay {
     ) -> Result<(Self, WatchResponse), Status> {
         let (start_revision, wants_previous) = (request.start_revision, request.prev_kv);
         assert!(start_revision > 0, "a relay starts at a stated revision");
+        let origin = (request.clone(), call.front.backend.era());
         let create = WatchCreateRequest {
             watch_id: 0,
             fragment: false,
@@ -75,8 +82,11 @@ impl Relay {
         let (requests, mut queued) = mpsc::channel(1);
         let onward = futures::stream::iter([create])
             .chain(futures::stream::poll_fn(move |cx| queued.poll_recv(cx)));
-        let opening =
-            call.stream_upstream::<_, WatchResponse>(channel.0.clone(), onward, is_caches_revision);
+        let opening = call.stream_upstream::<_, WatchResponse>(
+            channel.target.channel.clone(),
+            onward,
+            is_caches_revision,
+        );
         let mut responses = opening.await?;
         let created = responses
             .next()
@@ -85,7 +95,8 @@ impl Relay {
             .map_err(ended_by)?;
         let header = created.header.unwrap_or_default();
         let relay = Self {
-            _channel: channel,
+            channel,
+            origin,
             requests,
             responses,
             identity: HistoryId(header.cluster_id),
@@ -139,10 +150,10 @@ impl Relay {
         _ = self.requests.try_send(WatchRequest { request_union });
     }
 
-    /// After a read that had to wait, asks for progress until the upstream gets further.
-    pub async fn await_advance(&mut self) {
+    /// After a read that had to wait, asks for progress until the upstream gets further, or `deadline`.
+    pub async fn await_advance(&mut self, deadline: Instant) {
         let before = self.received;
-        for _ in 0..PROGRESS_ATTEMPTS {
+        while Instant::now() < deadline {
             self.request_progress();
             let retry = Instant::now() + PROGRESS_RETRY;
             while let Ok(response) = timeout_at(retry, self.responses.next()).await {

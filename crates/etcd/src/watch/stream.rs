@@ -155,7 +155,7 @@ impl<B: Backend> WatchStream<B> {
                 }
                 self.cancel_as_too_old(id, oldest).await?;
             }
-            Err(Ending::Stream(status)) => return Err(status),
+            Err(Ending::Stream(status)) => Box::pin(self.reopen_if_sent_away(id, status)).await?,
         }
         tokio::task::consume_budget().await;
         Ok(None)

@@ -32,7 +32,6 @@ use tidemark_proto::etcdserverpb::*;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
 use tower::ServiceExt;
 use tower::util::BoxCloneService;
@@ -117,11 +116,8 @@ impl Upstream for NeverAsked {
     fn target(&self, lane: tidemark_etcd::Lane<'_>) -> Option<tidemark_etcd::Target> {
         Some(match lane {
             tidemark_etcd::Lane::Shared => no_records::channel().into(),
-            _ => self.dedicated_channel().into(),
+            _ => panic!("a read fell through"),
         })
-    }
-    fn dedicated_channel(&self) -> Channel {
-        panic!("a read fell through")
     }
     async fn find_another(&self) {}
 }

@@ -25,9 +25,6 @@ impl Upstream for OneServer {
     fn target(&self, _: Lane<'_>) -> Option<Target> {
         Some(self.1.clone().into())
     }
-    fn dedicated_channel(&self) -> Channel {
-        self.1.clone()
-    }
     async fn find_another(&self) {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }

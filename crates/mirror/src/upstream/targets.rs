@@ -16,7 +16,6 @@ use tidemark_proto::etcdserverpb::{
     LeaseRevokeRequest, LeaseRevokeResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse,
 };
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
 
 use super::members::EtcdGuard;
 use crate::restores::Verdict;
@@ -120,7 +119,10 @@ impl tidemark_etcd::Upstream for Mirror {
         let (redials, mut run, mut waiting) = (member.redials(), member.trusted_run(), None);
         let channel = match lane {
             Lane::Shared => member.passing_on(),
-            Lane::Dedicated => member.dial(),
+            Lane::Dedicated => waiting
+                .insert(member.dedicated_connection())
+                .channel
+                .clone(),
             Lane::Waiting(caller) => {
                 let connection = waiting.insert(member.waiting_connection(caller));
                 connection.channel.clone()
@@ -168,8 +170,12 @@ impl tidemark_etcd::Upstream for Mirror {
         self.upstream.members.count()
     }
 
-    fn dedicated_channel(&self) -> Channel {
-        self.upstream.members.preferred().dial()
+    fn chosen_server(&self) -> usize {
+        self.upstream.members.preferred().position
+    }
+
+    async fn moved(&self) {
+        self.upstream.members.moves.notified().await;
     }
 
     fn redial(&self, target: &Target) {

@@ -83,6 +83,8 @@ async fn call_and_stall(node: &Node, method: &str, request: impl Message) -> Vec
     let call = async |_| {
         let request = http::Request::post(method)
             .header("content-type", "application/grpc")
+            // Only a server's write is refused in the headers. To see trailers, it would have to read.
+            .header(tidemark_net::HOPS, "0")
             .body(Body::new(Full::new(bytes::Bytes::from_owner(
                 framed.clone(),
             ))));

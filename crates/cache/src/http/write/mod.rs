@@ -208,16 +208,15 @@ impl Request<'_> {
                 self.received = Some(receive(&call, body).await?);
             }
             call.wait_for_definitions().await?;
-            let _seat = wait_in(&call.api.writes.in_flight, &call, 1).await?;
+            let seat = wait_in(&call.api.writes.in_flight, &call, 1).await?;
             let (body, memory) = self.received.as_mut().expect("it has a body");
-            swap::run(
-                &call,
-                write,
-                rights,
-                (body.clone(), memory),
-                &mut self.may_have_written,
-            )
-            .await
+            let body = (body.clone(), memory);
+            let swapping = swap::run(&call, write, rights, body, &mut self.may_have_written);
+            tokio::select! {
+                biased;
+                never = hold_until_moved(&call, seat) => match never {},
+                outcome = swapping => outcome,
+            }
         };
         let outcome = timeout_at(deadline, writing).await;
         outcome.unwrap_or_else(|_| Err(call.retry_later("the request has run out of time")))
@@ -279,6 +278,15 @@ impl Request<'_> {
             server_timeout: None.into(),
         })
     }
+}
+
+/// A write that waits at a member which the cache has left must not hold up new ones.
+async fn hold_until_moved(call: &Call, seat: Permit) -> std::convert::Infallible {
+    if let Some(mirror) = call.api.store.mirror() {
+        tidemark_etcd::Upstream::moved(mirror).await;
+        drop(seat);
+    }
+    std::future::pending().await
 }
 
 /// Waits in the fair queue for the memory that the write takes, and reads its body.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidemark_etcd::RENEWAL_CONNECTIONS;
 use tidemark_history::{HistoryId, KeyRange, Revision};
 use tidemark_kv::{StoreKind, Timeline};
-use tidemark_net::{Arrivals, Caller, Dialer, WaitingConnection, WaitingPool};
+use tidemark_net::{Arrivals, Caller, DedicatedPool, Dialer, WaitingConnection, WaitingPool};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 use tonic::Code;
@@ -74,7 +74,7 @@ pub struct Member {
     /// With the serial number of the trusted connection for probes that it was made beside, if any.
     passing_on: Mutex<(Option<u64>, Channel)>,
     /// Replaced whenever `passing_on` is, for the same reasons.
-    waiting: Mutex<WaitingPool>,
+    pools: Mutex<(WaitingPool, DedicatedPool)>,
     for_renewals: Mutex<[Option<RenewalConnection>; RENEWAL_CONNECTIONS]>,
     redials: AtomicU64,
     trusted_run: AtomicU64,
@@ -114,7 +114,7 @@ impl Member {
             dialer: dialer.clone(),
             connections: connections.clone(),
             passing_on: Mutex::new((None, channel_for_clients(dialer, url, &control)?)),
-            waiting: Mutex::default(),
+            pools: Mutex::default(),
             for_renewals: Mutex::default(),
             redials: 0.into(),
             trusted_run: 0.into(),
@@ -154,7 +154,7 @@ impl Member {
     pub(super) fn disconnect(&self) {
         *self.control.lock() = None;
         *self.passing_on.lock() = (None, self.dial());
-        *self.waiting.lock() = WaitingPool::default();
+        *self.pools.lock() = Default::default();
     }
 
     /// What the operator does to make the mirror follow this stray, if it takes an operator.
@@ -207,7 +207,7 @@ impl Member {
         let beside = self.trusted_control().map(|it| it.serial);
         if shared.0 != beside {
             *shared = (beside, self.dial());
-            *self.waiting.lock() = WaitingPool::default();
+            *self.pools.lock() = Default::default();
         }
         shared.1.clone()
     }
@@ -236,7 +236,13 @@ impl Member {
     pub fn waiting_connection(&self, caller: &Caller) -> Arc<WaitingConnection> {
         // This replaces the pool if the trust that it was made under has ended.
         self.passing_on();
-        self.waiting.lock().take(caller, || self.dial())
+        self.pools.lock().0.take(caller, || self.dial())
+    }
+
+    /// A connection that no other call has while it is held.
+    pub fn dedicated_connection(&self) -> Arc<WaitingConnection> {
+        self.passing_on();
+        self.pools.lock().1.take(|| self.dial())
     }
 
     /// How often [`Member::redial`] has replaced the shared connection.
@@ -249,7 +255,7 @@ impl Member {
         let mut shared = self.passing_on.lock();
         if self.redials() == seen {
             shared.1 = self.dial();
-            *self.waiting.lock() = WaitingPool::default();
+            *self.pools.lock() = Default::default();
             self.redials.fetch_add(1, SeqCst);
         }
     }

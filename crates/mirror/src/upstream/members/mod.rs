@@ -50,6 +50,8 @@ pub struct Members {
     by_url: Vec<usize>,
     /// The one that answered the latest probe.
     preferred: AtomicUsize,
+    /// Tells all who wait that `preferred` has changed.
+    pub moves: Notify,
     /// Chosen at random or by `edge_number`, and returned to after trouble. Otherwise every mirror
     /// would end up on whichever member was the last one standing.
     home: AtomicUsize,
@@ -100,6 +102,7 @@ impl Members {
             all: (0..urls.len()).map(member).collect::<Result<_, _>>()?,
             by_url,
             preferred: home.into(),
+            moves: Notify::new(),
             home: home.into(),
             edge_number: OnceLock::new(),
             recall: Notify::new(),
@@ -142,6 +145,15 @@ impl Members {
 
     pub fn preferred(&self) -> &Arc<Member> {
         &self.all[self.preferred.load(Relaxed)]
+    }
+
+    /// Returns the one that was preferred before.
+    fn prefer(&self, position: usize) -> &Member {
+        let before = self.preferred.swap(position, Relaxed);
+        if before != position {
+            self.moves.notify_waiters();
+        }
+        &self.all[before]
     }
 
     /// Whether `member` gave the latest answer to a probe, and has failed none since.

@@ -223,7 +223,7 @@ impl Members {
         // Clients' writes go to the preferred member, and a stray would acknowledge them.
         if is_stray && self.preferred().position == member.position {
             let other = self.instead_of(member).position;
-            self.preferred.store(other, Relaxed);
+            self.prefer(other);
         }
     }
 
@@ -305,7 +305,7 @@ impl Members {
     }
 
     fn believe(&self, member: &Member, reply: &Reply) -> Answer {
-        let before = &self.all[self.preferred.swap(member.position, Relaxed)];
+        let before = self.prefer(member.position);
         if before.position != member.position && before.is_sick.load(Relaxed) {
             self.recall.notify_one();
         }

@@ -260,7 +260,7 @@ async fn a_restore_ends_watches_at_every_level() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_store_that_dies_inside_a_passed_on_answer_breaks_the_connection() {
+async fn a_store_that_dies_inside_a_passed_on_answer_fails_only_that_call() {
     let cluster = Cluster::start(1, 1).await;
     let store = cluster.stores[0].etcd();
     // More than the windows of both hops hold.
@@ -269,8 +269,9 @@ async fn a_store_that_dies_inside_a_passed_on_answer_breaks_the_connection() {
             .put(&format!("/outside/{key}"), vec![b'x'; 1 << 20])
             .await;
     }
-    let mut client = tonic::client::Grpc::new(cluster.caches[0].etcd().channel)
-        .max_decoding_message_size(usize::MAX);
+    let cache = cluster.caches[0].etcd();
+    let mut other_call = cache.watch("/registry/", 0).await;
+    let mut client = tonic::client::Grpc::new(cache.channel).max_decoding_message_size(usize::MAX);
     client.ready().await.unwrap();
     let path = "/etcdserverpb.KV/Range".parse().unwrap();
     let codec = tonic_prost::ProstCodec::<RangeRequest, RangeResponse>::default();
@@ -284,6 +285,9 @@ async fn a_store_that_dies_inside_a_passed_on_answer_breaks_the_connection() {
         std::error::Error::source(&error).is_some(),
         "not the transport's error: {error}"
     );
+    assert_eq!(error.code(), tonic::Code::Unavailable);
+    other_call.create(super::watch_of("/registry/", -1));
+    assert!(other_call.next().await.canceled);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -54,7 +54,9 @@ async fn call(
     patiently("the answer", client.send_request(request)).await
 }
 
-fn is_cancel(failure: hyper::Error) -> bool {
+async fn is_cancelled(answer: hyper::Result<http::Response<Incoming>>) -> bool {
+    let reading = async { answer?.collect().await };
+    let failure = patiently("its end", reading).await.unwrap_err();
     let cause = failure.source().and_then(|it| it.downcast_ref());
     cause.is_some_and(|it: &h2::Error| it.is_remote() && it.reason() == Some(h2::Reason::CANCEL))
 }
@@ -125,7 +127,7 @@ async fn a_lock_and_a_watch_end_at_their_deadline() {
         };
         let body = framed(0, &lock.encode_to_vec());
         let locking = call(node, "/v3lockpb.Lock/Lock", deadline, body).await;
-        assert!(is_cancel(locking.unwrap_err()));
+        assert!(is_cancelled(locking).await);
         until("the place to be given up", async || {
             store.list("line/").await.0.len() == 1
         })
@@ -138,11 +140,8 @@ async fn a_lock_and_a_watch_end_at_their_deadline() {
             })),
         };
         let body = framed(0, &watch.encode_to_vec());
-        let watching = async {
-            let answer = call(node, "/etcdserverpb.Watch/Watch", deadline, body).await?;
-            answer.collect().await
-        };
-        assert!(is_cancel(patiently("its end", watching).await.unwrap_err()));
+        let watching = call(node, "/etcdserverpb.Watch/Watch", deadline, body).await;
+        assert!(is_cancelled(watching).await);
     }
 }
 
@@ -164,7 +163,7 @@ async fn a_write_is_passed_on_once_with_the_time_that_is_left_and_then_cancelled
     cluster.ready().await;
     let deadline = ("grpc-timeout", "3S");
     let writing = call(&cluster.caches[0], PUT, deadline, framed(0, &put())).await;
-    assert!(is_cancel(writing.unwrap_err()));
+    assert!(is_cancelled(writing).await);
     let [Some(timeout)] = &timeouts.lock().clone()[..] else {
         panic!("upstream got {timeouts:?}");
     };

@@ -190,13 +190,7 @@ async fn let_it_arrive() {
 /// Returns once `member` has had the call, and has seen it end. Were the cancellation still on its way
 /// when the lock is granted, the key would rightly stay.
 async fn lock_and_give_up(member: &Node, lease: i64) {
-    let count = async |what: &str| {
-        let metrics = member.http().get("/metrics").await.text();
-        let start = format!("tidemark_etcd_{what}_total{{method=\"Lock\"");
-        let samples = metrics.lines().filter(|line| line.starts_with(&start));
-        let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>());
-        values.sum::<Result<u64, _>>().unwrap()
-    };
+    let count = async |what| super::calls_at(member, what, "Lock").await;
     let before = count("requests").await;
     let call = tokio::spawn(lock(member.etcd(), "mutex", lease));
     until("the call", async || count("requests").await > before).await;

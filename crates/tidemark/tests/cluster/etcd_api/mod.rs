@@ -2,9 +2,11 @@
 
 mod access;
 mod chain;
+mod forwarded;
 mod grpc;
 mod heavy_calls;
 mod late_calls;
+mod late_joins;
 mod leases;
 mod locks;
 mod mass_delete;
@@ -27,7 +29,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::*;
 use tidemark_proto::mvccpb::Event;
 
-use crate::harness::{Builder, Cluster, Etcd, prefix_end};
+use crate::harness::{Builder, Cluster, Etcd, Node, prefix_end};
 
 /// One store, a cache on it, and a second cache on the first.
 async fn chain(builder: Builder) -> Cluster {
@@ -36,6 +38,15 @@ async fn chain(builder: Builder) -> Cluster {
     cluster.add_cache(&upstream, &[]).start();
     cluster.ready().await;
     cluster
+}
+
+/// How many `requests` or `responses` of a method `node` has counted.
+async fn calls_at(node: &Node, what: &str, method: &str) -> u64 {
+    let metrics = node.http().get("/metrics").await.text();
+    let start = format!("tidemark_etcd_{what}_total{{method=\"{method}\"");
+    let samples = metrics.lines().filter(|line| line.starts_with(&start));
+    let values = samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>());
+    values.sum::<Result<u64, _>>().unwrap()
 }
 
 fn bytes(text: &str) -> Bytes {

@@ -3,12 +3,13 @@
 //! Its client reads at its own pace, and may pause between messages for minutes. So a stream holds
 //! little memory, keeps no slot among the large reads, and is not taken for a stalled reader.
 
+mod pieces;
+
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::{join, maybe_done};
 use prost::Message;
 use tidemark_history::{Record, Revision, ValueRef, View};
@@ -21,6 +22,7 @@ use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, RangeStreamRespo
 use tokio::time::sleep;
 use tonic::Status;
 
+use self::pieces::RangePieces;
 use super::read::{
     SMALL_KEYS, fresh_view, in_turn, may_seem_future, range_request, select, upstream_after_turn,
     upstream_for_read,
@@ -32,7 +34,8 @@ use crate::front::Front;
 use crate::grpc::{self, Reply, ResponseWriter};
 use crate::old_revisions::Origin;
 use crate::pass_on::ended_by;
-use crate::upstream::Upstream;
+use crate::upstream::{Guard, Lane, Upstream};
+use crate::write_error::unreachable;
 
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
@@ -146,24 +149,44 @@ async fn pass_on<B: Backend>(
         .await?;
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
     let held = (memory, call.descriptor()?);
-    let (mut messages, channel) = call
-        .messages_from::<RangeStreamResponse>(upstream, request)
+    let (answer, target) = call
+        .deliver(upstream, Lane::Dedicated, call.method.path, request)
         .await?;
+    let pieces = RangePieces::new(answer.into_body(), upstream.store_kind());
     let mut writer = writer.allowing_pauses();
-    // Only the last message has the header, which the cache must have judged before its client has it.
     threads::pool().spawn(async move {
-        let relaying = async {
-            while let Some(message) = writer.unless_abandoned(messages.next()).await? {
-                writer.put(&message.map_err(ended_by)?).await?;
-                writer.flush().await?;
-            }
-            Ok(())
-        };
-        let outcome = relaying.await;
+        let outcome = relay(pieces, &*target.guard, &mut writer).await;
         writer.finish(outcome).await;
-        drop((channel, held));
+        drop((target, held));
     });
     Ok(response)
+}
+
+/// The header comes with the last keys, and `guard` must have judged it before the client has it.
+async fn relay(
+    mut pieces: RangePieces,
+    guard: &dyn Guard,
+    writer: &mut ResponseWriter,
+) -> Result<(), Status> {
+    while (writer.unless_abandoned(pieces.begin_message()).await?).map_err(ended_by)? {
+        let (mut rest, mut has_more) = (RangeResponse::default(), true);
+        while has_more {
+            let reading = writer.unless_abandoned(pieces.read_into(&mut rest));
+            has_more = reading.await?.map_err(ended_by)?;
+            let checked = guard.check_message(rest.header).await;
+            checked.map_err(|why| unreachable(why.message()))?;
+            let range_response = Some(match has_more {
+                true => RangeResponse {
+                    kvs: std::mem::take(&mut rest.kvs),
+                    ..RangeResponse::default()
+                },
+                false => std::mem::take(&mut rest),
+            });
+            writer.put(&RangeStreamResponse { range_response }).await?;
+            writer.flush().await?;
+        }
+    }
+    Ok(())
 }
 
 /// Ends early at the stream's lifetime, or if it is paused once `outgrown` has completed. It then
