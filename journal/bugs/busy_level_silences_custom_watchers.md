@@ -19,5 +19,5 @@ every 20 ms for each kind.
 
 **Cost.** The manifests have to be applied again.
 
-**Test.** `TestManagedClusterListsBesideItsWatch` ("the readings that events wait for are in no queue"), which fails with the old manifest, and
+**Test.** `TestManagedClusterListsBesideItsWatch` ("the readings that events wait for are in no queue"), which was not run without the fix, and
 `bugs/scripts/busy_level_silences_custom_watchers.py`.

@@ -15,5 +15,5 @@ Status: fixed.
 
 **Cost.** A container with `envFrom` stays at kube-apiserver until its owner sets the two variables. It is given the caches' CA.
 
-**Test.** `TestManagedClusterSendsALabelledPodToTheCacheThatItsManifestsRun`, which fails with the old policy, and
+**Test.** `TestManagedClusterSendsALabelledPodToTheCacheThatItsManifestsRun`, which was not run without the fix, and
 `bugs/scripts/label_overrides_server_from_config_map.py`.

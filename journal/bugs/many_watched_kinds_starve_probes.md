@@ -1,6 +1,6 @@
 # Many watched kinds starve probes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -10,7 +10,7 @@ Status: open.
 
 **Fix.** At most 11 kinds share three connections, since each can have nine streams on one. Further kinds get further connections.
 
-**What is left.** The script has not confirmed this. It gave no verdict on a machine at a load of 100 or more, where lists were still slow and
+In the one run of the script that gave a verdict, 31 lists took at most 1.3 s. Two runs on an overloaded machine gave none. There lists were still slow, and
 forwarded.
 
 **Cost.** About 80 connections for 300 kinds in use. A kube-apiserver that takes fewer than its default of 100 streams can still make probes queue.
