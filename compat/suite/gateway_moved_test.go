@@ -20,7 +20,7 @@ func TestGatewayResumesNothingFromBeforeAnOverrideEndedEvenAfterARestart(t *test
 	resume := z.cache + templates + "?watch=1&timeoutSeconds=5&resourceVersion=" + z.revision()
 	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
 	harness.Eventually(t, func() error {
-		if sure(store.Get(t.Context(), defaultsKey+"-location-podtemplates")).Count == 0 {
+		if sure(store.Get(t.Context(), defaultsKey+"-floor-podtemplates")).Count == 0 {
 			return assert.AnError
 		}
 		return nil
@@ -35,6 +35,7 @@ func TestGatewayResumesNothingFromBeforeAnOverrideEndedEvenAfterARestart(t *test
 	cache.Launch().Await()
 	z.awaitFromMemory(templates)
 	z.expectExpired(z.open(resume))
+	z.expectExpired(z.open(resume + "&pretty=true"))
 	z.write("POST", templates, `{"metadata":{"name":"s"},"template":{"spec":{"containers":[{"name":"c","image":"i"}]}}}`)
 	assert.Equal(t, "MODIFIED", z.outcomeOf(templates, z.open(z.listedAt(templates))))
 }

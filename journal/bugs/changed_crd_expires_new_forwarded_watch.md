@@ -1,6 +1,6 @@
 # After a change of its CRD, a new `kubectl get -w` ends at once as expired
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** A changed definition dates the kind at the store's revision plus one (`crates/gateway/src/kinds/supplier.rs:113`). Forwarded resumes are now held to that date (`crates/gateway/src/gateway/old_forms.rs:45`), but a forwarded list does not make the store reach it. So until the next write, even a consistent list bears a revision that is too old.
 
-**Test.** `bugs/scripts/changed_crd_expires_new_forwarded_watch.py`, which is expected to fail.
+**Fix.** The [floor](../floors.md) is now the revision of a write, so every consistent list has reached it. A forwarded list or watch waits for that write, which comes 1 s after the change.
+
+**Test.** `TestGatewayForwardsAWatchFromAListThatFollowsAChangeOfItsCRD` in `compat/`, and `bugs/scripts/changed_crd_expires_new_forwarded_watch.py`.
+
+**Cost.** That wait, of at most 3 s, and one small key for each CRD that has changed.

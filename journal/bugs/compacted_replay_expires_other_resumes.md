@@ -1,6 +1,6 @@
 # Compacted replay expires other resumes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/gateway/shown/past.rs:169 and 288. A quiet kind's watch cache reaches back beyond etcd's compaction, so `link` fails to read the replaced versions at the replay's floor. The whole replay is thrown away and reported as `exhausted` at `through`. follower.rs:423 then sets `replays_from`, and line 520 never asks kube-apiserver again. Only etcd is left, which needs enough waiting readers, and gives none over 130,000 revisions. `wanted_past` takes the lowest wish, so by reading the old client also wins if both wait together.
 
-**The same mistake elsewhere.** Any other failure of `link` (an etcd member that fails four reads), and `Past::Forgotten(through)` after one broken watch in `at_apiserver`; `interrupted_replay_expires_resumes` is of this kind.
+**Fix.** The cache finds the oldest revision that etcd still has, drops the replay's changes up to there, and uses the rest. If etcd does not answer, nothing is remembered, and the readers ask again.
 
-**Fix.** None has been tried.
+**Test.** `TestGatewayReplaysAnOutageAfterAClientAskedForWhatIsCompacted` in `compat/`, and `bugs/scripts/compacted_replay_expires_other_resumes.py`.
 
-**Test.** `bugs/scripts/compacted_replay_expires_other_resumes.py`, which is expected to fail.
+**Cost.** About twenty reads of one key, in that case only.

@@ -1,6 +1,6 @@
 # While an admission webhook is down, a new group header costs callers their groups
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** The webhook keeps kube-apiserver from publishing the new name, and fails the review that would show which header is read. The cache then uses the connection with the published names (`crates/gateway/src/apiservers/front_proxy.rs:120`), of which none is read.
 
-**Test.** `bugs/scripts/failed_review_drops_callers_groups.py`, which is expected to fail.
+**Fix.** If the review fails, the cache asks for a path that does not exist, as a made-up member of `system:masters`. That needs no admission, and gets 404 only if the group was read. Otherwise the connection is not used, and the cache is not ready.
+
+**Test.** `nobody_is_passed_on_without_groups_although_no_review_shows_that_they_are_dropped` in `crates/gateway`, and `bugs/scripts/failed_review_drops_callers_groups.py`.
+
+**Cost.** One more request for each such connection, which shows in kube-apiserver's audit log.

@@ -1,6 +1,6 @@
 # A watch that was forwarded because its review failed stays at kube-apiserver until another read is reviewed
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -12,4 +12,8 @@ was reviewed meanwhile. On 1.37 the webhook did not stop reviews, so the script 
 (`crates/gateway/src/rights/reviews.rs:261`). The cache sends none of its own. By reading, that can last long in a busy cluster too, if the cache applies Node
 and RBAC itself and so needs few reviews.
 
-**Test.** `bugs/scripts/failed_review_keeps_watch_forwarded.py`, which is expected to fail.
+**Fix.** A watch that waits to return tries its own review again.
+
+**Test.** `a_watch_that_got_no_review_returns_although_no_other_read_is_reviewed` in `crates/gateway`, and `bugs/scripts/failed_review_keeps_watch_forwarded.py`.
+
+**Cost.** At most one such attempt a second for each cache, while reviews fail.

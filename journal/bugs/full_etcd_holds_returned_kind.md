@@ -1,6 +1,6 @@
 # While etcd is full, a resource that has returned from another etcd cannot be listed
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** The follower retries the write of the location note without end (`crates/cache/src/gateway/shown/follower.rs:153`), and the kind never becomes `unrecorded`.
 
-**Test.** `bugs/scripts/full_etcd_holds_returned_kind.py`, which is expected to fail.
+**Fix.** The supplier writes the [floor](../floors.md), in the same step as the record of defaults. If the store refuses either, the resource is `unrecorded`.
+
+**Test.** `a_kind_is_passed_on_while_the_store_will_not_note_its_return` in `crates/gateway`, and `bugs/scripts/full_etcd_holds_returned_kind.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Interrupted replay expires resumes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/past/segment.rs:59 and 94: four failed dials (0.8 s) return `Replay::empty`, which crates/cache/src/gateway/shown/past.rs:183 calls exhausted, and follower.rs:423 never asks again.
 
-**The same mistake elsewhere.** Past.rs:169 (a failed read of etcd in `link` counts as exhausted too; by reading), and past.rs:333 (next find).
+**Fix.** A replay says whether it ends at the server's own word, or because its watches broke off. Only the first is remembered. After the second the readers ask again, and get 429 after 25 s.
 
-**Fix.** None has been tried.
+**Test.** `only_the_servers_own_word_shows_that_it_has_no_more` in `crates/gateway`, and `bugs/scripts/interrupted_replay_expires_resumes.py`.
 
-**Test.** `bugs/scripts/interrupted_replay_expires_resumes.py`, which is expected to fail.
+**Cost.** etcd no longer stands in for a kube-apiserver that is out of reach.

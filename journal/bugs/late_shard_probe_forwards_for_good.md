@@ -1,6 +1,6 @@
 # Late shard probe forwards for good
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/kinds/sharding.rs:43 lets a failed probe keep the initial verdict `false`, and gateway/dispatch.rs:358-361 passes the read on with neither `until` nor `turn`, so `pass_on` waits on `pending()`.
 
-**The same mistake elsewhere.** Watches that are passed on as `NotSupported` after a 503 (`Standing::Refused`), or as `NotAllowed`, never return either (by reading).
+**Fix.** Until a probe has been answered there is no verdict. Such a read is forwarded as a late one, so it takes a turn, and its watch returns.
 
-**Fix.** None has been tried.
+**Test.** `a_watch_of_a_shard_returns_if_the_first_probe_for_shards_was_late` in `crates/gateway`, and `bugs/scripts/late_shard_probe_forwards_for_good.py`.
 
-**Test.** `bugs/scripts/late_shard_probe_forwards_for_good.py`, which is expected to fail.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Older apiserver is answered otherwise
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the connectors to Kubernetes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/kube/src/protobuf/to_json.rs (`member`) omits by the newest schema. Nothing in crates/gateway/src/kinds/location.rs (`Conduct`) probes for streamed lists.
 
-**Fix.** None has been tried.
+**Fix.** JSON has those nulls in the releases that have them. The cache also asks whether kube-apiserver takes `sendInitialEvents`, and otherwise forwards such watches.
 
-**Test.** `bugs/scripts/older_apiserver_is_answered_otherwise.py`, which is expected to fail.
+**Test.** `a_template_has_null_for_its_time_of_creation_before_1_34` in `crates/kube`, `a_streamed_list_is_left_to_a_kube_apiserver_that_refuses_those` in `crates/gateway`, and `bugs/scripts/older_apiserver_is_answered_otherwise.py`.
+
+**Cost.** Before 1.34, objects with a template take memory twice. Without the gate, clients fall back to plain lists, as they do at kube-apiserver.

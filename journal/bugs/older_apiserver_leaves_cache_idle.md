@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/kinds/discovery.rs:17 accepts only v2 of discovery, and its 406 fails the whole survey. The barrier needs a probe to make kube-apiserver ask etcd for progress, which by default starts with 1.31.
 
-**Fix.** None has been tried.
+**Fix.** Narrowed. The cache accepts v2beta1 of discovery, so custom kinds come from memory on 1.29. What is left is the wait of consistent lists of a quiet kind, with only the API, on 1.29 and 1.30.
 
 **Test.** `bugs/scripts/older_apiserver_leaves_cache_idle.py`, which is expected to fail.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Reset during copy expires watches
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/excerpt.rs:103-108 gives no excerpt once `doubts` has risen, and never reads another. crates/cache/src/gateway/shown/follower.rs:313 turns that into `Ending::Broken`, and line 255 `abandon`s the history, which is a 410 for each watcher.
 
-**The same mistake elsewhere.** After that, resumes wait for the whole second copy, since the excerpt gets only one attempt (by reading).
+**Fix.** A history that cannot go on, but is right as far as it goes, now ends its watches cleanly. A resume that was waiting for older events when its history ended gets 429, and not 410.
 
-**Fix.** None has been tried.
+**Test.** `TestGatewayExpiresNoWatchIfItLosesEtcdDuringItsCopy` in `compat/`, and `bugs/scripts/reset_during_copy_expires_watches.py`.
 
-**Test.** `bugs/scripts/reset_during_copy_expires_watches.py`, which is expected to fail.
+**Cost.** None. The resumes still wait for the second copy.

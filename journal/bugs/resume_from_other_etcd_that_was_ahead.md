@@ -1,6 +1,6 @@
 # An informer keeps the objects of another etcd whose revision was ahead
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,4 +8,10 @@ Status: open.
 
 **Cause.** The bound is the revision at which the note was rewritten (`stored_here_since` in `crates/cache/src/gateway/location.rs:25`). The note does not say how far the other etcd had come, so its higher revisions pass for this etcd's.
 
-**Test.** `bugs/scripts/resume_from_other_etcd_that_was_ahead.py`, which is expected to fail.
+**Fix.** The note also holds the latest revision that a cache has seen in the other etcd. The [floor](../floors.md) rises above it as soon as this etcd has passed it.
+
+**Test.** `the_floor_rises_when_the_store_passes_the_last_revision_of_another_etcd` in `crates/gateway`, and `bugs/scripts/resume_from_other_etcd_that_was_ahead.py`.
+
+**Cost.** One more relist of that resource, at that moment. While it lies elsewhere, each cache writes the note every 2 min.
+
+**Not covered.** [A later revision of the other etcd, or a resume before this etcd has passed the noted one](resume_from_unnoted_revision_of_other_etcd.md).

@@ -1,6 +1,6 @@
 # Silent replayer outlasts watch cache
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/past/segment.rs:59 tries a source `MAX_FRUITLESS_WATCHES` (4) times, and each dial in apiservers/other_cache.rs:58 takes `CONNECT_TIMEOUT` (5 s). cache/src/gateway/shown/replayer.rs:52-67 has no limit on the whole, and may go on to two more addresses (`LOOKS`), each for another 21 s if all are firewalled.
 
-**The same mistake elsewhere.** A cache that freezes after its handshake is waited for 30 s more (long_past.rs `CACHE_WATCH_SECONDS`), by reading.
+**Fix.** Another cache is given up after one dial that fails or takes 3 s. While it holds a watch and sends nothing, it is dialled every 2 s, so one that freezes later is noticed too.
 
-**Fix.** None has been tried.
+**Test.** `a_silent_cache_is_waited_for_only_once_in_a_replay` in `crates/gateway`, and `bugs/scripts/silent_replayer_outlasts_watch_cache.py`.
 
-**Test.** `bugs/scripts/silent_replayer_outlasts_watch_cache.py`, which is expected to fail.
+**Cost.** A cache whose handshakes take over 3 s leaves the others to ask kube-apiserver.

@@ -1,6 +1,6 @@
 # A replaced CA with no probe stays trusted while kube-apiserver cannot publish its successor
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** A key is doubted only by the published list, and an undoubted key needs no verdict (`crates/gateway/src/apiservers/standing.rs:105`). Here the cache has two signs that it does not use: `--ca` holds a namesake, and that has a probe, which is not shown because its signer is unpublished.
 
-**Test.** `bugs/scripts/unprobed_authority_outlives_replacement.py`, which is expected to fail.
+**Fix.** A namesake in `--ca` makes a key doubted, as a published one does, unless its own probe is refused. The key then counts only while its probe is accepted.
+
+**Test.** `a_key_needs_a_probe_once_the_file_has_a_namesake_that_is_not_published` in `crates/gateway`, and `bugs/scripts/unprobed_authority_outlives_replacement.py`.
+
+**Cost.** Of two namesakes in `--ca`, one needs a probe even if kube-apiserver has never trusted the other.

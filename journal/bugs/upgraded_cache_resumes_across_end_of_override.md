@@ -1,6 +1,6 @@
 # An informer keeps the objects of another etcd if the override ends with the upgrade from 0.6.0
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches in front of kube-apiserver.
 
@@ -8,4 +8,10 @@ Status: open.
 
 **Cause.** 0.6.0 writes no location note, and a missing note counts as proof that the kind has always been here (`crates/cache/src/gateway/location.rs:26`).
 
-**Test.** `bugs/scripts/upgraded_cache_resumes_across_end_of_override.py`, which is expected to fail.
+**Fix.** A missing note proves nothing about the time before caches took notes. So the first cache to start notes, as the [floor](../floors.md) of every resource, the oldest revision from which kube-apiserver itself resumes.
+
+**Test.** `the_first_floor_is_where_kube_apiserver_stops_vouching_for_the_past` in `crates/gateway`, and `bugs/scripts/upgraded_cache_resumes_across_end_of_override.py`.
+
+**Cost.** One watch and one write, once. If kube-apiserver restarts together with the first upgraded cache, informers whose revision is from before that restart relist.
+
+**Not covered.** A kube-apiserver without a watch cache names no such revision, and resumes across its own restart too.

@@ -43,6 +43,8 @@ pub struct Attributes {
     pub field_selector: String,
     pub label_selector: String,
     pub has_shard_selector: bool,
+    /// Whether it has the option `sendInitialEvents`.
+    pub names_initial_events: bool,
     /// The revision that a list asks for, unless a later one will do.
     pub past_revision: Option<i64>,
     /// Whether it is a list, or a watch that begins with the objects.
@@ -130,6 +132,7 @@ impl Attributes {
                 }
                 "resourceVersionMatch" => matching = value.into_owned(),
                 "shardSelector" => self.has_shard_selector = !value.is_empty(),
+                "sendInitialEvents" => self.names_initial_events = true,
                 "pretty" => return None,
                 "limit" | "timeoutSeconds" if value.is_empty() => return None,
                 "limit" => is_paged = value.parse().is_ok_and(|limit: i64| limit > 0),

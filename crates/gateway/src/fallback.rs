@@ -74,13 +74,13 @@ pub fn is_persons_list(caller: &Credential, read: &Attributes) -> bool {
 
 /// Completes when a watch should go back to memory. Ending it any sooner would only make
 /// kube-apiserver start it again.
-pub async fn wait_for_return(is_cause_gone: impl Fn() -> bool) {
+pub async fn wait_for_return<F: Future<Output = bool>>(is_cause_gone: impl Fn() -> F) {
     loop {
         sleep(Duration::from_millis(rand::random_range(
             RETURN_INTERVAL_MS,
         )))
         .await;
-        if is_cause_gone() {
+        if is_cause_gone().await {
             return;
         }
     }

@@ -22,7 +22,7 @@ use crate::apiservers::{
 };
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
-use crate::passed_watch::{Guard, PassedWatch, Resume, state_check};
+use crate::passed_watch::{Fence, Guard, PassedWatch, Resume, state_check};
 use crate::refusal::Refusal;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
@@ -65,6 +65,7 @@ pub struct Errand<'a> {
     pub watch: Option<PassedWatch>,
     /// Makes the watch start one revision earlier. Its [`Guard`] hides that from the client.
     pub resume: Option<Resume>,
+    pub fence: Option<Fence>,
 }
 
 /// Slows down a caller who keeps cancelling its requests. Each of those costs a part of a
@@ -135,6 +136,7 @@ impl Errand<'_> {
         Guard {
             check: is_needed.then(|| state_check(servers, self.caller, self.request)),
             resume: self.resume.clone(),
+            fence: self.fence.clone(),
         }
     }
 

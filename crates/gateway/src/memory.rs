@@ -190,6 +190,17 @@ pub trait Memory: Send + Sync + 'static {
     /// other caches that it still does for as long as the result is kept.
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording>;
 
+    /// Writes one of the cache's own keys, below the root, if its last write is still that at `written_at`.
+    /// Returns whether it is known to have done so, or why the store takes no such write.
+    async fn put_own_key(
+        &self,
+        key: &str,
+        _written_at: i64,
+        _value: Vec<u8>,
+    ) -> Result<bool, String> {
+        Err(format!("{key}: the cache has no store"))
+    }
+
     /// What a continue token says, if a cache issued it.
     fn own_token(&self, token: &str) -> Option<OwnToken>;
 

@@ -45,8 +45,6 @@ pub enum Showing {
     ListOffered(oneshot::Sender<()>),
     /// The list that was announced.
     Listed(List),
-    /// kube-apiserver keeps the kind in another etcd. The cache drops this once it has told later caches.
-    Elsewhere(oneshot::Sender<()>),
     /// Nothing more comes until the kind is located again.
     Lost(Loss),
 }
@@ -153,7 +151,7 @@ pub struct Supply {
     pub long_past: crate::LongPast,
     /// A watcher at an earlier revision may hold objects as an earlier definition or earlier defaults
     /// showed them. It has to list again, as it would at kube-apiserver. The history begins once this
-    /// is known, and all of it has these defaults.
+    /// is known, and all of it has these defaults. It stops before a [higher floor](crate::FloorNote).
     pub defined_at: oneshot::Receiver<(i64, Defaults)>,
     /// Only a custom kind has one.
     pub definition: Option<StoredDefinition>,
@@ -196,6 +194,8 @@ pub struct StoredDefinition {
 pub enum Ending {
     /// Its history has a gap, so it has to start over.
     Broken,
+    /// Its history cannot go on, but is right as far as it goes. Its watchers may try to resume.
+    Interrupted,
     /// kube-apiserver now shows some version otherwise than it did, so no earlier watch may resume.
     Redefined,
     /// kube-apiserver and the store disagree about its keys or revisions.

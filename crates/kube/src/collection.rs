@@ -51,9 +51,9 @@ pub struct Collection {
     /// Whether kube-apiserver serves it too. A value that cannot be parsed then counts as foreign,
     /// and so may match any selector.
     pub is_behind_gateway: bool,
-    /// Whether a resource slice without devices has `"devices":null`, as before Kubernetes 1.35. An
-    /// object keeps its JSON, so it must then not be shared with another catalog.
-    pub has_null_devices: bool,
+    /// The empty members that JSON has as `null`, as in an earlier release of Kubernetes. An object
+    /// keeps its JSON, so one that may have any must not be shared with another catalog.
+    pub former_nulls: &'static [&'static str],
     /// Whether an object with no labels is served with those of its pod template.
     pub(crate) inherits_labels: bool,
     pub(crate) api_version: String,

@@ -12,7 +12,7 @@ use crate::convert::Converter;
 use crate::decoded::OUTLINE_VERSION;
 use crate::json::PathTree;
 use crate::member_path;
-use crate::protobuf::{MessageId, Routes};
+use crate::protobuf::{MessageId, Routes, former_nulls};
 use crate::schema::LazySchema;
 use crate::table::{self, Column};
 use crate::write_rights::{OwnerWrites, WriteRights};
@@ -130,7 +130,7 @@ impl Definition {
 
     /// Whether some release writes the same object otherwise in JSON than the schema's does.
     pub fn differs_by_release(&self) -> bool {
-        self.resource() == ("resource.k8s.io", "resourceslices")
+        !former_nulls::of(self.resource(), 0).is_empty()
     }
 
     pub(crate) fn resource(&self) -> (&str, &str) {
@@ -284,7 +284,7 @@ impl Definition {
             has_status: self.has_status(),
             is_custom: self.is_custom(),
             is_behind_gateway: self.is_behind_gateway,
-            has_null_devices: self.minor_release.is_some_and(|minor| minor < 35),
+            former_nulls: former_nulls::of(self.resource(), self.minor_release.unwrap_or(u32::MAX)),
             inherits_labels: (api_version.as_str(), self.kind.as_str()) == ("batch/v1", "Job"),
             api_version,
             equivalent_api_versions,

@@ -24,7 +24,7 @@ use tidemark_mirror::source::Age;
 use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, Unproven, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
-use tidemark_proto::etcdserverpb::RangeRequest;
+use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
 use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
@@ -33,9 +33,11 @@ use super::shown::{Shown, Surroundings, follow};
 use crate::Cache;
 use crate::advance::is_single_change;
 use crate::http::error_event;
+use crate::refused_write::is_refused_write;
 
 /// Rights are decided from the state, so this bounds how long a revoked one can go on working.
 const MAX_STALENESS: Duration = Duration::from_secs(2);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Every kind that is built into Kubernetes.
 fn built_in(root: &str) -> impl Iterator<Item = Definition> {
@@ -374,6 +376,26 @@ impl Memory for GatewayMemory {
 
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
         self.defaults.hold(name)
+    }
+
+    async fn put_own_key(
+        &self,
+        key: &str,
+        written_at: i64,
+        value: Vec<u8>,
+    ) -> Result<bool, String> {
+        let key = format!("{}{key}", self.root);
+        let put = PutRequest {
+            key: key.clone().into(),
+            value: value.into(),
+            ..PutRequest::default()
+        };
+        let unchanged = [(put.key.clone(), Revision(written_at))];
+        let writing = own_keys::put_if_written_at(&self.mirror, unchanged, put);
+        match tokio::time::timeout(WRITE_TIMEOUT, writing).await {
+            Ok(Err(why)) if is_refused_write(&why) => Err(format!("{key}: {}", why.message())),
+            outcome => Ok(matches!(outcome, Ok(Ok(true)))),
+        }
     }
 
     fn is_single_change(&self, revision: i64) -> bool {

@@ -2,7 +2,6 @@
 
 mod ages;
 mod defaults;
-mod location;
 mod memory;
 mod outages;
 mod own_keys;

@@ -293,7 +293,7 @@ impl ClientAuthorities {
     fn explain(&self, standing: &Standing) -> String {
         let labels = Vec::from_iter(standing.untried_labels.iter().map(String::as_str));
         format!(
-            "kube-apiserver has published several authorities of one name, and the cache has not tried {}; \
+            "there are several authorities of one name, and the cache has not tried {}; \
              run `tidemark certs --probe --dir DIR` where DIR has that authority's ca.key, and put \
              the two files beside --ca, or take the authority out of --ca",
             labels.join(" and ")
@@ -368,7 +368,11 @@ impl ClientAuthorities {
             logged = problem;
             sleep(READ_PAUSE).await;
             let interval = (self.published.borrow().as_ref().ok()).map(|it| {
-                match (self.in_file.load().keys.iter()).any(|key| it.keys.is_doubted(key)) {
+                let in_file = &self.in_file.load().keys;
+                match in_file
+                    .iter()
+                    .any(|key| it.keys.is_doubted(key, in_file, &it.verdicts))
+                {
                     true => READ_INTERVAL_IF_DOUBTED,
                     false => READ_INTERVAL,
                 }
@@ -434,18 +438,20 @@ impl ClientAuthorities {
         }));
     }
 
-    /// Tries each key in `--ca` that has a probe. One that gets no answer keeps its `earlier` verdict.
+    /// Tries each key in `--ca` that has a published name and a probe. One that gets no answer keeps its `earlier` verdict.
     async fn try_probes(
         &self,
         published: &PublishedKeys,
         probes: &mut Probes,
         earlier: &Verdicts,
     ) -> Verdicts {
-        let mut untried = self.in_file.load().keys.clone();
+        let in_file = self.in_file.load_full();
+        let mut untried = in_file.keys.clone();
+        untried.retain(|key| published.has_name_of(key));
         // A bare file name has an empty parent.
         probes.reload(&self.file.with_file_name("."), &self.servers.files);
         let trials = probes.all().filter_map(|probe| {
-            let key = untried.take(published.sole_signer(&probe.chain)?)?;
+            let key = untried.take(&published.sole_signer(&probe.chain, &in_file.certificates)?)?;
             Some(async move {
                 let (began, earlier) = (Instant::now(), earlier.get(&key).copied());
                 let was_accepted = matches!(earlier, Some(Trial::Accepted(_)));

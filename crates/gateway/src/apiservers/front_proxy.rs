@@ -102,7 +102,7 @@ impl IdentityHeaders {
         learning.boxed()
     }
 
-    /// Fails if the process on `link` shows that it would drop every caller's groups.
+    /// Fails unless the process on `link` shows that it reads the callers' groups.
     async fn find_those_read(&mut self, link: &mut Link<'_>) -> anyhow::Result<()> {
         let mark = |name: &str| format!("{NOBODY}:{name}:");
         let mut marked = HeaderMap::new();
@@ -113,24 +113,39 @@ impl IdentityHeaders {
             }
         }
         marked.extend(self.as_nobody(HeaderMap::new())?);
-        let user = match timeout(REVIEW_PATIENCE, link.review(marked)).await {
+        let reads_groups = match timeout(REVIEW_PATIENCE, link.review(marked)).await {
             Ok(Ok(answer)) if answer.status == StatusCode::CREATED => {
-                answer.json::<Value>()?["status"].to_string()
+                let user = answer.json::<Value>()?["status"].to_string();
+                let first_read =
+                    |names: &[String]| names.iter().find(|it| user.contains(&mark(it))).cloned();
+                self.group_read = first_read(&self.groups);
+                self.extra_prefix_read = first_read(&self.extra_prefixes);
+                self.group_read.is_some()
             }
-            _ => return Ok(()),
+            _ => self.does_a_group_count(link).await?,
         };
-        let first_read =
-            |names: &[String]| names.iter().find(|it| user.contains(&mark(it))).cloned();
-        self.group_read = first_read(&self.groups);
-        self.extra_prefix_read = first_read(&self.extra_prefixes);
         ensure!(
-            self.group_read.is_some(),
+            reads_groups,
             "{} reads groups from none of {:?}: it lacks --requestheader-group-headers, or has not \
              written them to the config map extension-apiserver-authentication",
             link.server().url,
             self.groups
         );
         Ok(())
+    }
+
+    /// Needs no review: kube-apiserver forbids its administrators' group nothing, so to a member it says
+    /// that the path does not exist.
+    async fn does_a_group_count(&self, link: &mut Link<'_>) -> anyhow::Result<bool> {
+        let member = User {
+            name: NOBODY.into(),
+            groups: vec!["system:masters".into()],
+            ..User::default()
+        };
+        let mut headers = HeaderMap::new();
+        self.write(&member, &mut headers)?;
+        let answer = link.ask(Query::get(FORBIDDEN_PATH, JSON), headers).await?;
+        Ok(answer.status == StatusCode::NOT_FOUND)
     }
 
     /// Checks that the names are honoured on `link`. If they were not, every caller would run as

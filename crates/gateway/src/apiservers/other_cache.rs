@@ -1,6 +1,7 @@
 //! A request to another cache of the same cluster, made as to kube-apiserver.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use anyhow::Context;
 use http::Response;
@@ -8,15 +9,19 @@ use http::header::{ACCEPT_ENCODING, HOST, VIA};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
+use tidemark_net::Io;
 use tokio::net::{UdpSocket, lookup_host};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::server::{CONNECT_TIMEOUT, own_message};
+use super::server::own_message;
 use super::{ApiServers, Lane, Query};
 
 /// Every serving certificate of kube-apiserver has this name, and so does that of a cache in front of it.
 const SERVER_NAME: &str = "kubernetes.default.svc";
+/// kube-apiserver goes on forgetting the past while another cache is waited for.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl ApiServers {
     /// The address of this machine in the control plane's network, if any kube-apiserver shows it.
@@ -42,22 +47,54 @@ impl ApiServers {
         found
     }
 
+    async fn dial_cache(&self, address: SocketAddr) -> anyhow::Result<impl Io + use<>> {
+        let dialing = async {
+            let socket = self.servers[0]
+                .security
+                .connect_tcp(&format!("https://{address}"))
+                .await?;
+            let tls = std::sync::Arc::new(self.credentials.load().tls(Lane::Own, b"http/1.1"));
+            Ok(TlsConnector::from(tls)
+                .connect(SERVER_NAME.try_into()?, socket)
+                .await?)
+        };
+        timeout(DIAL_TIMEOUT, dialing)
+            .await
+            .context("it does not answer")?
+    }
+
+    /// The outcome of `waiting` for the cache at `address`, unless that stops answering handshakes. Its
+    /// silence alone says nothing, since it holds a watch while it gets the past itself.
+    pub async fn while_cache_lives<T>(
+        &self,
+        address: SocketAddr,
+        waiting: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        let checking = async {
+            loop {
+                sleep(CHECK_INTERVAL).await;
+                if let Err(why) = self.dial_cache(address).await {
+                    break why;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = waiting => Ok(outcome),
+            why = checking => Err(why),
+        }
+    }
+
     /// Sends `query` to the cache at `address`, as our own user. The answer may be in gzip.
     pub async fn open_at_cache(
         &self,
         address: SocketAddr,
         query: Query<'_>,
     ) -> anyhow::Result<Response<Incoming>> {
-        let (credentials, url) = (self.credentials.load_full(), format!("https://{address}"));
-        let dialing = async {
-            let socket = self.servers[0].security.connect_tcp(&url).await?;
-            let tls =
-                TlsConnector::from(std::sync::Arc::new(credentials.tls(Lane::Own, b"http/1.1")));
-            anyhow::Ok(tls.connect(SERVER_NAME.try_into()?, socket).await?)
-        };
-        let stream = timeout(CONNECT_TIMEOUT, dialing)
-            .await
-            .context("it does not answer")??;
+        let (credentials, stream) = (
+            self.credentials.load_full(),
+            self.dial_cache(address).await?,
+        );
         let (mut sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
         let mut request = own_message(&query)?;

@@ -3,7 +3,8 @@
 //! The published list keeps a removed authority until it expires, and a handshake gives only names.
 //! So where a name is published for several keys, or for front proxies too, it does not show which
 //! key is left for clients. Such a key is *doubted*, and counts only while its probe is accepted.
-//! A refused probe counts against any key, since kube-apiserver may have failed to publish a namesake.
+//! kube-apiserver may fail to publish a namesake. So one in `--ca` raises the same doubt, unless its
+//! own probe is refused. And a refused probe counts against any key.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,16 +64,22 @@ impl PublishedKeys {
         }
     }
 
-    pub fn is_doubted(&self, key: &Key) -> bool {
+    pub fn is_doubted(&self, key: &Key, in_file: &BTreeSet<Key>, verdicts: &Verdicts) -> bool {
+        let is_refused = |other| matches!(verdicts.get(other), Some(Trial::Refused));
         let is_namesake = |other: &Key| other.subject == key.subject && other != key;
         self.proxy_subjects.contains(&key.subject)
             || self.clients.iter().any(|(other, _)| is_namesake(other))
+            || in_file.iter().any(|it| is_namesake(it) && !is_refused(it))
+    }
+
+    pub fn has_name_of(&self, key: &Key) -> bool {
+        self.clients.iter().any(|(it, _)| it.subject == key.subject)
     }
 
     /// The key that has signed `chain`. If several have, its acceptance proves nothing about either.
-    pub fn sole_signer(&self, chain: &Chain) -> Option<&Key> {
-        let signers = self.clients.iter().filter(|(_, der)| signs(der, chain));
-        let mut keys = BTreeSet::from_iter(signers.map(|(key, _)| key));
+    pub fn sole_signer(&self, chain: &Chain, in_file: &[CertificateDer<'static>]) -> Option<Key> {
+        let all = self.clients.iter().map(|(_, der)| der).chain(in_file);
+        let mut keys = BTreeSet::from_iter(all.filter(|der| signs(der, chain)).filter_map(Key::of));
         keys.pop_first().filter(|_| keys.is_empty())
     }
 }
@@ -100,7 +107,10 @@ impl Standing {
             if !named.contains(&key.subject) {
                 continue;
             }
-            match (published.is_doubted(key), verdicts.get(key)) {
+            match (
+                published.is_doubted(key, in_file, verdicts),
+                verdicts.get(key),
+            ) {
                 (_, Some(Trial::Refused)) => {}
                 (false, None) | (_, Some(Trial::Accepted(_))) => trusted.push(entry),
                 (true, None) if in_file.contains(key) => untried.push(entry),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
+use futures::future::BoxFuture;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Response, StatusCode};
@@ -12,7 +13,7 @@ use tidemark_net::{Account, Peer, Permit, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::old_forms::leave_old_form;
+use super::old_forms::{await_new_floor, fence, leave_old_form};
 use super::{Gateway, Withdrawn};
 use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
@@ -152,11 +153,16 @@ impl Gateway {
         let is_known = (watch.is_some() || self.servers.is_crowded())
             && matches!(caller, Credential::Bearer(_))
             && (visit.user.is_some() || self.rights.reviews.is_accepted(caller).await);
+        let has_floors = !self.servers.is_api_only();
+        if has_floors && turn.is_none() {
+            Box::pin(await_new_floor(&self.routes, visit)).await;
+        }
+        let fence = has_floors.then(|| fence(&self.memory, &self.routes, visit));
         let mut rewritten = match why.is_denial() {
             true => self.continued(visit).await.unwrap_or_default(),
             false => self.continued(visit).await?,
         };
-        if rewritten.is_none() && !why.is_denial() && !self.servers.is_api_only() {
+        if rewritten.is_none() && !why.is_denial() && has_floors {
             rewritten = Box::pin(leave_old_form(&*self.memory, &self.routes, visit)).await?;
         }
         if rewritten.is_none() && why.stands_in_for_memory() {
@@ -175,6 +181,7 @@ impl Gateway {
             is_known,
             watch,
             resume: self.resume_points.resume_of(visit),
+            fence: fence.flatten(),
         };
         let forwarding = errand.forward(&self.servers, body);
         let forwarded = self.cancellations.pace(caller.flow(), forwarding).await;
@@ -189,7 +196,7 @@ impl Gateway {
             let can_return = visit
                 .read
                 .filter(|_| turn.is_some())
-                .map(|read| self.can_return(read.clone()));
+                .map(|read| self.can_return(caller, read));
             let is_memory_better = async move {
                 match (until, can_return) {
                     (Some(until), _) => until.child_token().cancelled_owned().await,
@@ -232,17 +239,26 @@ impl Gateway {
     }
 
     /// A test of whether every cause for leaving this read to kube-apiserver has gone.
-    fn can_return(&self, read: Attributes) -> impl Fn() -> bool + use<> {
-        let (memory, rights, routes) = (
+    fn can_return(
+        &self,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> impl Fn() -> BoxFuture<'static, bool> + use<> {
+        let judges = (
             self.memory.clone(),
             self.rights.clone(),
             self.routes.clone(),
         );
+        let case = Arc::new((judges, caller.clone(), read.clone()));
         let is_api_only = self.servers.is_api_only();
         move || {
-            !rights.reviews.are_failing()
-                && (is_api_only || memory.state().is_some())
-                && matches!(routes.find_now(&read), None | Some(Route::Memory { .. }))
+            let case = case.clone();
+            Box::pin(async move {
+                let ((memory, rights, routes), caller, read) = &*case;
+                !rights.reviews.are_failing(caller, read).await
+                    && (is_api_only || memory.state().is_some())
+                    && matches!(routes.find_now(read), None | Some(Route::Memory { .. }))
+            })
         }
     }
 
@@ -360,10 +376,12 @@ impl Gateway {
                 return divert(Finding::KindIsUndecided { has_current_copy }).await;
             }
         };
-        if read.has_shard_selector
-            && !Box::pin(self.sharding.is_on(&self.servers, &self.routes, read)).await
-        {
-            return Ok(Outcome::pass_on(Why::NotAPlainRead));
+        if read.has_shard_selector {
+            match Box::pin(self.sharding.is_on(&self.servers, &self.routes, read)).await {
+                Some(true) => {}
+                Some(false) => return Ok(Outcome::pass_on(Why::NotAPlainRead)),
+                None => return self.divert(caller, read, Next::FallBack(Why::Late)).await,
+            }
         }
         let meter = self.new_meter(visit, Some(user));
         visit.meter = Some(meter.clone());

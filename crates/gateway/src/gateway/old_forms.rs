@@ -1,22 +1,23 @@
-//! Keeps a forwarded watch from taking its client past a change in the form or the source of a kind.
+//! Holds a forwarded read to its resource's [floor](crate::floor).
 //!
 //! kube-apiserver may accept a revision that memory calls too old. The next event would then let the
 //! client return to memory, and keep its old objects for good.
 
 use http::Method;
 use http::request::Parts;
-use serde_json::Value;
-use tidemark_kube::own_keys::OWN_NAME;
 
+use crate::Memory;
 use crate::attributes::{Verb, option};
 use crate::fallback::{store_revision, takes_cached_state, without_revision};
+use crate::floor::{FloorNote, floor_in};
 use crate::kinds::Routes;
+use crate::memory::SharedMemory;
+use crate::passed_watch::Fence;
 use crate::refusal::Refusal;
 use crate::resume_points::kind_of;
 use crate::visit::Visit;
-use crate::{Memory, State};
 
-/// Fails for a resume from before such a change. For the list that follows, it returns a consistent one
+/// Fails for a resume from below the floor. For the list that follows, it returns a consistent one
 /// to forward instead, since kube-apiserver's watch cache of a quiet kind may still be at that revision.
 pub async fn leave_old_form(
     memory: &dyn Memory,
@@ -37,38 +38,57 @@ pub async fn leave_old_form(
         let proof = memory.prove_fresh().await;
         proof.map_err(|why| Refusal::RetryLater(why.to_string()))?;
     }
-    let is_too_old = memory.last_state().is_some_and(|state| {
-        let since = defaults_since(&*state)
-            .unwrap_or(0)
-            .max(routes.defined_at(read));
-        // One that the store has yet to reach is left from before a restore.
-        named < since && since <= state.position().revision + 1
-    });
-    if !is_too_old {
+    let Some(state) = memory.last_state() else {
         return Ok(None);
-    }
-    // The revisions of another etcd do not compare, and only a kind in use has been located.
-    if routes.shares_revisions(read).is_none() {
+    };
+    let note = FloorNote::in_state(&*state, &read.resource()).unwrap_or_default();
+    // A date that the store has yet to reach is left from before a restore.
+    let defined_at = Some(routes.defined_at(read)).filter(|it| *it <= state.position().revision);
+    let floor = floor_in(&*state, &read.resource()).max(defined_at.unwrap_or(0));
+    drop(state);
+    // The revisions of another etcd do not compare, and only a kind in use is located.
+    if (named < floor || note.is_elsewhere) && routes.shares_revisions(read).is_none() {
         Box::pin(routes.find(read)).await?;
     }
-    match routes.shares_revisions(read) {
-        Some(true) if is_resume => Err(Refusal::Expired(
+    // Another cache may have found it back first.
+    let is_in_store = routes.shares_revisions(read) == Some(true)
+        || routes
+            .found_elsewhere_at(read)
+            .is_some_and(|it| it < note.since);
+    match named < floor && is_in_store && !note.is_elsewhere {
+        true if is_resume => Err(Refusal::Expired(
             "the objects may have had another form then",
         )),
-        Some(true) => Ok(without_revision(visit.request)),
-        _ => Ok(None),
+        true => Ok(without_revision(visit.request)),
+        false => Ok(None),
     }
+}
+
+/// Holds a list or a watch for the moment between a change of its CRD and the rise of its floor,
+/// which would end it.
+pub async fn await_new_floor(routes: &Routes, visit: &Visit<'_>) {
+    if visit.request.method == Method::GET
+        && let Some(read) = kind_of(visit.request)
+    {
+        routes.wait_until_settled(&read).await;
+    }
+}
+
+/// For a watch of a kind that memory may ever serve. Call it before [`leave_old_form`], so that one of
+/// the two sees every floor.
+pub fn fence(memory: &SharedMemory, routes: &Routes, visit: &Visit<'_>) -> Option<Fence> {
+    let watch = visit.watch?;
+    let read = kind_of(visit.request).filter(|it| routes.may_have_floor(it))?;
+    let named = option(visit.request, "resourceVersion").and_then(|it| it.parse().ok());
+    Fence::new(
+        memory,
+        read.resource(),
+        named.filter(|_| !watch.begins_with_state),
+    )
 }
 
 /// A list with a limit and no rule for its revision is exact.
 fn names_lower_bound(list: &Parts) -> bool {
     let is_given = |name| option(list, name).is_some_and(|it| !matches!(&*it, "" | "0"));
     takes_cached_state(list, Verb::List) && (is_given("resourceVersionMatch") || !is_given("limit"))
-}
-
-/// What [`Recording::Since`](crate::Recording::Since) would say, for a kind that is not being followed.
-fn defaults_since(state: &dyn State) -> Option<i64> {
-    let key = format!("{OWN_NAME}defaults");
-    let record: Value = serde_json::from_slice(&state.value(&key)?).ok()?;
-    Some(record["since"].as_i64()?.min(state.revision_of(&key)?))
 }

@@ -155,15 +155,16 @@ impl Archive for KindArchive {
     }
 
     async fn minor_release(&self) -> Option<u32> {
+        let minor_of = |release: &str| release.split('.').nth(1)?.parse().ok();
+        // While they differ clients may get either form, and the newest is the one that stays.
+        let ready = self.servers.by_version().into_keys();
+        if let Some(minor) = ready.filter_map(|it| minor_of(&it)).max() {
+            return Some(minor);
+        }
         let asking = self.servers.ask(Query::get("/version", JSON));
         let answer = timeout(FETCH_TIMEOUT, asking).await.ok()?.ok()?;
         let version: serde_json::Value = answer.json().ok()?;
-        version["gitVersion"]
-            .as_str()?
-            .split('.')
-            .nth(1)?
-            .parse()
-            .ok()
+        minor_of(version["gitVersion"].as_str()?)
     }
 }
 
@@ -190,7 +191,7 @@ impl WatchCache for KindArchive {
                 yield replayed;
             }
             // With its watch cache off, kube-apiserver sends no bookmark to say that it has no more.
-            if reached.is_none() && wire.has_ended_cleanly {
+            if wire.has_ended_cleanly {
                 yield Replayed::Through(after);
             }
         };

@@ -17,7 +17,7 @@ use crate::apiservers::{ApiServers, JSON, Query};
 
 /// Where the definitions lie in the store. We look there only to learn of changes without delay.
 pub const DEFINITIONS_PREFIX: &str = "apiextensions.k8s.io/customresourcedefinitions/";
-const PATH: &str = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions";
+pub(super) const PATH: &str = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions";
 pub(super) const METADATA: &str =
     "application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1";
 const FETCHED_AT_ONCE: usize = 16;

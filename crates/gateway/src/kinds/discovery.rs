@@ -14,7 +14,9 @@ use crate::apiservers::{ApiServers, JSON, Query};
 /// Where APIServices lie in the store. We look there only to learn of changes without delay.
 pub const SERVICES_PREFIX: &str = "apiregistration.k8s.io/apiservices/";
 pub const SERVICES_PATH: &str = "/apis/apiregistration.k8s.io/v1/apiservices";
-const AGGREGATED: &str = "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList";
+/// Before 1.30 there is only the second.
+const AGGREGATED: &str = "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList,\
+    application/json;g=apidiscovery.k8s.io;v=v2beta1;as=APIGroupDiscoveryList";
 
 /// The name of the APIService that decides who serves a version of a group.
 pub fn service_name(group: &str, version: &str) -> String {

@@ -15,6 +15,7 @@ use super::wire::Wire;
 use super::{Shared, string};
 use crate::Kind;
 use crate::apiservers::{JSON, Pinned, Query, Server};
+use crate::attributes::Attributes;
 use crate::memory::current_state;
 
 pub const DEFAULT_NAMESPACE_KEY: &str = "namespaces/default";
@@ -54,11 +55,25 @@ impl Failure {
     }
 }
 
+/// The fields of objects and of a list's options that the cache could serve, and kube-apiserver will not.
+#[derive(Default)]
+pub struct RefusedFields {
+    in_selectors: Vec<String>,
+    /// That option needs the gate `WatchList`.
+    send_initial_events: bool,
+}
+
+impl RefusedFields {
+    pub fn are_named_in(&self, read: &Attributes) -> bool {
+        self.in_selectors.iter().any(|it| read.selects_on(it))
+            || self.send_initial_events && read.names_initial_events
+    }
+}
+
 /// How kube-apiserver treats the reads of a kind, apart from the objects that it sends.
 #[derive(Default)]
 pub struct Conduct {
-    /// The fields on which the cache could select, and kube-apiserver will not.
-    pub refused_fields: Vec<String>,
+    pub refused_fields: RefusedFields,
     /// The `Warning` headers of its answers, which say that the kind is deprecated.
     pub warnings: Vec<HeaderValue>,
     /// Whether listing the kind would take much from watchers that are resuming.
@@ -79,7 +94,7 @@ pub async fn locate(
     Ok((revision, conduct))
 }
 
-/// The same, but for the refused fields.
+/// The same, but for what the server refuses.
 pub async fn find_in_store(
     shared: &Shared,
     kind: &Kind,
@@ -87,6 +102,15 @@ pub async fn find_in_store(
 ) -> Result<(i64, Conduct), Failure> {
     let store_revision = async || (shared.memory.store_revision().await).map_err(Failure::Unproven);
     let before = store_revision().await?;
+    let (revision, conduct) = first_object(kind, source).await?;
+    match (before..=store_revision().await?).contains(&revision) {
+        true => Ok((revision, conduct)),
+        false => Err(Failure::Found(Reason::Elsewhere)),
+    }
+}
+
+/// Lists one object. That bears the current revision of the kind's etcd, even if the kind is empty.
+pub async fn first_object(kind: &Kind, source: &Pinned) -> Result<(i64, Conduct), Failure> {
     // With a limit and no selector, it is answered even while the server's own cache fills.
     let path = format!("{}?limit=1", kind.list_path(None));
     let (response, _connection) = source.open_stream(Query::get(&path, kind.accept())).await?;
@@ -95,20 +119,24 @@ pub async fn find_in_store(
     let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
     let (revision, is_large) = (page.revision, page.remaining >= LARGE_KIND_OBJECTS);
     page.items().await?;
-    // A consistent list bears its etcd's current revision. This also holds for an empty kind.
-    if !(before..=store_revision().await?).contains(&revision) {
-        return Err(Failure::Found(Reason::Elsewhere));
-    }
     let conduct = Conduct {
-        refused_fields: Vec::new(),
         warnings,
         is_large,
+        ..Conduct::default()
     };
     Ok((revision, conduct))
 }
 
+async fn refuses_streamed_lists(kind: &Kind, server: &Server) -> anyhow::Result<bool> {
+    // Without `resourceVersionMatch` it is invalid in any case, so it opens no watch. The refusal gives all its reasons.
+    let path = kind.list_path(None)
+        + "?watch=true&sendInitialEvents=true&timeoutSeconds=1&fieldSelector=metadata.name%3Dtidemark";
+    let answer = server.ask(Query::get(&path, JSON)).await?;
+    Ok(String::from_utf8_lossy(&answer.body).contains("WatchList feature gate"))
+}
+
 /// Tries each field, since discovery does not tell which ones a release knows.
-pub async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>, Failure> {
+pub async fn refused_fields(kind: &Kind, server: &Server) -> Result<RefusedFields, Failure> {
     // With a namespace and a name, kube-apiserver looks up one key and scans nothing.
     let list = kind.list_path(kind.namespaced.then_some("default"));
     let try_field = async |field: &String| {
@@ -119,7 +147,12 @@ pub async fn refused_fields(kind: &Kind, server: &Server) -> Result<Vec<String>,
         anyhow::Ok((answer.status == StatusCode::BAD_REQUEST).then(|| field.clone()))
     };
     let tries = Vec::from_iter(kind.selectable.iter().map(try_field));
-    Ok(try_join_all(tries).await?.into_iter().flatten().collect())
+    let (tried, send_initial_events) =
+        tokio::try_join!(try_join_all(tries), refuses_streamed_lists(kind, server))?;
+    Ok(RefusedFields {
+        in_selectors: tried.into_iter().flatten().collect(),
+        send_initial_events,
+    })
 }
 
 /// Whether the cache holds kube-apiserver's own default namespace. Under another prefix it has

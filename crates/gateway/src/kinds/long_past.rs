@@ -3,14 +3,14 @@
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::ensure;
 use axum::body::Body;
 use flate2::write::MultiGzDecoder;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use http::Response;
 use http::header::CONTENT_ENCODING;
 use parking_lot::Mutex;
@@ -61,6 +61,7 @@ impl LongPast {
             archive,
             address,
             oldest_accepted,
+            is_lost: Arc::default(),
         })
     }
 
@@ -205,15 +206,31 @@ struct OtherCache {
     archive: Arc<KindArchive>,
     address: SocketAddr,
     oldest_accepted: Arc<AtomicI64>,
+    /// Whether a dial has failed. It is then not waited for again.
+    is_lost: Arc<AtomicBool>,
 }
 
 impl OtherCache {
+    async fn unless_lost<T>(
+        &self,
+        waiting: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let outcome = self
+            .archive
+            .servers
+            .while_cache_lives(self.address, waiting)
+            .await;
+        outcome
+            .flatten()
+            .inspect_err(|_| self.is_lost.store(true, Relaxed))
+    }
+
     async fn open(&self, after: i64) -> anyhow::Result<Response<Body>> {
         let KindArchive { kind, servers, .. } = &*self.archive;
         let path = kind.watch_path(after, CACHE_WATCH_SECONDS) + "&allowWatchBookmarks=true";
-        let response = servers
-            .open_at_cache(self.address, Query::get(&path, kind.accept()))
-            .await?;
+        ensure!(!self.is_lost.load(Relaxed), "it has stopped answering");
+        let opening = servers.open_at_cache(self.address, Query::get(&path, kind.accept()));
+        let response = self.unless_lost(opening).await?;
         ensure!(
             response.status().is_success(),
             "a watch got {}",
@@ -241,7 +258,7 @@ impl WatchCache for OtherCache {
             // A kube-apiserver that it has forwarded the watch to may be inside a revision.
             let is_its_own = response.headers().contains_key("tidemark-revision");
             let mut wire = Wire::new(response);
-            while let Some(replayed) = wire.replayed().await {
+            while let Ok(Some(replayed)) = cache.unless_lost(wire.replayed().map(Ok)).await {
                 match replayed {
                     Replayed::TooOld => cache.oldest_accepted.store(wire.oldest_accepted, Relaxed),
                     _ if !is_its_own => return,

@@ -8,7 +8,9 @@ mod archive;
 mod defaults;
 mod definitions;
 mod discovery;
+mod first_floor;
 mod json;
+mod late_servers;
 mod listing;
 mod location;
 mod long_past;
@@ -55,7 +57,7 @@ const SURVEY_RETRY: Duration = Duration::from_millis(200);
 const HOLD_WHILE_FAILING: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// kube-apiserver applies a changed definition a moment after storing it. One that takes longer than
-/// this [shows an older schema](schema), and is not listed from. If it is after all, it ends our watch
+/// this [is late](late_servers) or [shows an older schema](schema), and is not listed from. If it is after all, it ends our watch
 /// once it has caught up. If the next list differs from the first, the kind's watchers are told to list again.
 const DEFINITION_SETTLING: Duration = Duration::from_secs(1);
 
@@ -127,7 +129,13 @@ pub async fn follow(
         definitions: Definitions::default(),
         running: BTreeMap::new(),
     };
-    run_apart(surveyor.run()).await;
+    let shared = surveyor.shared.clone();
+    let noting = async {
+        if shared.api_only.is_none() {
+            first_floor::note_at_start(&shared).await;
+        }
+    };
+    tokio::join!(run_apart(surveyor.run()), noting);
 }
 
 struct Surveyor {
@@ -274,6 +282,7 @@ impl Surveyor {
         }
         let was_ever_changed = plan.definition.as_ref().is_some_and(|it| it.generation > 1);
         let has_new_plan = earlier.is_some();
+        let surveyed_before = earlier.as_ref().map(|it| *it.unchanged_through.borrow());
         // One that was deleted and made again, or restored, can be in its first generation.
         let is_redefined = earlier.is_some_and(|earlier| {
             let old = earlier.plan.definition;
@@ -286,9 +295,14 @@ impl Surveyor {
         let reason = plan.obstacle.clone().unwrap_or(Reason::Unused);
         routes.define(&plan.kind, plan.definition.as_ref(), reason);
         routes.note_defined_at(&plan.kind, defined_at);
+        // Every cache finds the same write, so that the first one's new floor does for all.
+        let changed_at = self.definitions.0.get(&name.0).map(|(written, _)| *written);
+        let changed_at = (changed_at.filter(|it| Some(*it) > surveyed_before)).unwrap_or(revision);
+        let is_supplied = plan.obstacle.is_none() && self.shared.api_only.is_none();
+        routes.note_settling(&plan.kind, is_redefined && is_supplied);
         let unchanged_through = watch::Sender::new(revision);
         let supplier = plan.obstacle.is_none().then(|| {
-            let mut supplier = Supplier {
+            let supplier = Supplier {
                 defined_at: Since::new(&self.shared, defined_at),
                 shared: self.shared.clone(),
                 kind: plan.kind.clone(),
@@ -301,6 +315,11 @@ impl Surveyor {
                 changed_shape: (plan.definition.as_ref())
                     .filter(|_| was_ever_changed || is_redefined)
                     .and_then(|it| it.shape.clone()),
+                changed_definition: (plan.definition.clone())
+                    .filter(|_| was_ever_changed || is_redefined),
+                outdated_through: is_redefined
+                    .then(|| Since::new(&self.shared, changed_at))
+                    .into(),
                 defaults: Mutex::default(),
             };
             AbortOnDropHandle::new(tokio::spawn(async move {
@@ -312,10 +331,6 @@ impl Surveyor {
                     return Reflector::in_place_of(supplier, api_only, defined_at)
                         .run()
                         .await;
-                }
-                // kube-apiserver's watches under the old definition went on for a moment after it was replaced.
-                if is_redefined {
-                    supplier.expire_the_past().await;
                 }
                 supplier.run().await;
             }))

@@ -31,7 +31,7 @@ pub enum Reason {
     NotPermitted,
     /// Such a cache holds no secrets unless it is told to.
     Secret,
-    /// The store will not record the defaults with which kube-apiserver shows it.
+    /// The store will not record its floor, or the defaults with which kube-apiserver shows it.
     Unrecorded(String),
 }
 
@@ -92,7 +92,7 @@ impl fmt::Display for Reason {
             Self::Unrecorded(why) => {
                 return write!(
                     out,
-                    "the store will not record kube-apiserver's defaults ({why}); end an alarm with \
+                    "the store will not record how kube-apiserver shows it ({why}); end an alarm with \
                      `etcdctl alarm disarm`, or let the cache's user write that key with \
                      `etcdctl role grant-permission ROLE --prefix readwrite KEY`"
                 );

@@ -23,6 +23,8 @@ use crate::{Kind, KindName};
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a forwarded read waits for its kind's new floor, which usually takes a second.
+const SETTLING_PATIENCE: Duration = Duration::from_secs(3);
 /// Even in a fleet that resumes, a few nodes list again. More than this many are a fleet that lists.
 const MAX_UNLISTED_READS: usize = 100;
 /// How often a read that waits for a survey looks whether it is done.
@@ -94,6 +96,10 @@ struct Entry {
     located_at: i64,
     /// Before this revision its objects may have had another form.
     defined_at: i64,
+    /// The store's revision when the kind was last found to lie elsewhere.
+    found_elsewhere_at: i64,
+    /// Whether its definition has changed, and its floor is about to rise.
+    is_settling: bool,
     /// That of the kube-apiserver that shows the kind.
     conduct: Conduct,
     /// Cancelled once the kind's first list may begin.
@@ -269,8 +275,8 @@ impl Routes {
             return after_survey();
         }
         let is_older = |past| read.verb == Verb::List && past < entry.located_at;
-        let mut refused_fields = entry.conduct.refused_fields.iter();
-        if read.past_revision.is_some_and(is_older) || refused_fields.any(|it| read.selects_on(it))
+        if read.past_revision.is_some_and(is_older)
+            || entry.conduct.refused_fields.are_named_in(read)
         {
             return NEVER_OURS;
         }
@@ -367,6 +373,45 @@ impl Routes {
         })
     }
 
+    /// The store's revision when a read's kind was found to lie elsewhere, if that is the latest finding.
+    pub fn found_elsewhere_at(&self, read: &Attributes) -> Option<i64> {
+        let entry = self.entry(&read.kind())?;
+        let entry = entry.borrow();
+        (entry.reason == Reason::Elsewhere).then_some(entry.found_elsewhere_at)
+    }
+
+    /// Whether a read's kind is one that caches follow, or may turn out to be.
+    pub fn may_have_floor(&self, read: &Attributes) -> bool {
+        self.entry(&read.kind()).is_none_or(|entry| {
+            !matches!(
+                entry.borrow().reason,
+                Reason::Aggregated | Reason::Expiring | Reason::Unknown
+            )
+        })
+    }
+
+    /// Waits a little while a change to the definition of a read's kind is about to raise its floor.
+    pub async fn wait_until_settled(&self, read: &Attributes) {
+        let Some(entry) = self.entry(&read.kind()).filter(|it| it.borrow().is_custom) else {
+            return;
+        };
+        let is_unsurveyed = || {
+            let written = self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
+            written.flatten() > Some(self.all_surveyed.load(SeqCst))
+                && !self.is_survey_stuck.load(SeqCst)
+        };
+        let settling = async {
+            while is_unsurveyed() || entry.borrow().is_settling {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        _ = timeout(SETTLING_PATIENCE, settling).await;
+    }
+
+    pub(super) fn note_settling(&self, kind: &Kind, is_settling: bool) {
+        self.modify(kind, |entry| entry.is_settling = is_settling);
+    }
+
     /// Enough of a read's kind to name its lists.
     pub fn kind_of(&self, read: &Attributes) -> Option<Kind> {
         Some(Kind {
@@ -401,6 +446,8 @@ impl Routes {
                 reason: reason.clone(),
                 located_at: 0,
                 defined_at: 0,
+                found_elsewhere_at: 0,
+                is_settling: false,
                 conduct: Conduct::default(),
                 list_delay: CancellationToken::new(),
                 has_objects: false,
@@ -428,6 +475,10 @@ impl Routes {
             if reason.is_a_finding() && reason != entry.reason {
                 let resource = kind.resource();
                 tracing::warn!(resource, why = %reason, "passing a kind on to kube-apiserver");
+            }
+            if reason == Reason::Elsewhere {
+                let now = self.memory.last_state().map(|it| it.position().revision);
+                entry.found_elsewhere_at = now.unwrap_or(i64::MAX);
             }
             match reason.way() {
                 Way::Memory => std::mem::take(&mut entry.passed_on).cancel(),

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use http::StatusCode;
 use serde_json::Value;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
@@ -27,19 +28,24 @@ pub struct Sharding(Mutex<Verdict>);
 
 #[derive(Default)]
 struct Verdict {
-    is_on: bool,
+    is_on: Option<bool>,
     next_probe: Option<Instant>,
 }
 
 impl Sharding {
     /// `read` is of a kind that comes from memory, so the cache may list it. If the probe fails,
-    /// the last verdict stands.
-    pub async fn is_on(&self, servers: &ApiServers, routes: &Routes, read: &Attributes) -> bool {
+    /// the last verdict stands, if there is one.
+    pub async fn is_on(
+        &self,
+        servers: &ApiServers,
+        routes: &Routes,
+        read: &Attributes,
+    ) -> Option<bool> {
         let mut verdict = self.0.lock().await;
         if verdict.next_probe.is_none_or(|it| it <= Instant::now()) {
             let probing = probe(servers, routes, read);
             let (is_on, lifetime) = match timeout(PROBE_TIMEOUT, probing).await {
-                Ok(Ok(is_on)) => (is_on, VERDICT_LIFETIME),
+                Ok(Ok(is_on)) => (Some(is_on), VERDICT_LIFETIME),
                 _ => (verdict.is_on, PAUSE_AFTER_FAILURE),
             };
             (verdict.is_on, verdict.next_probe) = (is_on, Some(Instant::now() + lifetime));
@@ -53,6 +59,11 @@ async fn probe(servers: &ApiServers, routes: &Routes, read: &Attributes) -> anyh
     let built_in = routes.kind_of(read).filter(|_| !routes.is_custom(read));
     let kind = built_in.unwrap_or_else(definitions);
     let path = probe_path(&kind) + "&resourceVersion=0&shardSelector=" + ANY_SHARD;
-    let list: Value = servers.ask(Query::get(&path, JSON)).await?.json()?;
+    let answer = servers.ask(Query::get(&path, JSON)).await?;
+    // The cache will never find out, so such reads are kube-apiserver's.
+    if answer.status == StatusCode::FORBIDDEN {
+        return Ok(false);
+    }
+    let list: Value = answer.json()?;
     Ok(list["metadata"]["shardInfo"].is_object())
 }

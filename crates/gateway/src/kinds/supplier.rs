@@ -19,15 +19,19 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::archive::KindArchive;
+use super::definitions::Stamp;
 use super::discovery::{SERVICES_PREFIX, service_name};
+use super::first_floor::first_floor;
+use super::late_servers::{self, is_late};
 use super::listing::list;
-use super::location::{Failure, locate, shares_prefix};
+use super::location::{Failure, first_object, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
 use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
+use crate::floor::{FloorNote, amend, fresh_state};
 use crate::memory::current_state;
 use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
 
@@ -61,6 +65,10 @@ pub struct Supplier {
     pub is_converted_by_webhook: bool,
     /// Only if its definition has had another before, by which a kube-apiserver may still go.
     pub changed_shape: Option<Arc<Shape>>,
+    /// Under the same condition.
+    pub changed_definition: Option<Stamp>,
+    /// Clients of revisions up to this one may hold another form, and the floor has yet to rise above it.
+    pub outdated_through: Mutex<Option<Since>>,
     /// When its definition last changed, or zero.
     pub defined_at: Since,
     /// The defaults that the kind is shown with. They stay held from one run to the next, or two caches
@@ -106,20 +114,46 @@ struct Run<'a> {
 }
 
 impl Supplier {
-    /// Lets no watch resume, and no list go on, from a revision that exists now.
-    pub async fn expire_the_past(&mut self) {
-        let next = loop {
-            match self.shared.memory.store_revision().await {
-                Ok(revision) => break revision + 1,
-                Err(_) => sleep(RETRY).await,
-            }
-        };
-        self.defined_at = Since::new(&self.shared, next);
-        (self.shared.routes).note_defined_at(&self.kind, next);
+    /// Raises the floor if that is due. It fails, with the reason, if the store refuses.
+    async fn expire_the_past(&self) -> Result<(), String> {
+        let due = *self.outdated_through.lock();
+        if let Some(through) = due.and_then(|it| it.get(&self.shared)) {
+            let raise = |note: Option<FloorNote>| {
+                let note = note.unwrap_or_default();
+                (note.since <= through).then(|| note.raised())
+            };
+            amend(&*self.shared.memory, &self.kind.resource(), raise).await?;
+        }
+        self.outdated_through.lock().take();
+        Ok(())
     }
 
     /// Waits for the kind's first read, and then keeps its way true for good.
-    pub async fn run(mut self) {
+    pub async fn run(self) {
+        let Self { shared, kind, .. } = &self;
+        let is_redefined = self.outdated_through.lock().is_some();
+        if !is_redefined {
+            shared.routes.wait_for_use(kind).await;
+        }
+        let outwaiting = async {
+            if let Some(definition) = &self.changed_definition {
+                late_servers::outwait(shared, kind, definition).await;
+            }
+        };
+        let supplying = async {
+            // kube-apiserver's watches under the old definition went on for a moment after it was replaced.
+            // If the floor cannot be raised now, the kind's history waits for that.
+            if is_redefined && matches!(shares_prefix(shared).await, Ok(true)) {
+                _ = self.expire_the_past().await;
+            }
+            shared.routes.note_settling(kind, false);
+            shared.routes.wait_for_use(kind).await;
+            self.keep_supplying().await;
+        };
+        tokio::join!(outwaiting, supplying);
+    }
+
+    async fn keep_supplying(&self) {
         let shared = self.shared.clone();
         let Shared {
             routes,
@@ -127,14 +161,13 @@ impl Supplier {
             servers,
             ..
         } = &*shared;
-        routes.wait_for_use(&self.kind).await;
         let (mut pause, mut is_unrecorded) = (FIRST_RETRIAL, false);
         loop {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
             let archive = Arc::new(KindArchive::new(self.kind.clone(), servers.clone()));
             let (announcer, defined_at) = oneshot::channel();
             let run = Run {
-                supplier: &self,
+                supplier: self,
                 showings: sender,
                 source: archive.source.clone(),
                 located: Notify::new(),
@@ -165,7 +198,7 @@ impl Supplier {
             let reason = tokio::select! {
                 biased;
                 ending = memory.follow(&self.kind, supply) => match ending {
-                    Ending::Broken => Reason::Checking,
+                    Ending::Broken | Ending::Interrupted => Reason::Checking,
                     Ending::Redefined => {
                         is_redefined = true;
                         Reason::Checking
@@ -182,7 +215,8 @@ impl Supplier {
                 // However the history has ended, no watch may stay on it.
                 routes.begin_anew(&self.kind);
                 if is_redefined {
-                    self.expire_the_past().await;
+                    let now = fresh_state(&**memory).await.position().revision;
+                    *self.outdated_through.lock() = Some(Since::new(&shared, now));
                 }
                 sleep(RETRY).await;
                 continue;
@@ -242,7 +276,7 @@ impl Run<'_> {
                         if reason == Reason::NotServed {
                             shared.memory.finish(&kind.name()).await;
                         } else if reason == Reason::Elsewhere {
-                            _ = timeout(NOTE_PATIENCE, self.note_elsewhere()).await;
+                            _ = timeout(NOTE_PATIENCE, self.note_elsewhere(server)).await;
                         }
                         return reason;
                     }
@@ -278,13 +312,35 @@ impl Run<'_> {
         }
     }
 
-    async fn note_elsewhere(&self) {
+    async fn note_elsewhere(&self, server: &Server) -> Option<i64> {
+        let Supplier { shared, kind, .. } = self.supplier;
         // Under another cluster's prefix, the note would end that cluster's resumes.
-        if let Ok(true) = shares_prefix(&self.supplier.shared).await {
-            let (noting, noted) = oneshot::channel();
-            self.show(Showing::Elsewhere(noting)).await;
-            _ = noted.await;
-        }
+        shares_prefix(shared).await.ok()?.then_some(())?;
+        let source = Pinned::to(&shared.servers, server).await.ok()?;
+        let (reached, _) = first_object(kind, &source).await.ok()?;
+        let mark = |note: Option<FloorNote>| {
+            let note = note.unwrap_or_default();
+            (!note.is_elsewhere || note.reached_elsewhere != reached).then(|| FloorNote {
+                is_elsewhere: true,
+                reached_elsewhere: reached,
+                ..note.raised()
+            })
+        };
+        amend(&*shared.memory, &kind.resource(), mark).await.ok()
+    }
+
+    /// Has the note say that the kind lies in our store, and returns its floor.
+    async fn record_floor(&self) -> Result<i64, String> {
+        let Supplier { shared, kind, .. } = self.supplier;
+        self.supplier.expire_the_past().await?;
+        let first = first_floor(shared).await;
+        let arrive = |note: Option<FloorNote>| {
+            note.filter(|it| it.is_elsewhere).map(|it| FloorNote {
+                is_elsewhere: false,
+                ..it.raised()
+            })
+        };
+        Ok(first.max(amend(&*shared.memory, &kind.resource(), arrive).await?))
     }
 
     /// When a custom kind's APIService was last written. Until then it may have led to another server.
@@ -354,6 +410,14 @@ impl Run<'_> {
 
     /// Fails while `source` may go by an earlier definition of the kind.
     async fn check_schema(&self, source: &Pinned) -> Result<(), Failure> {
+        if let Some(definition) = &self.supplier.changed_definition
+            && is_late(source, &self.supplier.kind, definition).await?
+        {
+            self.has_met_other_schema.store(true, Relaxed);
+            return Err(Failure::Refused(anyhow!(
+                "it has not heard of the CRD's last change; if that lasts, restart it"
+            )));
+        }
         let Some(shape) = &self.supplier.changed_shape else {
             return Ok(());
         };
@@ -414,6 +478,8 @@ impl Run<'_> {
         let local_since = self.served_locally_since().await;
         let hold = || (name.clone(), shared.memory.hold_defaults(&name));
         let mut recording = defaults.lock().get_or_insert_with(hold).1.clone();
+        let floor =
+            (self.record_floor().await).map_err(|why| Failure::Found(Reason::Unrecorded(why)))?;
         loop {
             let current = recording.borrow_and_update().clone();
             if let Recording::Refused(why) = current {
@@ -423,7 +489,7 @@ impl Run<'_> {
                 && let Some(announcer) = self.defined_at.lock().take()
             {
                 let redefined = self.supplier.defined_at.get(shared).unwrap_or(0);
-                let defined_at = since.max(redefined).max(local_since);
+                let defined_at = since.max(redefined).max(local_since).max(floor);
                 shared.routes.note_defined_at(kind, defined_at);
                 let name = name.clone();
                 _ = announcer.send((defined_at, Defaults { name, since }));

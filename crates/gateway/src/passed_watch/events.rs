@@ -171,6 +171,8 @@ pub struct Events {
     /// How far `partial` has been searched, if it is CBOR.
     item: cbor::Search,
     pub has_sent: bool,
+    /// Where the last event that moves its client on begins, in the latest of the [whole ones](Self::whole_ones).
+    pub last_start: Option<usize>,
     /// A state consists of ADDED events, so any other kind of event shows that it is over.
     pub is_in_state: bool,
     /// Whether the last event was a deletion. A lease's expiry puts many of those in one revision, and
@@ -192,6 +194,7 @@ impl Events {
             partial: BytesMut::new(),
             item: cbor::Search::default(),
             has_sent: false,
+            last_start: None,
             is_in_state: watch.begins_with_state,
             may_be_in_revision: false,
             state: watch.may_need_state_check.then(Vec::new),
@@ -205,6 +208,7 @@ impl Events {
     pub fn whole_ones(&mut self, chunk: &[u8]) -> Bytes {
         let (mut whole, mut searched) = (BytesMut::new(), self.partial.len());
         self.partial.extend_from_slice(chunk);
+        self.last_start = None;
         while let Some((start, end)) = self.framing.first(&self.partial, searched, &mut self.item) {
             let event = self.partial.split_to(end);
             searched = 0;
@@ -245,6 +249,9 @@ impl Events {
             });
             if !(self.drops_bookmarks && is("BOOKMARK")) {
                 self.has_sent = true;
+                if !is_control && !is("ERROR") {
+                    self.last_start = Some(whole.len() + start);
+                }
                 whole.unsplit(replacement.unwrap_or(event));
             }
         }

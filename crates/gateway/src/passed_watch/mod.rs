@@ -7,6 +7,7 @@
 
 mod cbor;
 mod events;
+mod fence;
 mod recount;
 mod state_check;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::future::select;
 use futures::{Stream, StreamExt};
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::request::Parts;
@@ -28,7 +30,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::io::ReaderStream;
 
-use self::events::{CBOR, CLOSE, Events, Framing};
+use self::events::{CBOR, CLOSE, Events, Framing, revision_of};
+pub use self::fence::Fence;
 use self::recount::Recount;
 pub use self::recount::Resume;
 use self::state_check::StateCheck;
@@ -48,6 +51,8 @@ const GOODBYE: [u8; 4] = [CLOSE, 2, 0x03, 0xe8];
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Several times the largest object in its longest encoding.
 const MAX_EVENT_BYTES: usize = 64 << 20;
+/// A [`Fence`] may have to ask the store, which a busy watch could not wait for at each event.
+const CHUNKS_PER_CHECK: usize = 64;
 
 /// What a request to watch says about the stream that will answer it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +74,8 @@ pub struct Guard {
     pub check: Option<StateCheck>,
     /// For one that resumes.
     pub resume: Option<Resume>,
+    /// For one of a kind that has a floor.
+    pub fence: Option<Fence>,
 }
 
 impl PassedWatch {
@@ -170,14 +177,22 @@ fn follow<E>(
     mut events: Events,
     chunks: impl Stream<Item = Result<Bytes, E>>,
     mut turn: Option<Permit>,
-    Guard { mut check, resume }: Guard,
+    Guard {
+        mut check,
+        resume,
+        fence,
+    }: Guard,
     should_move: impl Future<Output = ()>,
 ) -> impl Stream<Item = io::Result<Bytes>> {
     let began = Instant::now();
     events.recount = resume.as_ref().map(|it| Recount::new(it.revision));
+    let chunks = joined(chunks, fence.as_ref().map_or(1, |_| CHUNKS_PER_CHECK));
     async_stream::stream! {
         let mut should_move = pin!(async {
-            should_move.await;
+            match &fence {
+                Some(fence) => _ = select(pin!(should_move), pin!(fence.floor_rises())).await,
+                None => should_move.await,
+            }
             sleep_until(began + MIN_LIFETIME).await;
         });
         // Once it should move: when to check its state next, and how long to wait after that.
@@ -215,7 +230,16 @@ fn follow<E>(
             };
             match chunk {
                 Some(Ok(chunk)) if events.partial.len() < MAX_EVENT_BYTES => {
-                    yield Ok(events.whole_ones(&chunk));
+                    let was_in_state = events.is_in_state;
+                    let whole = events.whole_ones(&chunk);
+                    if let Some((fence, start)) = fence.as_ref().zip(events.last_start)
+                        && !fence.lets_pass(revision_of(&whole[start..])).await
+                    {
+                        events.is_in_state = was_in_state;
+                        sleep_until(began + MIN_LIFETIME).await;
+                        break false;
+                    }
+                    yield Ok(whole);
                 }
                 Some(_) => break false,
                 None => break events.framing != Framing::WebSocket,
@@ -242,6 +266,21 @@ fn follow<E>(
             yield Err(io::Error::other("the watch ended inside its initial state"));
         }
     }
+}
+
+/// Joins up to `count` chunks that have already arrived.
+fn joined<E>(
+    chunks: impl Stream<Item = Result<Bytes, E>>,
+    count: usize,
+) -> impl Stream<Item = Result<Bytes, E>> {
+    chunks.ready_chunks(count).flat_map(|mut ready| {
+        let good = ready.iter().take_while(|it| it.is_ok()).count();
+        if good > 1 {
+            let all = Vec::from_iter(ready.drain(..good).flatten()).concat();
+            ready.insert(0, Ok(all.into()));
+        }
+        futures::stream::iter(ready)
+    })
 }
 
 fn framing_of(response: &Response<Body>) -> Option<Framing> {

@@ -43,7 +43,7 @@ fn response(content_type: &str, chunks: Vec<io::Result<Vec<u8>>>) -> Response<Bo
 fn checked(check: StateCheck) -> Guard {
     Guard {
         check: Some(check),
-        resume: None,
+        ..Guard::default()
     }
 }
 
@@ -240,6 +240,7 @@ async fn resumed(framing: Framing, stream: Vec<u8>) -> Vec<u8> {
     });
     let guard = Guard {
         check: None,
+        fence: None,
         resume: Some(Resume {
             revision: 5,
             expire,

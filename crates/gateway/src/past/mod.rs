@@ -46,6 +46,8 @@ pub struct Replay {
     pub changes: Vec<Change>,
     /// The first change after the range, if that came before a bookmark.
     pub next: Option<Change>,
+    /// Whether it reaches no further only because watches broke off, so that another attempt may.
+    pub is_unanswered: bool,
 }
 
 impl Replay {
@@ -61,6 +63,7 @@ impl Replay {
     pub fn prepend(&mut self, mut older: Self) {
         older.changes.append(&mut self.changes);
         (self.floor, self.changes) = (older.floor, older.changes);
+        self.is_unanswered = older.is_unanswered;
     }
 
     /// What its objects take.

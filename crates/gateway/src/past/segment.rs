@@ -27,6 +27,8 @@ pub struct Segment {
     changes: VecDeque<Change>,
     bytes: usize,
     max_bytes: usize,
+    /// Whether the last watch ended with the server's word that it has no more.
+    has_heard_all: bool,
 }
 
 /// How one watch ended.
@@ -50,6 +52,7 @@ impl Segment {
             changes: VecDeque::new(),
             bytes: 0,
             max_bytes,
+            has_heard_all: false,
         }
     }
 
@@ -67,6 +70,7 @@ impl Segment {
                             floor,
                             changes,
                             next,
+                            is_unanswered: false,
                         },
                     );
                 }
@@ -91,7 +95,14 @@ impl Segment {
             }
         }
         let through = self.advance(i64::MAX);
-        (through, Replay::empty(through))
+        let is_unanswered = fruitless == MAX_FRUITLESS_WATCHES && !self.has_heard_all;
+        (
+            through,
+            Replay {
+                is_unanswered,
+                ..Replay::empty(through)
+            },
+        )
     }
 
     fn advance(&self, revision: i64) -> i64 {
@@ -101,7 +112,9 @@ impl Segment {
     async fn watch(&mut self, source: &dyn WatchCache, began: i64) -> End {
         let mut watch = source.replay(source.start_for(began), Some(self.advance(began) + 1));
         let (mut whole, mut first) = (began, None);
+        self.has_heard_all = false;
         while let Some(replayed) = watch.next().await {
+            self.has_heard_all = matches!(replayed, Replayed::Through(_));
             first.get_or_insert_with(Instant::now);
             match replayed {
                 Replayed::TooOld => return End::Refused,

@@ -200,3 +200,27 @@ async fn the_third_watch_catches_the_end_of_a_watch_cache_that_goes_on_forgettin
     let replayed = replay(cache, 9_000, HEAD, usize::MAX).await;
     assert_eq!(replayed.floor, 10_000 + 3 * 1200 + 1);
 }
+
+/// Every watch brings only this, or breaks off at once.
+struct Saying(fn(i64) -> Option<Replayed>);
+
+impl WatchCache for Saying {
+    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        futures::stream::iter(self.0(after)).boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_servers_own_word_shows_that_it_has_no_more() {
+    for (server, is_unanswered) in [
+        (Saying(|_| None), true),
+        (Saying(|_| Some(Replayed::TooOld)), false),
+        (Saying(|after| Some(Replayed::Through(after))), false),
+    ] {
+        let replayed = replay(Arc::new(server), 10, 500, usize::MAX).await;
+        assert_eq!(
+            (replayed.floor, replayed.is_unanswered),
+            (500, is_unanswered)
+        );
+    }
+}

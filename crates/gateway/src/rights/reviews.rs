@@ -41,11 +41,14 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// The longest that a read waits in a queue of reviews that does move, and that a late review
 /// keeps its turn.
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// Between two reviews that only find out whether reviews work again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Reviews {
     tokens: Reviewer<Option<Arc<User>>>,
     token_checks: Reviewer<bool>,
     access: Reviewer<bool>,
+    next_retry: Mutex<Instant>,
 }
 
 impl Reviews {
@@ -63,12 +66,27 @@ impl Reviews {
                 ..Reviewer::new(servers, access, of_access, keep, read_decision)
             },
             tokens,
+            next_retry: Instant::now().into(),
         }
     }
 
-    /// Whether the latest review of a token or of a read has failed, or was late.
-    pub fn are_failing(&self) -> bool {
-        self.access.is_failing.load(Relaxed)
+    /// Whether the latest review of a token or of a read has failed, or was late. No other read may
+    /// need one for long, so now and then it tries those of this one.
+    pub async fn are_failing(&self, caller: &Credential, read: &Attributes) -> bool {
+        let is_failing = || self.access.is_failing.load(Relaxed);
+        let is_due = || {
+            let mut next = self.next_retry.lock();
+            (*next <= Instant::now())
+                .then(|| *next = Instant::now() + RETRY_INTERVAL)
+                .is_some()
+        };
+        if is_failing()
+            && is_due()
+            && (!matches!(caller, Credential::Bearer(_)) || self.holder(caller).await.is_ok())
+        {
+            _ = self.may_read(caller, read).await;
+        }
+        is_failing()
     }
 
     /// The holder of a token, unless kube-apiserver rejects it.

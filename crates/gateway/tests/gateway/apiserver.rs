@@ -47,11 +47,16 @@ pub struct Script {
     pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
+    /// Where its watch cache of namespaces begins.
+    pub oldest_resumed: i64,
+    /// What the next client's watch of pods brings.
+    pub next_watch: Option<futures::channel::mpsc::UnboundedReceiver<String>>,
     /// Each watch of events gets two deletions at this revision.
     pub events_expired_at: Option<i64>,
     /// The lists of [`THINGS`] just before `REVISION`, and at it.
     pub things: [Value; 2],
     pub forbids_the_marker: bool,
+    pub refuses_streamed_lists: bool,
     pub denies: bool,
     pub reviews_fail: bool,
     pub is_unready: bool,
@@ -136,6 +141,11 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
     let peer: &Peer = request.extensions.get().unwrap();
     let has_certificate = peer.certificate.is_some();
     let is_own = has_certificate && peer.caller.name() == "tidemark";
+    if is_own && request.uri.to_string().contains("sendInitialEvents") {
+        let why = "it is forbidden unless the WatchList feature gate is enabled";
+        let why = why.repeat(script.lock().refuses_streamed_lists.into());
+        return Response::builder().status(422).body(why.into()).unwrap();
+    }
     if is_own && request.uri.path() == PODS && request.uri.query() != Some("limit=1") {
         return supply(&mut script.lock(), &request);
     }
@@ -158,7 +168,11 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         "/metrics/slis" if !script.lock().hides_its_process => {
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
-        PODS if request.uri.to_string().contains("?watch=1") => return silent_watch(),
+        PODS if request.uri.to_string().contains("?watch=1") => {
+            let events = script.lock().next_watch.take();
+            return silent_watch()
+                .map(|silence| events.map_or(silence, |it| Body::from_stream(it.map(anyhow::Ok))));
+        }
         // A resume that is counted.
         PODS if request.uri.to_string().contains("&watch=1&") => return silent_watch(),
         EVENTS if request.uri.to_string().contains("watch=1") => return expiry(&script.lock()),
@@ -167,6 +181,14 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
             return silent_watch().map(|_| "{\"type\":\"ERROR\",\"object\":{}}\n".into());
         }
         "/api/v1/watch/events" => return expiry(&script.lock()),
+        "/api/v1/namespaces" if request.uri.to_string().contains("&resourceVersion=1&") => {
+            let message = format!(
+                "too old resource version: 1 ({})",
+                script.lock().oldest_resumed
+            );
+            let status = json!({"code": 410, "message": message});
+            return Response::new(format!("{{\"type\":\"ERROR\",\"object\":{status}}}\n").into());
+        }
         // The cache measures how long this lasts.
         "/api/v1/namespaces" if request.uri.to_string().contains("?watch=true") => {
             let event = "{\"type\":\"ERROR\",\"object\":{\"code\":500}}\n";
@@ -263,6 +285,12 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     let mut unpublished = script.unpublished_user_headers.iter();
     let unpublished = unpublished.find_map(|name| request.headers.get(*name)?.to_str().ok());
     let denies = Some(process_of(script, request)) == script.denying_process || script.denies;
+    let names_masters = |name: &&str| {
+        request
+            .headers
+            .get(*name)
+            .is_some_and(|it| it == "system:masters")
+    };
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" if script.is_unready => (500, json!({})),
@@ -293,6 +321,7 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         "front-proxy-check" if is_dropped(script, url, request) && caller(request).is_none() => {
             (401, json!({}))
         }
+        "front-proxy-check" if script.group_headers.iter().any(names_masters) => (404, json!({})),
         "front-proxy-check" if !script.ignores_identity_headers => {
             (403, json!({"message": caller(request)}))
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use http_body_util::BodyExt;
 use tidemark_gateway::Gateway;
 
-use crate::apiserver::PODS;
+use crate::apiserver::{PODS, Seen};
 use crate::world::{
     OtherAuthority, World, eventually, get, metrics, source, until_it_goes_to, within_a_minute,
 };
@@ -252,7 +252,14 @@ async fn a_kube_apiserver_that_is_not_ready_can_drop_a_front_proxy() {
         String::from_utf8_lossy(&body.to_bytes()).contains("believe this front proxy")
     };
     make_unready(&world, &gateway).await;
+    assert!(!is_disbelieved().await);
     world.script.lock().refuses_the_proxy = true;
+    // Trust also ends when an idle connection closes. So it must be one from before that is refused.
+    let checks = || world.seen("/tidemark/front-proxy-check");
+    let earlier = checks();
+    let is_on_earlier = |check: &Seen| earlier.iter().any(|it| it.connection == check.connection);
+    let is_asked_again = || checks()[earlier.len()..].iter().any(is_on_earlier);
+    eventually("it asks the unready server again", is_asked_again).await;
     within_a_minute(async {
         while !is_disbelieved().await {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
@@ -314,4 +321,38 @@ async fn groups_go_in_a_published_header_that_kube_apiserver_still_reads() {
         assert!(headers.contains_key("x-teams"));
         assert_eq!(headers.contains_key("x-remote-group"), reviews_fail);
     }
+}
+
+#[tokio::test]
+async fn nobody_is_passed_on_without_groups_although_no_review_shows_that_they_are_dropped() {
+    let world = World::new(1);
+    world.script.lock().group_headers = vec!["x-unpublished"];
+    world.script.lock().reviews_fail = true;
+    let gateway = world.start();
+    let says_why = || {
+        gateway
+            .check_ready()
+            .is_err_and(|it| it.contains("reads groups from none"))
+    };
+    eventually("it says why it is not ready", says_why).await;
+    let answer = get(&gateway, &world.certified("ann"), "/other", &[]).await;
+    assert_eq!(source(&answer), "429");
+}
+
+#[tokio::test]
+async fn a_key_needs_a_probe_once_the_file_has_a_namesake_that_is_not_published() {
+    let [old, new] = &namesakes();
+    let world = trusting(1, &[old]);
+    let gateway = start(&world);
+    assert_eq!(answer_to(&gateway, old).await, "memory");
+    write_copy(&world, &[old, new]);
+    assert_eq!(answer_to(&gateway, old).await, "429");
+    // One that kube-apiserver refuses has not taken its place.
+    drop_at(&world, 0, &new.pem);
+    world.install_probe(new);
+    until_it_goes_to(&gateway, &old.client, PODS, "memory").await;
+    world.script.lock().dropped_authorities.clear();
+    until_it_goes_to(&gateway, &old.client, PODS, "429").await;
+    world.install_probe(old);
+    until_it_goes_to(&gateway, &old.client, PODS, "memory").await;
 }

@@ -393,3 +393,17 @@ async fn a_custom_kind_is_listed_only_where_the_open_api_document_has_its_new_sc
     let page = get(&gateway, &ann, &format!("{LIST}?continue=ours"), &[]).await;
     assert_eq!(source(&page), "410");
 }
+
+#[tokio::test]
+async fn a_streamed_list_is_left_to_a_kube_apiserver_that_refuses_those() {
+    let world = World::new(1);
+    world.script.lock().refuses_streamed_lists = true;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (option, expected) in [
+        ("", "memory"),
+        ("&sendInitialEvents=true", &world.servers[0].url),
+    ] {
+        let watch = get(&gateway, &ann, &format!("{PODS}?watch=1{option}"), &[]).await;
+        assert_eq!(source(&watch), expected);
+    }
+}

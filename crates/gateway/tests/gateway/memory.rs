@@ -36,6 +36,11 @@ pub struct Contents {
     /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
     pub lags_with_news: bool,
     pub pods: Vec<Value>,
+    /// The cache's own keys. All count as written just after [`REVISION`].
+    pub own_keys: BTreeMap<String, Vec<u8>>,
+    /// Those that the cache gets only with its next proof.
+    pub unseen_own_keys: BTreeMap<String, Vec<u8>>,
+    pub is_full: bool,
     /// A read with the option `slow=1` sets this, and waits until it is cleared.
     pub has_slow_read: bool,
     /// How many lists it has been shown.
@@ -164,6 +169,8 @@ impl Memory for FakeMemory {
 
     async fn prove_fresh(&self) -> anyhow::Result<()> {
         anyhow::ensure!(!self.0.lock().is_filling, "it is filling");
+        let contents = &mut *self.0.lock();
+        contents.own_keys.append(&mut contents.unseen_own_keys);
         Ok(())
     }
 
@@ -192,6 +199,15 @@ impl Memory for FakeMemory {
         let recorded = || watch::Sender::new(Recording::Since(0));
         let recording = contents.defaults.entry(name.into());
         recording.or_insert_with(recorded).subscribe()
+    }
+
+    async fn put_own_key(&self, key: &str, _: i64, value: Vec<u8>) -> Result<bool, String> {
+        let mut contents = self.0.lock();
+        if contents.is_full {
+            return Err("it is full".into());
+        }
+        contents.own_keys.insert(key.into(), value);
+        Ok(true)
     }
 
     fn is_single_change(&self, revision: i64) -> bool {
@@ -223,7 +239,7 @@ impl State for Contents {
     }
 
     fn revision_of(&self, key: &str) -> Option<i64> {
-        if self.lags_with_news && key.contains("/apiservices/") {
+        if self.lags_with_news && key.contains("/apiservices/") || self.own_keys.contains_key(key) {
             return Some(REVISION + 1);
         }
         let revision = 7 + i64::from(self.has_other_prefix);
@@ -232,8 +248,8 @@ impl State for Contents {
             .then_some(revision)
     }
 
-    fn value(&self, _: &str) -> Option<Vec<u8>> {
-        None
+    fn value(&self, key: &str) -> Option<Vec<u8>> {
+        self.own_keys.get(key).cloned()
     }
 
     fn keys(&self, _: &str) -> Vec<String> {

@@ -8,6 +8,7 @@ mod check;
 mod conform;
 pub(crate) mod envelope;
 mod extract;
+pub(crate) mod former_nulls;
 mod from_json;
 mod layout;
 mod routes;

@@ -230,8 +230,9 @@ impl Schema {
         let numbers = message.by_number.len().max(field.number + 1);
         message.by_number.resize(numbers, None);
         message.by_number[field.number] = Some(message.fields.len() as u8);
-        // See `Collection::has_null_devices`.
-        let may_show = !field.is_optional || field.inlined().is_some() || field.name == "devices";
+        let was_null =
+            field.count != Count::Value && super::former_nulls::ALL.contains(&field.name);
+        let may_show = !field.is_optional || field.inlined().is_some() || was_null;
         message.shown_if_absent |= u64::from(may_show) << message.fields.len();
         message.fields.push(field);
     }

@@ -23,7 +23,7 @@ pub(crate) fn to_json(
 ) -> Outcome<Vec<u8>> {
     let mut writer = Writer {
         drops_retired: !collection.is_behind_gateway,
-        has_null_devices: collection.has_null_devices,
+        former_nulls: collection.former_nulls,
         ..Writer::new(object)
     };
     writer.object(message.get(), object)?;
@@ -67,7 +67,7 @@ struct Writer<'a> {
     /// fields in another order than protobuf, so a message's are all found before any is written.
     found: Vec<Found<'a>>,
     drops_retired: bool,
-    has_null_devices: bool,
+    former_nulls: &'static [&'static str],
     drops_anything: bool,
     /// `None` if nobody asks, which spares readers the check.
     has_repaired_text: Option<bool>,
@@ -104,7 +104,7 @@ impl<'a> Writer<'a> {
             out: Vec::with_capacity(object.len() * 2 + 64),
             found: Vec::with_capacity(256),
             drops_retired: true,
-            has_null_devices: false,
+            former_nulls: &[],
             drops_anything: false,
             has_repaired_text: None,
         }
@@ -202,7 +202,11 @@ impl<'a> Writer<'a> {
             Count::Value => payload.is_zero(),
             _ => found.is_none(),
         };
-        if field.is_optional && is_empty && !(self.has_null_devices && field.name == "devices") {
+        let was_null = || {
+            let can_be_null = field.count != Count::Value || field.kind != Type::String;
+            can_be_null && self.former_nulls.contains(&field.name)
+        };
+        if field.is_optional && is_empty && !was_null() {
             return Ok(());
         }
         self.out.push(b'"');

@@ -110,6 +110,32 @@ fn a_slice_without_devices_is_written_as_the_release_that_showed_it_does() {
 }
 
 #[test]
+fn a_template_has_null_for_its_time_of_creation_before_1_34() {
+    let kind = [field(1, b"v1"), field(2, b"PodTemplate")];
+    let template = field(2, &field(1, &field(8, b"")));
+    let value = [
+        b"k8s\0".to_vec(),
+        field(1, &kind.concat()),
+        field(2, &template),
+    ]
+    .concat();
+    for (minor, time) in [(33, Some(&Value::Null)), (34, None)] {
+        let definition = Definition {
+            is_behind_gateway: true,
+            minor_release: Some(minor),
+            ..Definition::built_in("", "podtemplates").unwrap().clone()
+        };
+        let catalog = Catalog::of("/registry/", [definition]).unwrap();
+        let read = crate::read_from(&catalog, "/api/v1/namespaces/a/podtemplates/t", "");
+        let object = crate::get(&read, &value, 0).unwrap();
+        assert_eq!(
+            object["template"]["metadata"].get("creationTimestamp"),
+            time
+        );
+    }
+}
+
+#[test]
 fn only_behind_a_gateway_an_empty_list_of_metadata_has_null_for_its_items() {
     let accept = "application/json;as=PartialObjectMetadataList;g=meta.k8s.io;v=v1";
     for (is_behind_gateway, accept, is_null) in [

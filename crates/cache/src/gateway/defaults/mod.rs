@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_gateway::{Defaults, Recording};
+use tidemark_gateway::{Defaults, FloorNote, Recording};
 use tidemark_history::Revision;
 use tidemark_mirror::{Excerpt, Mirror, Snapshot};
 use tokio::sync::watch;
@@ -79,17 +79,30 @@ impl HeldDefaults {
 pub struct Permit {
     keys: Arc<Keys>,
     defaults: Defaults,
+    floor_key: String,
+    /// The floor that the history began with.
+    floor: i64,
     /// The last write of the record that was found to allow it.
     allowed_by: Option<Revision>,
 }
 
 impl Permit {
-    pub fn new(keys: Arc<Keys>, defaults: Defaults) -> Self {
+    pub fn new(keys: Arc<Keys>, defaults: Defaults, resource: &str, floor: i64) -> Self {
         Self {
+            floor_key: keys.floor_note(resource),
+            floor,
             keys,
             defaults,
             allowed_by: None,
         }
+    }
+
+    /// Whether the kind's own note has a higher floor in `state`.
+    pub fn has_floor_risen(&self, state: &Snapshot) -> bool {
+        state.get(self.floor_key.as_bytes()).is_some_and(|stored| {
+            let note = FloorNote::decode(&stored.value.read(), stored.mod_revision.0);
+            note.floor_at(state.revision.0) > self.floor
+        })
     }
 
     /// Whether the history may be taken as far as `state`. Even a bookmark past a removal would let

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tidemark_gateway::FloorNote;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::own_keys::{DEFAULTS_OF_0_5, OWN_NAME, THIS_WRITE, normal_prefix};
 use tidemark_mirror::Snapshot;
 
 /// The keys of one prefix.
 pub struct Keys {
+    root: String,
     pub record: String,
     pub record_of_0_5: String,
     /// This and a resource make the key of that kind's comparison with kube-apiserver.
@@ -24,6 +26,7 @@ impl Keys {
         let record = format!("{}{OWN_NAME}defaults", normal_prefix(prefix));
         let flat = prefix.trim_end_matches('/').replace('/', "_");
         Self {
+            root: normal_prefix(prefix),
             comparisons: format!("{}{OWN_NAME}compared-", normal_prefix(prefix)),
             replayers: format!("{}{OWN_NAME}replayer-", normal_prefix(prefix)),
             holders: format!("{record}-holder-"),
@@ -32,9 +35,8 @@ impl Keys {
         }
     }
 
-    /// The key that notes where a resource is served from. A right to the record's keys covers it.
-    pub fn location(&self, resource: &str) -> String {
-        format!("{}-location-{resource}", self.record)
+    pub fn floor_note(&self, resource: &str) -> String {
+        self.root.clone() + &FloorNote::key(resource)
     }
 
     pub fn holder(&self, lease: i64) -> String {

@@ -39,6 +39,11 @@ const TWINS: [[(&str, &[u32]); 2]; 2] = [
     ],
 ];
 
+fn has_ephemeral_volume(pod: &[u8]) -> bool {
+    let spec = protobuf::bytes(protobuf::unwrap_envelope(pod).unwrap_or_default(), &[2]);
+    protobuf::fields(spec, 1).any(|volume| !protobuf::bytes(volume, &[2, 29]).is_empty())
+}
+
 /// kube-apiserver stores both twins, but a program that writes to the store itself may not.
 fn has_field_only_in_twin(pod: &[u8]) -> bool {
     let message = protobuf::unwrap_envelope(pod);
@@ -109,7 +114,26 @@ impl Admitter {
     }
 
     fn can_share(&self, stored: &Record, value: &[u8]) -> bool {
-        !self.collection().has_null_devices && self.is_served_as(stored, value)
+        self.has_mirrors_json(stored) && self.is_served_as(stored, value)
+    }
+
+    /// The record of a version that is known to have been shown just as it is stored.
+    pub fn recalled(&self, stored: &Arc<Record>) -> Arc<Record> {
+        match self.has_mirrors_json(stored) {
+            true => stored.clone(),
+            false => self.own_record(
+                stored.key.clone(),
+                stored.mod_revision,
+                &stored.value.read(),
+            ),
+        }
+    }
+
+    /// See [`Collection::former_nulls`]. Pods are most of a store, and few of them have a template.
+    fn has_mirrors_json(&self, stored: &Record) -> bool {
+        let collection = self.collection();
+        collection.former_nulls.is_empty()
+            || collection.plural == "pods" && !has_ephemeral_volume(&stored.value.read())
     }
 
     /// The record of a version whose stored form is not at hand.

@@ -32,7 +32,6 @@ use super::replayer::Replayer;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Permit};
-use crate::gateway::location::{note_elsewhere, stored_here_since};
 
 const TICK: Duration = Duration::from_millis(250);
 /// For each kind, however many clients wait.
@@ -121,15 +120,9 @@ pub async fn follow(
 ) -> Ending {
     // The supplier may drop this at any moment.
     let shown = scopeguard::guard(shown, |shown| shown.end());
-    let location = own_keys.location(&shown.catalog.collections()[0].resource());
     let start = loop {
         match showings.recv().await {
             Some(Showing::Located(revision)) => break Revision(revision),
-            Some(Showing::Elsewhere(_noting)) => {
-                if let Err(why) = note_elsewhere(&shown.mirror, &location).await {
-                    tracing::warn!(key = location, %why, "cannot note that a kind lies in another etcd");
-                }
-            }
             Some(_) => {}
             None => return Ending::Broken,
         }
@@ -148,16 +141,7 @@ pub async fn follow(
         while excerpt.view(Age::Fresh).await.is_err() {
             sleep(TICK).await;
         }
-        let (defined_at, defaults) = defined_at.await.ok()?;
-        let arrival = loop {
-            match stored_here_since(&mirror, &location).await {
-                Ok(0) => break 0,
-                // Without the proof, the kind's first list could bear a revision that is too old already.
-                Ok(arrival) if excerpt.view(Age::Fresh).await.is_ok() => break arrival,
-                _ => sleep(TICK).await,
-            }
-        };
-        let defined_at = (defined_at.max(arrival), defaults);
+        let defined_at = defined_at.await.ok()?;
         mirror.reach_back(start).await;
         Some((defined_at, excerpt.latest()?))
     };
@@ -220,7 +204,12 @@ pub async fn follow(
             replayer,
         },
         definition,
-        permit: Permit::new(own_keys, defaults),
+        permit: Permit::new(
+            own_keys,
+            defaults,
+            &shown.catalog.collections()[0].resource(),
+            defined_at,
+        ),
         held_ticks: None,
         failed_fetches: 0,
         fetches: FuturesUnordered::new(),
@@ -326,10 +315,13 @@ impl Follower {
 
     fn read_mirror(&mut self) -> Result<(), Ending> {
         // It is gone only if the mirror has started over, or has come to doubt its history.
-        let Excerpted { view, state } = self.excerpt.latest().ok_or(Ending::Broken)?;
+        let Excerpted { view, state } = self.excerpt.latest().ok_or(Ending::Interrupted)?;
         let mut events = Vec::new();
         if !self.permit.reaches(&state) {
             return Err(Ending::Broken);
+        }
+        if self.permit.has_floor_risen(&state) {
+            return Err(Ending::Interrupted);
         }
         let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &state));
         let through = limit.map_or(view.revision(), |it| it.min(view.revision()));
@@ -383,7 +375,6 @@ impl Follower {
                 self.recalling = None;
                 self.matcher.await_list(Revision(revision));
             }
-            Showing::Elsewhere(_) => return Err(Ending::Elsewhere),
             Showing::ListOffered(offer) => {
                 self.recalling = self.comparisons.as_mut().map(|comparisons| {
                     let (shown, sources) = (self.shown.clone(), self.sources.clone());

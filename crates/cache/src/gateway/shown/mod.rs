@@ -265,8 +265,10 @@ impl Shown {
         let era = view.indexes.era;
         drop(view);
         match timeout(LONG_PATIENCE, self.reach_back(revision)).await {
-            Ok(view) if view.indexes.era == era => Ok(view),
-            // It was abandoned meanwhile, and its empty window would pass for a quiet one.
+            Ok(view) if view.indexes.era == era && *self.standing.borrow() != Standing::Ended => {
+                Ok(view)
+            }
+            // It has ended meanwhile, which says nothing of how far back the next history will reach.
             Ok(_) => Err(Refusal::NotYet("the cache is listing this kind again")),
             Err(_) => Err(Refusal::NotYet("the cache is still fetching older events")),
         }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_gateway::{Archive, Replay, Replayed, Unfetched, Version, WatchCache, replay};
-use tidemark_history::{KeyRange, Revision, Topic};
-use tidemark_mirror::{Event, Index, Mirror};
+use tidemark_history::{Key, KeyRange, Revision, Topic};
+use tidemark_mirror::{Event, Index, Mirror, Record};
 use tidemark_net::threads::run_pooled;
 use tokio::time::Instant;
 
@@ -154,10 +154,13 @@ impl Sources {
         let (floor, events, shown) = match witness {
             Witness::Store => {
                 let (mut floor, mut events) = self.in_store(wanted, through).await;
-                let shown = self.show(&events, max_bytes).await;
+                let (shown, is_unanswered) = self.show(&events, max_bytes).await;
                 // Their fetches would keep the readers waiting for minutes, and a list takes seconds.
                 let forgotten = events.len().saturating_sub(shown.raw.len());
                 if forgotten > WATCH_CACHE_EVENTS / 2 {
+                    if is_unanswered {
+                        return Past::Unanswered;
+                    }
                     floor = events[forgotten - 1].revision;
                     events.retain(|event| event.revision > floor);
                 }
@@ -166,10 +169,16 @@ impl Sources {
             Witness::ApiServer => {
                 let replay;
                 (replay, asked) = self.replay(lowest, wanted, through, max_bytes).await;
-                self.link(replay, through).await.unwrap_or_else(|| {
-                    asked = Some(wanted);
-                    (through, Vec::new(), ShownVersions::default())
-                })
+                let replayed_from = Revision(replay.floor);
+                let Some(linked) = self.link(replay, through).await else {
+                    tokio::time::sleep(RETRY).await;
+                    return Past::Unanswered;
+                };
+                // What could not be linked would be of no use the next time either.
+                if linked.0 > replayed_from {
+                    asked = Some(replayed_from);
+                }
+                linked
             }
             Witness::Gap => {
                 let after = lowest.max(wanted - GAP_MARGIN_REVISIONS);
@@ -205,9 +214,10 @@ impl Sources {
         (floor, events.cloned().collect())
     }
 
-    /// As many of the versions that the store's `events` wrote as kube-apiserver still replays.
-    async fn show(&self, events: &[Event], max_bytes: usize) -> ShownVersions {
-        let mut shown = ShownVersions::default();
+    /// As many of the versions that the store's `events` wrote as kube-apiserver still replays, and
+    /// whether that replay [is unanswered](Replay::is_unanswered).
+    async fn show(&self, events: &[Event], max_bytes: usize) -> (ShownVersions, bool) {
+        let (mut shown, mut is_unanswered) = (ShownVersions::default(), false);
         if let Some((first, last)) = events.first().zip(events.last())
             && self.is_shown_by_watches
         {
@@ -216,8 +226,9 @@ impl Sources {
             let replay = replay(self.archive.clone(), after, through, max_bytes).await;
             let changes = replay.changes.into_iter().chain(replay.next);
             shown.raw.extend(changes.map(|it| it.version));
+            is_unanswered = replay.is_unanswered;
         }
-        shown
+        (shown, is_unanswered)
     }
 
     /// The outcome of a replay that was begun [early](super::early_replay), up to `through`.
@@ -237,7 +248,7 @@ impl Sources {
             })
     }
 
-    /// Also says how far back kube-apiserver was asked, if it was.
+    /// Also says how far back kube-apiserver was asked, if it was and has answered.
     async fn replay(
         &self,
         lowest: Revision,
@@ -260,7 +271,8 @@ impl Sources {
         let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
         let after = with_margin(wanted, through, is_busy).max(lowest);
         let replay = replay(source, after.0, through.0, max_bytes).await;
-        (replay, Some(after))
+        let asked = (!replay.is_unanswered).then_some(after);
+        (replay, asked)
     }
 
     /// How many of the kind's events so many revisions hold, if those were like the latest.
@@ -272,7 +284,22 @@ impl Sources {
         revisions.saturating_mul(own.count() as i64) / (view.revision().0 - after.0).max(1)
     }
 
+    /// The store's answer, if it gives one. That is `None` if it has compacted `revision`.
+    async fn versions_at(
+        &self,
+        keys: &[Key],
+        revision: Revision,
+    ) -> Option<Option<Vec<Arc<Record>>>> {
+        match self.mirror.versions_at(keys, revision).await {
+            Ok(versions) => Some(Some(versions.into_iter().flatten().collect())),
+            Err(why) => tidemark_kv::Error::Compacted
+                .is(why.downcast_ref()?)
+                .then_some(None),
+        }
+    }
+
     /// The events by kube-apiserver's word. The store adds what the first change of each key replaced.
+    /// They begin later than the replay if the store has compacted that. `None` if it does not answer.
     async fn link(
         &self,
         replay: Replay,
@@ -280,32 +307,55 @@ impl Sources {
     ) -> Option<(Revision, Vec<Event>, ShownVersions)> {
         let resource = self.admitter.collection().resource();
         tracing::debug!(resource, replay.floor, %through, "replayed");
-        let (admitter, floor) = (self.admitter.clone(), Revision(replay.floor));
-        let (unlinked, shown) =
+        let (admitter, mut floor) = (self.admitter.clone(), Revision(replay.floor));
+        let (mut unlinked, mut shown) =
             run_pooled(async move { Unlinked::new(&admitter, replay.changes) }).await;
-        let before = self
-            .mirror
-            .versions_at(&unlinked.keys(), floor)
-            .await
-            .ok()?;
+        let mut read_at = floor;
+        let before = loop {
+            let keys = &unlinked.keys();
+            if let Some(before) = self.versions_at(keys, read_at).await? {
+                break before;
+            }
+            let is_kept =
+                |at| async move { Some(self.versions_at(&keys[..1], at).await?.is_some()) };
+            read_at = first_kept(read_at, through, is_kept).await?;
+            floor = unlinked.drop_through(&mut shown, read_at).unwrap_or(floor);
+        };
         let (stored, keys) = (self.mirror.history().view().head.clone(), self.keys.clone());
         let index = Index::assemble(self.admitter.catalog.clone(), Vec::new());
         let linking = run_pooled(async move {
             let written = stored
                 .range(&keys)
                 .filter(|it| (floor + 1..=through).contains(&it.mod_revision));
-            unlinked.link(&index, before.into_iter().flatten(), written)
+            unlinked.link(&index, before, written)
         });
         let Some(events) = linking.await else {
             tracing::warn!(
                 resource,
                 "kube-apiserver's past lacks a change that etcd has, and is not used"
             );
-            return None;
+            return Some((through, Vec::new(), ShownVersions::default()));
         };
         let shown = self.is_shown_by_watches.then_some(shown);
         Some((floor, events, shown.unwrap_or_default()))
     }
+}
+
+/// The first revision after `compacted` that the store still has, or else `last`. The refusal of a read
+/// does not name it.
+async fn first_kept<F: Future<Output = Option<bool>>>(
+    mut compacted: Revision,
+    mut last: Revision,
+    is_kept: impl Fn(Revision) -> F,
+) -> Option<Revision> {
+    while compacted + 1 < last {
+        let middle = compacted + (last.0 - compacted.0) / 2;
+        match is_kept(middle).await? {
+            true => last = middle,
+            false => compacted = middle,
+        }
+    }
+    Some(last)
 }
 
 /// Asks kube-apiserver about the revisions that the store has compacted. Its watch cache outlasts

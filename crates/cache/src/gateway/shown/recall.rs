@@ -44,7 +44,7 @@ pub async fn recall(shown: Arc<Shown>, sources: Sources, key: NoteKey) -> Option
         let uncovered = timeout(PATIENCE, showing).await.ok()??;
         let (admitter, all) = (&sources.admitter, Vec::from_iter(stored.range(&sources.keys)));
         let served = |stored: &&Arc<Record>| match comparison.covers(stored) {
-            true => Arc::clone(stored),
+            true => admitter.recalled(stored),
             false => admitter.shared(stored, &uncovered[&stored.key]).clone(),
         };
         let records = all.par_iter().with_min_len(1024).map(served).collect();

@@ -56,6 +56,23 @@ impl Unlinked {
         keys.into_iter().cloned().collect()
     }
 
+    /// Drops the changes up to `revision`, and returns the revision of the last of them.
+    pub fn drop_through(
+        &mut self,
+        shown: &mut ShownVersions,
+        revision: Revision,
+    ) -> Option<Revision> {
+        shown.admitted.retain(|it| it.mod_revision > revision);
+        shown.raw.retain(|it| it.revision > revision.0);
+        let count = self
+            .records
+            .partition_point(|it| it.mod_revision <= revision);
+        self.records
+            .drain(..count)
+            .next_back()
+            .map(|it| it.mod_revision)
+    }
+
     /// The events, given the versions that the changed keys had `before` them. `written` are any
     /// versions that are known to have been written in the replay's range. It gives `None` if either
     /// shows that the replay lacks a change.

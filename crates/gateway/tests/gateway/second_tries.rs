@@ -1,0 +1,67 @@
+//! A question that has got no answer is asked again, or elsewhere, with no other client's help.
+
+use http_body_util::BodyExt;
+
+use crate::apiserver::PODS;
+use crate::world::{World, eventually, get, source, until_it_goes_to, within_a_minute};
+
+const RESUME: &str = "/api/v1/pods?watch=1&resourceVersion=7";
+
+#[tokio::test]
+async fn a_watch_that_got_no_review_returns_although_no_other_read_is_reviewed() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    world.script.lock().reviews_fail = true;
+    let watch = get(&gateway, &ann, RESUME, &[]).await;
+    assert_eq!(source(&watch), world.servers[0].url);
+    world.script.lock().reviews_fail = false;
+    within_a_minute(watch.into_body().collect()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_watch_of_a_shard_returns_if_the_first_probe_for_shards_was_late() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.script.lock().stalls = Some(|seen| seen.uri.contains("shardRange"));
+    let watch = get(&gateway, &ann, &format!("{RESUME}&shardSelector=s"), &[]).await;
+    assert_eq!(source(&watch), world.servers[0].url);
+    world.script.lock().stalls = None;
+    within_a_minute(watch.into_body().collect()).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_feature_gates_are_asked_for_again_while_the_first_answer_is_awaited() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    const GATES: &str = "/metrics?name%5B%5D=kubernetes_feature_enabled";
+    world.script.lock().stalls = Some(|seen| seen.uri == GATES);
+    get(&gateway, &ann, PODS, &[]).await;
+    eventually("it has asked", || !world.seen(GATES).is_empty()).await;
+    world.script.lock().stalls = None;
+    eventually("they are held", || !world.memory.held_releases().is_empty()).await;
+    assert_eq!(
+        world.seen("/api/v1/pods?limit=1").len(),
+        1,
+        "it started over"
+    );
+}
+
+#[tokio::test]
+async fn a_silent_cache_is_waited_for_only_once_in_a_replay() {
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let past = world.memory.0.lock().long_past.take().unwrap();
+    let other = past.at_cache(silent.local_addr().unwrap());
+    assert_eq!(
+        tidemark_gateway::replay(other, 7, 50, usize::MAX)
+            .await
+            .floor,
+        50
+    );
+    silent.set_nonblocking(true).unwrap();
+    // One dial is for the watch, and one checks meanwhile whether it lives.
+    assert!(silent.incoming().map_while(Result::ok).count() <= 2);
+}
