@@ -168,6 +168,8 @@ impl Memory for FakeMemory {
     }
 
     async fn prove_fresh(&self) -> anyhow::Result<()> {
+        // A real proof takes a round trip. Without one, a task that waits for a state would starve the test.
+        tokio::task::yield_now().await;
         anyhow::ensure!(!self.0.lock().is_filling, "it is filling");
         let contents = &mut *self.0.lock();
         contents.own_keys.append(&mut contents.unseen_own_keys);
