@@ -58,7 +58,9 @@ def check(rig):
                 time.sleep(0.3)
 
     threading.Thread(target=renew, daemon=True).start()
-    export = launch(rig, "export", TIDEMARK, "export", "--endpoints", url(STORE), "--etcd-servers", url(PORT))
+    export = launch(
+        rig, "export", TIDEMARK, "export", "--no-locks-under=/services/", "--endpoints", url(STORE), "--etcd-servers", url(PORT)
+    )
     need(until(lambda: Kv(PORT).call("KV/Range", f1="/data/0")[4], 20, 0.01), "the copy did not begin")
     kv.put("/services/b", "during the copy", lease)
     for _ in range(8):

@@ -79,7 +79,9 @@ def check(rig):
 
     threading.Thread(target=renew, daemon=True).start()
     threading.Thread(target=proxy, args=(socket.create_server(("127.0.0.1", PROXY)),), daemon=True).start()
-    export = launch(rig, "export", TIDEMARK, "export", "--endpoints", url(PROXY), "--etcd-servers", url(PORT))
+    export = launch(
+        rig, "export", TIDEMARK, "export", "--no-locks-under=/services/", "--endpoints", url(PROXY), "--etcd-servers", url(PORT)
+    )
     code, copied, said = export.wait(50), keys(PORT), (rig.dir / "export.log").read_text().splitlines()[-1]
     print(f"exit {code}: {said}\nthe store: {keys(STORE)}\netcd: {copied}")
     need(keys(STORE), "the lease ended in the store")

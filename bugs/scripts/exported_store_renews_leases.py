@@ -41,7 +41,7 @@ def check(rig):
     kv = Kv(STORE)
     lease = kv.call("Lease/LeaseGrant", f1=5)[2]
     kv.put("/services/a", "up", lease)
-    rig.client("export", "--etcd-servers", url(PORT))
+    rig.client("export", "--no-locks-under=/services/", "--etcd-servers", url(PORT))
     confirmed = 0
     for _ in range(16):
         answer = Kv(PORT if CONTROL else STORE).call("Lease/LeaseKeepAlive", f1=lease)

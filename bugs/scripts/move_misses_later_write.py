@@ -45,7 +45,7 @@ def check(rig):
     faults = forgotten_client(old, STORE, "import")
 
     bumped_etcd(rig, new, Kv(STORE).put("/between", "x") + 10**9)
-    rig.run("export", "--endpoints", url(STORE), "--etcd-servers", url(new))
+    rig.run("export", "--no-locks-under=/lock", "--endpoints", url(STORE), "--etcd-servers", url(new))
     return faults + forgotten_client(STORE, new, "export")
 
 

@@ -43,13 +43,15 @@ def check(rig):
     kv.put_all([(f"/data/{i}", "x" * 10_000) for i in range(4000)])
     first = bumped_etcd(rig)
     kv.put("/masterleases/a", "up", kv.call("Lease/LeaseGrant", f1=6)[2])
-    rig.client("export", "--etcd-servers", url(PORT), *["--keep-source-writable"] * CONTROL)
+    rig.client("export", "--no-locks-under=/masterleases/", "--etcd-servers", url(PORT), *["--keep-source-writable"] * CONTROL)
     rig.kill(first)
     for name in (f"e{PORT}", "unused"):
         shutil.rmtree(rig.dir / name)
     bumped_etcd(rig)
     need(kv.call("KV/Range", f1="/masterleases/a")[4], "the lease ended too soon")
-    export = launch(rig, "export", TIDEMARK, "export", "--endpoints", url(STORE), "--etcd-servers", url(PORT))
+    export = launch(
+        rig, "export", TIDEMARK, "export", "--no-locks-under=/masterleases/", "--endpoints", url(STORE), "--etcd-servers", url(PORT)
+    )
     need(until(lambda: Kv(PORT).call("KV/Range", f1="/data/0")[4], 20, 0.005), "nothing was copied")
     export.send_signal(signal.SIGSTOP), time.sleep(8), export.send_signal(signal.SIGCONT)
     if export.wait(50) == 0:

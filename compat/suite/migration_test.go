@@ -65,7 +65,7 @@ func allKeys(t *testing.T, client *clientv3.Client) *clientv3.GetResponse {
 
 // exportTo follows the documented way back, and leaves etcd running with the store's data.
 func exportTo(t *testing.T, etcd, store *harness.Server) {
-	export := []string{harness.Tool("tidemark"), "export", "--endpoints=" + store.Endpoint, "--etcd-servers=" + etcd.Endpoint}
+	export := []string{harness.Tool("tidemark"), "export", "--no-locks-under=leased", "--endpoints=" + store.Endpoint, "--etcd-servers=" + etcd.Endpoint}
 	etcd.Launch().Await()
 	refusal, err := harness.Run(t, "", export...)
 	require.Error(t, err, "an etcd that counts from 1 would reuse revisions")

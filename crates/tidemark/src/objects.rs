@@ -239,7 +239,7 @@ impl Objects {
         ))
     }
 
-    fn collection_of(&self, key: &[u8]) -> Option<&Arc<Collection>> {
+    pub fn collection_of(&self, key: &[u8]) -> Option<&Arc<Collection>> {
         (self.collections.iter()).find(|it| key.starts_with(it.prefix.as_bytes()))
     }
 

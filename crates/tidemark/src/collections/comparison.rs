@@ -40,8 +40,11 @@ pub async fn differences(
         let flaw = match order {
             Ordering::Less => Some(format!("is only under {from}")),
             Ordering::Greater => Some(format!("is only under {to}")),
-            Ordering::Equal if copy.as_ref().is_some_and(|it| it.value == pair.value) => None,
-            Ordering::Equal => Some("has two values".into()),
+            Ordering::Equal => match &copy {
+                Some(copy) if copy.value != pair.value => Some("has two values".into()),
+                Some(copy) if copy.lease != pair.lease => Some("differs in its lease".into()),
+                _ => None,
+            },
         };
         count += usize::from(flaw.is_some());
         if let Some(flaw) = flaw.filter(|_| count <= MAX_NAMED) {

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::io::{Write, stdout};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
@@ -18,6 +18,7 @@ use tidemark_store::revision_from_clock;
 use tonic::Code;
 
 use super::fence::FenceArgs;
+use super::locks::LockArgs;
 use super::remote::{CALLS_AT_ONCE, EtcdArgs, Extent, Leases, Remote};
 use super::verify::Verifier;
 use super::versions::VersionArgs;
@@ -40,6 +41,8 @@ pub struct Export {
     fence: FenceArgs,
     #[command(flatten)]
     versions: VersionArgs,
+    #[command(flatten)]
+    locks: LockArgs,
 }
 
 pub async fn export(options: Export) -> anyhow::Result<()> {
@@ -56,7 +59,7 @@ pub async fn export(options: Export) -> anyhow::Result<()> {
 
     let has_frozen_leases = store.has_frozen_leases().await?;
     let leases = store.live_leases(store.lease_ids().await?).await?;
-    ensure_no_locks(&leases)?;
+    options.locks.ensure_none(&store, &leases).await?;
     options.versions.prepare(&store, source, &etcd).await?;
     grant(&etcd, &leases).await?;
     copy(&store, source, &etcd).await?;
@@ -132,23 +135,6 @@ fn bump_above(store_revision: i64) -> anyhow::Result<i64> {
         true => now.min(store_revision + REVISION_MARGIN),
         false => store_revision + REVISION_MARGIN,
     })
-}
-
-/// A lock or an election is a line of keys `NAME/LEASE`, ordered by the revisions that created them.
-/// Its holder also knows its key by that revision. With new ones, a waiter could become a second holder.
-fn ensure_no_locks(leases: &Leases) -> anyhow::Result<()> {
-    for (id, lease) in leases {
-        let sign = if *id < 0 { "-" } else { "" };
-        let ending = format!("/{sign}{:x}", id.unsigned_abs());
-        if let Some(key) = lease.keys.iter().find(|it| it.ends_with(ending.as_bytes())) {
-            bail!(
-                "{} belongs to a lock or an election, which would not survive new revisions: stop \
-                 its program, and export again once the key has gone",
-                key.escape_ascii()
-            );
-        }
-    }
-    Ok(())
 }
 
 async fn grant(etcd: &Remote, leases: &Leases) -> anyhow::Result<()> {

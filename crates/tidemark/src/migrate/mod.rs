@@ -9,6 +9,7 @@ mod accept;
 mod export;
 mod fence;
 mod import;
+mod locks;
 mod lone_store;
 mod remote;
 mod verify;

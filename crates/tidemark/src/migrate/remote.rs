@@ -163,6 +163,15 @@ impl Remote {
             .into_inner())
     }
 
+    pub async fn get(&self, key: Bytes) -> anyhow::Result<Option<KeyValue>> {
+        let request = RangeRequest {
+            key,
+            ..Default::default()
+        };
+        let answer = self.kv().range(request).await.map_err(explain)?;
+        Ok(answer.into_inner().kvs.pop())
+    }
+
     /// A consistent count, so it includes every acknowledged write.
     pub async fn extent(&self) -> anyhow::Result<Extent> {
         let request = RangeRequest {

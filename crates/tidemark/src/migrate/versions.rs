@@ -3,9 +3,11 @@
 //! A version that started again at 1 would pass a compare that is out of date. etcd's API cannot set
 //! one, so each key is first put empty, once for each earlier version.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_history::KeyRange;
+use tidemark_kube::{Verdict, judge};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tidemark_proto::mvccpb::KeyValue;
 
@@ -14,6 +16,7 @@ use super::remote::{CALLS_AT_ONCE, Extent, Remote};
 use super::verify::is_data;
 use crate::config::REQUEST;
 use crate::endpoints::explain;
+use crate::objects::Objects;
 
 /// These take a few minutes if they are all of one key, and a tenth of etcd's default quota.
 const MAX_PUTS: i64 = 1_000_000;
@@ -60,6 +63,7 @@ impl VersionArgs {
                 busiest.escape_ascii()
             );
         }
+        ensure_readable(store, &owed).await?;
         let longest = owed.iter().map(|(_, key)| key.len()).fold(1, usize::max);
         let keys_at_once = (TXN_BYTES / longest).clamp(1, TXN_KEYS);
         // A transaction may put a key only once.
@@ -71,6 +75,28 @@ impl VersionArgs {
             .await
             .context("cannot raise the keys' versions")
     }
+}
+
+/// Beyond version 1, only the store's note shows that a partial object has replaced none with an owner.
+async fn ensure_readable(store: &Remote, owed: &[(i64, Bytes)]) -> anyhow::Result<()> {
+    let Some(objects) = Objects::among(store.kv(), KeyRange::default(), true).await? else {
+        return Ok(());
+    };
+    let in_collections =
+        (owed.iter()).filter_map(|(_, key)| Some((key, objects.collection_of(key)?)));
+    stream::iter(in_collections)
+        .map(Ok)
+        .try_for_each_concurrent(CALLS_AT_ONCE, async |(key, collection)| {
+            let pair = store.get(key.clone()).await?;
+            ensure!(
+                pair.is_none_or(|it| judge(collection, key, &it.value) != Verdict::Partial),
+                "{} has no spec, so at its version a cache in front of etcd would take it for \
+                 damaged: give it a spec, or name its prefix in --reset-versions",
+                key.escape_ascii()
+            );
+            Ok(())
+        })
+        .await
 }
 
 async fn put_empty(etcd: &Remote, batch: &[(i64, Bytes)]) -> anyhow::Result<()> {

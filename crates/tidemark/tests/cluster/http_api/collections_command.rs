@@ -30,6 +30,16 @@ async fn a_move_is_refused_until_the_copy_is_exact() {
     store.put("/blue/b/created", "new").await;
     store.put("/blue/b/updated", "new").await;
     store.delete("/blue/b/deleted").await;
+    let leased = tidemark_proto::etcdserverpb::PutRequest {
+        key: "/registry/b/created".into(),
+        value: "new".into(),
+        lease: store.grant(600).await,
+        ..Default::default()
+    };
+    store.kv().put(leased).await.unwrap();
+    let refusal = cluster.cli(&MOVE).await.failure();
+    assert!(refusal.contains("differs in its lease"), "{refusal}");
+    store.put("/registry/b/created", "new").await;
     cluster.cli(&MOVE).await.success();
 }
 

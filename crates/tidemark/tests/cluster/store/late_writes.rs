@@ -13,6 +13,8 @@ use super::*;
 
 type Write = fn(Etcd, i64) -> BoxFuture<'static, ()>;
 
+const NO_LOCKS: &str = "--no-locks-under=/late";
+
 const PUT: Write = |etcd, _| async move { _ = etcd.put("/late", "new").await }.boxed();
 const DELETE: Write = |etcd, _| async move { _ = etcd.delete("/late").await }.boxed();
 const REVOKE: Write = |etcd, id| {
@@ -102,7 +104,15 @@ async fn an_export_fails() {
     let target = stores(1, &[]).await;
     let url = written_at(VERSIONS + COMPARISON, &source, 1000, PUT, &source).await;
     let etcd = &target.stores[0].url;
-    let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    let output = tidemark([
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await;
     assert!(output.failure().contains("/late changed"));
 }
 
@@ -112,7 +122,15 @@ async fn an_export_fails_if_a_lease_ends_only_in_the_copy() {
     let target = stores(1, &[]).await;
     let url = written_at(VERSIONS + COPY, &source, 1000, REVOKE, &target).await;
     let etcd = &target.stores[0].url;
-    let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    let output = tidemark([
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await;
     assert!(output.failure().contains("/late changed"));
 }
 
@@ -122,7 +140,15 @@ async fn an_export_fails_if_a_lease_ends_in_the_copy_during_the_comparison() {
     let target = stores(1, &[]).await;
     let url = written_at(VERSIONS + COMPARISON, &source, 1000, REVOKE, &target).await;
     let etcd = &target.stores[0].url;
-    let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    let output = tidemark([
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await;
     assert!(output.failure().contains("/late changed"));
 }
 
@@ -159,7 +185,14 @@ async fn an_export_ends_a_lease_in_the_copy_that_has_ended_at_the_source() {
     })
     .await;
     let etcd = &target.stores[0].url;
-    let export = ["export", "--endpoints", &url, "--etcd-servers", etcd];
+    let export = [
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ];
     tidemark(export).await.success();
     assert_eq!(copy.get("/late").await, None);
 }
@@ -185,7 +218,15 @@ async fn a_write_just_before_the_fence_fails_the_move_and_leaves_the_source_writ
         })
         .await;
         let etcd = &target.stores[0].url;
-        let output = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+        let output = tidemark([
+            "export",
+            NO_LOCKS,
+            "--endpoints",
+            &url,
+            "--etcd-servers",
+            etcd,
+        ])
+        .await;
         assert!(output.failure().contains(complaint));
         source.stores[0].etcd().put("/after", "").await;
     }
@@ -299,7 +340,15 @@ async fn export_read_only(ttl: i64, write: Write, is_disarmed: bool) -> Output {
     })
     .await;
     let etcd = &target.stores[0].url;
-    tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await
+    tidemark([
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await
 }
 
 pub async fn alarm(etcd: &Etcd, action: AlarmAction) {
@@ -381,7 +430,15 @@ async fn a_move_that_may_not_raise_the_alarm_is_refused_before_it_copies() {
     })
     .await;
     let etcd = &target.stores[0].url;
-    let export = tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd]).await;
+    let export = tidemark([
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await;
     let import = tidemark([
         "import".into(),
         format!("--etcd-servers={url}"),
@@ -410,7 +467,14 @@ async fn the_caches_own_writes_fail_no_move() {
     let target = stores(1, &[]).await;
     let url = written_at(VERSIONS + COMPARISON, &source, 1000, RECORD, &source).await;
     let etcd = &target.stores[0].url;
-    tidemark(["export", "--endpoints", &url, "--etcd-servers", etcd])
-        .await
-        .success();
+    tidemark([
+        "export",
+        NO_LOCKS,
+        "--endpoints",
+        &url,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await
+    .success();
 }

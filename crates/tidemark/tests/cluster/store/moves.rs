@@ -48,7 +48,15 @@ async fn source_and_target() -> (Cluster, Cluster) {
 
 async fn export(from: &str, target: &Cluster) -> Output {
     let etcd = &target.stores[0].url;
-    tidemark(["export", "--endpoints", from, "--etcd-servers", etcd]).await
+    tidemark([
+        "export",
+        "--no-locks-under=/mine",
+        "--endpoints",
+        from,
+        "--etcd-servers",
+        etcd,
+    ])
+    .await
 }
 
 /// Also returns whether a member could start from the copy.
@@ -105,10 +113,20 @@ async fn an_exported_lease_lasts_from_its_last_renewal() {
 async fn an_export_refuses_a_held_lock_before_it_copies() {
     let (source, target) = source_and_target().await;
     let store = &source.stores[0];
-    hold(&store.etcd(), "job/ab", 600).await;
-    let said = export(&store.url, &target).await.failure();
-    assert!(said.contains("job/ab belongs to a lock"), "{said}");
-    store.etcd().delete("job/ab").await;
+    hold(&store.etcd(), "/mine/ab", 600).await;
+    let event = pb::PutRequest {
+        key: "/events/a".into(),
+        value: "k8s\0".into(),
+        lease: LEASE,
+        ..Default::default()
+    };
+    store.etcd().kv().put(event).await.unwrap();
+    for key in ["job/ab", "job/write/17"] {
+        put_on_lease(&store.etcd(), key, LEASE).await;
+        let said = export(&store.url, &target).await.failure();
+        assert!(said.contains(&format!("{key} has a lease")), "{said}");
+        store.etcd().delete(key).await;
+    }
     export(&store.url, &target).await.success();
 }
 
@@ -208,4 +226,20 @@ async fn an_export_resets_versions_that_are_too_high_only_where_it_is_told_to() 
     tidemark(flags).await.success();
     let (copied, _) = etcd.etcd().list("/").await;
     assert_eq!((copied[0].version, copied[1].version), (8000, 1));
+}
+
+#[tokio::test]
+async fn an_export_refuses_to_keep_the_version_of_an_object_without_a_spec() {
+    let (source, target) = source_and_target().await;
+    let store = &source.stores[0];
+    for _ in 0..2 {
+        store
+            .etcd()
+            .put(&pod_key("free"), r#"{"metadata":{}}"#)
+            .await;
+    }
+    let said = export(&store.url, &target).await.failure();
+    assert!(said.contains("free has no spec"), "{said}");
+    store.etcd().delete(&pod_key("free")).await;
+    export(&store.url, &target).await.success();
 }
