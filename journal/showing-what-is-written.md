@@ -11,7 +11,7 @@ A reserve put off its writes for up to 60 ms, and a member with a stalled disk s
 
 1. All work for the state machine passes through one queue, in order. An entry leaves it only when it is synced here, and whatever is behind it waits: replies, read barriers, snapshots and digests.
 2. A reserve syncs at once, since its readers now wait for that.
-3. If entries wait and no sync ends for an election timeout, the member stops serving until it has caught up. It keeps its trust and its vote, and hands over its leadership. It refuses reads, refuses writes in the words that make etcd's client try its next endpoint, and ends its watches. It passes only renewals on. Writes that were under way end as unknown after a second election timeout.
+3. If entries wait and no sync ends for an election timeout, nor for four times as long as the syncs of a majority of the others take, the member stops serving until it has caught up. It keeps its trust and its vote, and hands over its leadership. It refuses reads, refuses writes in the words that make etcd's client try its next endpoint, and ends its watches. It passes only renewals on. Writes that were under way end as unknown after a second election timeout.
 
 ## The argument
 
@@ -22,7 +22,7 @@ A read barrier goes through the queue behind the entries that it must see, so re
 
 A fetched snapshot is durable before it is queued. A renewal's answer comes from its own place in the log, and an expiry names the renewal that it saw, so a late state ends no lease.
 
-Rule 3 counts only entries that a majority has synced without this member. So a lone store, or a cluster whose disks are all slow, never stops serving for it.
+Rule 3 counts only entries that a majority has synced without this member, and compares with their disks. So a lone store, or a cluster whose disks are all slow, never stops serving for it.
 
 ## The price
 

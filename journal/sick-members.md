@@ -1,7 +1,8 @@
 # A member that is only slow
 
 **Result.** Members compare their delays. A majority that is far quicker than its leader elects another, and a sick follower sends its writers and its caches to the others.
-With half its link, a leader used to commit 12 of 400 writes a second. The store now commits all of them. It stands. [The manual](../docs/storage.md#a-sick-member) has the thresholds, which grow with `--election-timeout`. If one client sends most of the writes of a member that lacks processor time, only that client is refused.
+With half its link, a leader used to commit 12 of 400 writes a second. The store now commits all of them. It stands. [The manual](../docs/storage.md#a-sick-member) has the thresholds, which grow with `--election-timeout`.
+The refusal of writes [has since been removed](bugs/sick_member_never_grants_lock_without_lease.md), so the figures below hold only for writers that do not go straight to the sick member.
 
 ## The problem
 

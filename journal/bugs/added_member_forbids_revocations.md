@@ -1,6 +1,6 @@
 # After `member add`, a writer cannot revoke its own lease
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the changes to who may write, revoke and renew.
 
@@ -10,7 +10,10 @@ writer could not revoke its own lease, which held only `/locks/mine`. It showed 
 **Cause.** A member that has not been heard counts as having the oldest protocol (`crates/consensus/src/engine/peers.rs:298`). So `takes_protections` (`crates/store/src/service.rs:283`) turns false
 again, and `crates/etcd/src/rights/revocation.rs:61` refuses. By reading, other writers then get the weaker guard of lines 64 and 65.
 
-**A fix that has not been built.** Keep a flag in the state and in the snapshot's header, which any protected revocation sets, as `has_packed_log` does for packed values. `member add` first logs such a
-revocation of no lease, while every member is known to read it. A flag in memory would be lost at a restart. Passing over unheard learners would give one of 0.6.0 a command that it cannot read.
+**Fix.** The record of an added member holds the protocol that all members had reached. It counts as having that one, and a process with an older one is refused by name. So adding a member never lowers what the store may log.
 
-**Test.** `bugs/scripts/added_member_forbids_revocations.py`, which is expected to fail.
+**Test.** `an_added_member_never_lowers_the_version_that_all_have_reached` and `bugs/scripts/added_member_forbids_revocations.py`.
+
+**Cost.** One more field in the membership. Once all members run this release, a new one must too.
+
+**What failed.** A flag in the state was rejected unbuilt. It would not have kept an older member from the command that it cannot read.

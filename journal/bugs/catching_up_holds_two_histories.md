@@ -1,6 +1,6 @@
 # Catching up holds two histories
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mvcc/src/machine.rs:251 (`restore`) builds the whole new history, and :329 (`switch_to`) keeps the old one until `publish`. Nothing drops the old events first, although the snapshot is already on the disk.
 
-**Fix.** None has been tried.
+**Fix.** A member frees its events before it reads a snapshot. It keeps those that an idle watcher is about to read.
 
-**Test.** `bugs/scripts/catching_up_holds_two_histories.py`, which is expected to fail.
+**Test.** `the_old_events_are_freed_before_the_snapshot_is_read` and `bugs/scripts/catching_up_holds_two_histories.py`.
+
+**Cost.** A watcher at that member that is itself behind is cancelled as compacted.

@@ -1,6 +1,6 @@
 # Commands fail at a resting member
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, every command that writes through `connect`.
 
-**Fix.** None has been tried.
+**Fix.** A sick member no longer refuses writes. It told a retry by its hash, which failed for every client that does not repeat the same bytes. Sick leaders are still replaced, and caches still leave a sick member.
 
-**Test.** `bugs/scripts/commands_fail_at_a_resting_member.py`, which is expected to fail.
+**Test.** `a_sick_follower_takes_each_write` and `bugs/scripts/commands_fail_at_a_resting_member.py`.
+
+**Cost.** A client that writes straight to a sick follower waits for it, as in etcd. [With half its link](../sick-members.md), that was a p99 of 2 s in place of 165 ms.

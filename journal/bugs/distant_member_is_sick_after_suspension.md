@@ -1,6 +1,6 @@
 # Distant member is sick after suspension
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/consensus/src/engine/health/symptoms.rs:80: an echo from ahead of the clock saturates to a round trip of zero, which becomes the member's distance.
 
-**Fix.** None has been tried.
+**Fix.** A member's distance is the least median of its round trips, and no longer the least single one. That also covers a short suspension, which makes them too short but not zero.
 
-**Test.** `bugs/scripts/distant_member_is_sick_after_suspension.py`, which is expected to fail.
+**Test.** `a_suspended_clock_does_not_turn_distance_into_delay` and `bugs/scripts/distant_member_is_sick_after_suspension.py`.
+
+**Cost.** Steady jitter counts as distance.

@@ -1,6 +1,6 @@
 # Leader behind shared uplink stays
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/consensus/src/engine/health/diagnosis.rs:28 judges a member by its quickest link.
 
-**Fix.** None has been tried.
+**Fix.** A member is judged by the link that completes its majority. With three members that is still its quickest.
 
-**Test.** `bugs/scripts/leader_behind_shared_uplink_stays.py`, which is expected to fail.
+**Test.** `two_of_five_behind_one_slow_uplink_are_sick` and `bugs/scripts/leader_behind_shared_uplink_stays.py`.
+
+**Cost.** None.

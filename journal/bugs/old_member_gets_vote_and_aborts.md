@@ -1,6 +1,6 @@
 # Old member gets vote and aborts
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -10,6 +10,9 @@ Status: open.
 
 **The same mistake elsewhere.** A voter that comes back with 0.5.0 and its old disk aborts in the same way (seen), and an empty one that gets a snapshot says "the data directory is damaged" (seen).
 
-**Fix.** None has been tried.
+**Fix.** A learner that is older than every voter gets no vote. Once all members run this release, an added one that does not is [sent nothing, and named in `status`](added_member_forbids_revocations.md).
+A voter that the operator takes back to an earlier release still stops. That changes no majority.
 
-**Test.** `bugs/scripts/old_member_gets_vote_and_aborts.py`, which is expected to fail.
+**Test.** `an_added_member_gets_no_vote_while_it_is_older_than_all_others` and `bugs/scripts/old_member_gets_vote_and_aborts.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Sick member never grants lock without lease
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, any retry that differs (a new timestamp), or that comes back after 4,096 other refusals (store/src/referrals.rs), is refused for as long as the sickness lasts.
 
-**Fix.** None has been tried.
+**Fix.** A sick member no longer refuses writes. It told a retry by its hash, which failed for every client that does not repeat the same bytes. Sick leaders are still replaced, and caches still leave a sick member.
 
-**Test.** `bugs/scripts/sick_member_never_grants_lock_without_lease.py`, which is expected to fail.
+**Test.** `a_sick_follower_takes_each_write` and `bugs/scripts/sick_member_never_grants_lock_without_lease.py`.
+
+**Cost.** A client that writes straight to a sick follower waits for it, as in etcd. [With half its link](../sick-members.md), that was a p99 of 2 s in place of 165 ms.

@@ -1,8 +1,6 @@
 # A member that catches up by a snapshot cancels its quiet watches
 
-Status: open.
-
-The client lists again, as after any compaction.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -10,5 +8,11 @@ The client lists again, as after any compaction.
 
 **Cause.** The member never sees the compacted events, so `publish_replacement` in `crates/history/src/subscriptions.rs` takes every watch to have missed some.
 
-**Tried and failed.** Nothing was built. Comparing the two states would clear a watch of one key that exists. It cannot clear a range or an absent key, since a key may have been created and deleted in between.
-So that rule would pass the script and leave the bug for every watch of a prefix, which is what Kubernetes uses. Those would need the snapshot to name all keys that were deleted in the compacted revisions.
+**Fix.** As it trims its history, a member notes the last deletion of each key and directory, and its snapshots hold that table. Keys that still exist tell of their own last write. So the follower knows which watches have missed nothing, and those go on.
+That is done only if the timelines show that the snapshot comes from the follower's own state. Any other range counts as the directory around it.
+
+**Test.** `a_watch_goes_on_unless_one_of_its_events_was_compacted`, `no_watch_goes_on_across_a_fork_or_a_raise` and `bugs/scripts/snapshot_cancels_quiet_watch.py`.
+
+**Cost.** Up to 9 MB of memory, and 5 MB in a snapshot. Beyond 262,144 names the older half is forgotten, and a watch that would need it is cancelled. So it is after a snapshot from an earlier release.
+
+**What failed.** Comparing the two states alone cannot clear a range or an absent key, since a key may have come and gone in between.

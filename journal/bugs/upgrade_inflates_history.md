@@ -1,6 +1,6 @@
 # An upgraded member takes several times `--history-bytes`, far past the sizing rule
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of upgrades from 0.6.0.
 
@@ -8,4 +8,11 @@ Status: open.
 
 **Cause.** 0.6.0 counts such a value as an eighth of its length. `Value::from_code` (crates/history/src/value/mod.rs:118) now holds it whole, for all of the history in the snapshot and the log. Only the leader compacts, by its own count, and only once it has loaded everything (crates/store/src/retention.rs:75).
 
-**Test.** `bugs/scripts/upgrade_inflates_history.py`, which is expected to fail.
+**Fix.** A member keeps a value of 0.6.0 as that release packed it, if that is shorter, and so do the events in its snapshots. Live values are packed anew when a snapshot is written or read, so a base goes with the last old event.
+Every count, block and feed gets the form that the value has by itself, so [no length tells of a base](../no-shared-bases.md).
+
+**Test.** `the_history_of_an_earlier_release_stays_small_and_takes_its_base_with_it` and `bugs/scripts/upgrade_inflates_history.py`.
+
+**Cost.** Such a value is packed each time that it is sent. For live values that came by the log, that lasts until they are rewritten or read from a snapshot.
+
+**What failed.** Dropping old events while loading was rejected unbuilt. A transaction may read the past, so members with different pasts could apply it differently.

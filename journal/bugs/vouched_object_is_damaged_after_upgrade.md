@@ -1,6 +1,6 @@
 # Vouched object is damaged after upgrade
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/store/src/values/decision.rs:239 vouches while a member runs 0.5.0, which applies the write without the note (crates/mvcc/src/txn.rs:179) and keeps it so in its snapshot. Nothing makes up for it later.
 
-**Fix.** None has been tried.
+**Fix.** A write that needs such a note is refused until no member can be running 0.5.0.
 
-**Test.** `bugs/scripts/vouched_object_is_damaged_after_upgrade.py`, which is expected to fail.
+**Test.** `no_object_without_a_spec_is_rewritten_while_a_member_would_drop_its_note` and `bugs/scripts/vouched_object_is_damaged_after_upgrade.py`.
+
+**Cost.** During an upgrade from 0.5.0, an object without a `spec` can be created but not rewritten at the upgraded members. So it is in a new store until each founder has been heard.
+
+**What failed.** Logging the notes afterwards was rejected unbuilt, since it needs a new command for one upgrade.

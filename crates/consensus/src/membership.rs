@@ -30,6 +30,7 @@ impl Membership {
             name: name.clone(),
             url: url.clone(),
             role: Role::Voter.into(),
+            least_version: 0,
         };
         let mut members: Vec<_> = members.iter().map(member).collect();
         members.sort_by_key(|member| member.id);
@@ -67,6 +68,11 @@ impl Membership {
 
     pub fn member(&self, id: MemberId) -> Option<&MemberRecord> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    /// A process of an earlier version is refused as that member.
+    pub fn least_version_of(&self, id: MemberId) -> u32 {
+        self.member(id).map_or(0, |it| it.least_version)
     }
 
     pub fn voters(&self) -> impl Iterator<Item = MemberId> + Clone {

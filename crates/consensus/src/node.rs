@@ -304,6 +304,7 @@ impl<R: Send + 'static> Node<R> {
                 name,
                 url,
                 role: role.into(),
+                least_version: 0,
             }))
             .await?;
         Ok(Member::from(&member))

@@ -89,7 +89,7 @@ impl<B: Backend> Call<B> {
             && !*front.backend.has_leader().borrow()
             && front.substitutes(method.kind).is_none()
         {
-            return Err(not_taken(Error::NoLeader));
+            return Err(not_taken(leaderless_refusal(&front)));
         }
         let budget = front.request_budget.clone();
         let reader =
@@ -389,6 +389,7 @@ impl<B: Backend> Call<B> {
             Authority::Local(store) => Some((store.clone(), self.method.path)),
             Authority::Upstream(_) => None,
         };
+        let front = self.front.clone();
         let may_end = needs_leader || member.is_some();
         async move {
             let leaderless = async {
@@ -409,11 +410,7 @@ impl<B: Backend> Call<B> {
             tokio::select! {
                 biased;
                 status = closing => status,
-                true = leaderless, if may_end => match needs_leader {
-                    true => Error::NoLeader.into(),
-                    // etcd's Go client resumes its watches after this, and ends them after the other.
-                    false => not_serving("its disk has stalled"),
-                },
+                true = leaderless, if may_end => leaderless_refusal(&front),
             }
         }
     }
@@ -432,6 +429,14 @@ impl<B: Backend> Call<B> {
 /// only means that it has no proof of freshness, which a renewal does not need.
 fn depends_on_leader<B: Backend>(front: &Front<B>, method: &Method) -> bool {
     method.kind != Kind::Health && !(front.is_cache() && method.path == crate::renewals::KEEP_ALIVE)
+}
+
+/// etcd's Go client ends its watches after "no leader", and resumes them elsewhere after the other words.
+fn leaderless_refusal<B: Backend>(front: &Front<B>) -> Status {
+    match &front.authority {
+        Authority::Local(store) if store.is_stalled() => not_serving("its disk has stalled"),
+        _ => Error::NoLeader.into(),
+    }
 }
 
 /// Finds a call's flow, and shows the call to the operator's policy, which may refuse it.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidemark_kv::Error;
-use tidemark_net::held_open;
+use tidemark_net::{NOT_SERVING, held_open};
 use tidemark_proto::etcdserverpb::WatchRequest;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tokio::time::{sleep, timeout};
@@ -39,7 +39,7 @@ pub async fn awaited(backend: &impl Backend, channel: Channel) {
     }
 }
 
-/// False if the stream ends for any other reason.
+/// A stalled disk counts too. False if the stream ends for any other reason.
 async fn loses_leader(channel: Channel) -> bool {
     let (requests, _open) = held_open(None::<WatchRequest>);
     let mut request = tonic::Request::new(requests);
@@ -50,5 +50,7 @@ async fn loses_leader(channel: Channel) -> bool {
     route.write_to(request.metadata_mut().as_mut());
     let mut client = WatchClient::new(channel);
     let ending = async { client.watch(request).await?.into_inner().message().await };
-    ending.await.is_err_and(|it| Error::NoLeader.is(&it))
+    ending
+        .await
+        .is_err_and(|it| Error::NoLeader.is(&it) || it.message().starts_with(NOT_SERVING))
 }

@@ -57,8 +57,12 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A fixed number of bytes or slots, of which one client may hold a quarter.
 pub fn budget(seats: usize) -> Queue {
+    budget_with_share(seats, seats / 4)
+}
+
+pub fn budget_with_share(seats: usize, per_principal: usize) -> Queue {
     let limits = QueueLimits {
-        per_principal: seats / 4,
+        per_principal,
         standing_wait: PATIENCE,
         ..QueueLimits::held_for_long(seats)
     };

@@ -4,10 +4,11 @@ mod mass_delete;
 
 use std::sync::{Arc, OnceLock};
 
+use crate::gap::Gap;
 use crate::subscriptions::Hub;
 use crate::{
-    Event, Forgotten, HistoryId, Indexes, Place, Reader, Record, Revision, Snapshot, Topic, Tree,
-    View,
+    Event, Forgotten, HistoryId, Indexes, LastChanges, Place, Reader, Record, Revision, Snapshot,
+    Topic, Tree, View,
 };
 
 /// The most events that rewinding to a past revision undoes. Each checkpoint keeps the tree nodes
@@ -63,6 +64,7 @@ impl<I: Indexes> History<I> {
             blocks: Arc::default(),
             checkpoints: Tree::default(),
             forgotten: None,
+            deletions: None,
             rewound: Arc::default(),
         };
         Self {
@@ -77,6 +79,11 @@ impl<I: Indexes> History<I> {
     /// From now on, notes which keys the trimmed events concerned, for [`View::last_forgotten_in`].
     pub fn keep_track_of_forgotten(&mut self) {
         self.draft.forgotten = Some(Arc::new(Forgotten::new(self.draft.floor).into()));
+    }
+
+    /// From now on, adds the deletions that are trimmed to `earlier`, which has those up to the floor.
+    pub fn keep_track_of_deletions(&mut self, earlier: LastChanges) {
+        self.draft.deletions = Some(Arc::new(earlier.into()));
     }
 
     /// A handle for readers. Taking the first one publishes everything so far.
@@ -236,6 +243,12 @@ impl<I: Indexes> History<I> {
             if let Some(forgotten) = &view.forgotten {
                 forgotten.lock().note(&event);
             }
+            if let Some(deletions) = &view.deletions
+                && event.record.is_tombstone()
+            {
+                let mut deletions = deletions.lock();
+                Topic::of_key(&event.record.key).for_each(|it| deletions.note(it, event.revision));
+            }
             view.window_bytes -= event.bytes();
             view.first_serial += 1;
         }
@@ -318,20 +331,28 @@ impl<I: Indexes> History<I> {
     pub fn replace(&mut self, other: Self) {
         let is_continued = other.draft.identity == self.draft.identity
             && other.draft.revision() >= self.hub().view.load().revision();
-        self.take_over(other, is_continued);
+        self.take_over(other, is_continued, None);
+    }
+
+    /// The same, if `other` is known to come from the published state. Cursors on keys then also go on
+    /// if nothing has happened to those before its window.
+    pub fn catch_up(&mut self, other: Self) {
+        let hub = Some(self.hub()).filter(|it| it.subscribers() > 0);
+        let gap = hub.and_then(|it| Gap::before(&other.draft, it.view.load().revision()));
+        self.take_over(other, true, gap);
     }
 
     /// Like [`History::replace`], but every cursor is too old.
     pub fn restart(&mut self, other: Self) {
-        self.take_over(other, false);
+        self.take_over(other, false, None);
     }
 
-    fn take_over(&mut self, other: Self, is_continued: bool) {
+    fn take_over(&mut self, other: Self, is_continued: bool, gap: Option<Gap>) {
         self.touched.clear();
         self.events_since_checkpoint = other.events_since_checkpoint;
         self.draft = other.draft;
         self.draft.indexes.settle();
         self.hub()
-            .publish_replacement(self.draft.clone(), is_continued);
+            .publish_replacement(self.draft.clone(), is_continued, gap);
     }
 }

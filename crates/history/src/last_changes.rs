@@ -11,6 +11,7 @@ const MAX_TOPICS: usize = 1 << 18;
 
 /// For each topic, a revision at or above its last change. No topic's answer depends on when another
 /// changed, because a caller could learn from that about objects that it may not read.
+#[derive(Clone)]
 pub struct LastChanges {
     /// Nothing is known of the changes up to here.
     known_from: Revision,
@@ -36,6 +37,16 @@ impl LastChanges {
             self.known_from = self.known_from.max(median);
             self.revisions.retain(|_, last| *last > median);
         }
+    }
+
+    /// Nothing is known of the changes up to this revision.
+    pub fn known_from(&self) -> Revision {
+        self.known_from
+    }
+
+    /// Each topic that has changed since, and when it last did, in no order.
+    pub fn iter(&self) -> impl Iterator<Item = (Topic, Revision)> {
+        self.revisions.iter().map(|(topic, last)| (*topic, *last))
     }
 
     /// A revision after which `topic` has not changed.

@@ -7,6 +7,7 @@
 mod codec;
 mod cursor;
 mod forgotten;
+mod gap;
 mod history;
 mod key_range;
 mod last_changes;

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use self::ranges::Ranges;
+use crate::gap::Gap;
 use crate::{Indexes, KeyRange, Revision, Topic, View};
 
 /// All that the writer keeps for one cursor, however far behind it is.
@@ -223,16 +224,23 @@ impl<I: Indexes> Hub<I> {
         });
     }
 
-    /// Publishes a view that was not built on the last one, so anything may have happened.
-    pub fn publish_replacement(&self, view: View<I>, is_continued: bool) {
+    /// Publishes a view that was not built on the last one, so anything may have happened, except
+    /// as `gap` tells.
+    pub fn publish_replacement(&self, view: View<I>, is_continued: bool, gap: Option<Gap>) {
         let old = self.view.load_full();
         let head = view.revision();
-        self.publish_after_marking(view, |registry, _, marked| {
-            for subscription in registry.all() {
+        self.publish_after_marking(view, |registry, view, marked| {
+            let all = (registry.shards.iter_mut()).flat_map(|shard| &shard.get_mut().by_topic);
+            for ((topic, _), subscription) in all {
+                let topic = subscription.keys.as_ref().map_or(*topic, Topic::of_range);
+                let known_through = match &gap {
+                    Some(gap) if gap.is_quiet_on(topic) => view.floor,
+                    _ => old.revision(),
+                };
                 let mut mailbox = subscription.mailbox.lock();
                 mailbox.orphaned |= !is_continued;
-                if head > old.revision() {
-                    mailbox.widen(old.revision() + 1, head);
+                if head > known_through {
+                    mailbox.widen(known_through + 1, head);
                 }
                 marked.push(subscription.clone());
             }

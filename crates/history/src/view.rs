@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 
 use crate::search::Blocks;
 use crate::{
-    Event, Forgotten, HistoryId, Indexes, Iter, KeyRange, Revision, Snapshot, Topic, Tree,
+    Event, Forgotten, HistoryId, Indexes, Iter, KeyRange, LastChanges, Revision, Snapshot, Topic,
+    Tree,
 };
 
 /// Past states kept for readers that come back page after page.
@@ -59,6 +60,8 @@ pub struct View<I: Indexes = ()> {
     pub(crate) checkpoints: Tree<Snapshot<I::Note>>,
     /// See [`crate::History::keep_track_of_forgotten`].
     pub(crate) forgotten: Option<Arc<Mutex<Forgotten>>>,
+    /// See [`crate::History::keep_track_of_deletions`].
+    pub(crate) deletions: Option<Arc<Mutex<LastChanges>>>,
     /// Shared by all views of one history.
     pub(crate) rewound: Arc<Mutex<VecDeque<Snapshot<I::Note>>>>,
 }
@@ -81,6 +84,7 @@ impl<I: Indexes> Clone for View<I> {
             blocks: self.blocks.clone(),
             checkpoints: self.checkpoints.clone(),
             forgotten: self.forgotten.clone(),
+            deletions: self.deletions.clone(),
             rewound: self.rewound.clone(),
             ..*self
         }
@@ -96,6 +100,11 @@ impl<I: Indexes> View<I> {
     /// Equal for two views unless the history's contents were replaced between them.
     pub fn origin(&self) -> Origin<I::Note> {
         Origin(Arc::downgrade(&self.rewound))
+    }
+
+    /// The deletions that have left the window, by key and directory. It may have later ones too.
+    pub fn trimmed_deletions(&self) -> Option<LastChanges> {
+        Some(self.deletions.as_ref()?.lock().clone())
     }
 
     /// [`Forgotten::last_in`] for the events that have left the window.

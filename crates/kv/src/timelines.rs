@@ -46,7 +46,20 @@ impl Timelines {
     /// Begins timeline `id` at `revision`. The one before ends where it has got to.
     pub fn begin(&mut self, id: u64, revision: Revision) {
         let (first, last) = (revision.0, revision.0);
-        *self = (self.iter().chain([Timeline { id, first, last }])).collect();
+        let begun = Timeline {
+            id,
+            first,
+            last,
+            is_unwitnessed: false,
+        };
+        *self = self.iter().chain([begun]).collect();
+    }
+
+    /// Notes that a lone store has begun the newest timeline from its disk.
+    pub fn mark_unwitnessed(&mut self) {
+        if let Some(newest) = &mut self.newest {
+            newest.is_unwitnessed = true;
+        }
     }
 
     /// Notes that the newest timeline has reached `revision`.
@@ -196,7 +209,12 @@ mod tests {
     type Listed<'a> = &'a [(u64, i64, i64)];
 
     fn list(timelines: Listed) -> Timelines {
-        let timeline = |&(id, first, last)| Timeline { id, first, last };
+        let timeline = |&(id, first, last)| Timeline {
+            id,
+            first,
+            last,
+            is_unwitnessed: false,
+        };
         timelines.iter().map(timeline).collect()
     }
 

@@ -72,6 +72,8 @@ pub enum Command {
     ReadOnly(bool),
     /// Begins the timeline with this id. It lasts until the next, or until a command of another term.
     BeginTimeline(u64),
+    /// The same for a lone store that starts from its disk, which may be an old copy.
+    BeginUnwitnessedTimeline(u64),
 }
 
 /// The message of [`Command::Trim`] and of [`Command::BeginTimeline`]. To 0.5.0 the second is a trim
@@ -82,6 +84,8 @@ struct TrimOrTimeline {
     through: i64,
     #[prost(fixed64, tag = "2")]
     timeline: u64,
+    #[prost(bool, tag = "3")]
+    is_unwitnessed: bool,
 }
 
 /// The puts of a transaction for which its proposer has found that no reader needs to know what they
@@ -193,11 +197,12 @@ impl Command {
             Self::Expire(expiry) => frame(EXPIRE, expiry),
             Self::Raise(revision) => frame(RAISE, &revision.0),
             Self::ReadOnly(is_read_only) => frame(READ_ONLY, is_read_only),
-            &Self::BeginTimeline(timeline) => frame(
+            &Self::BeginTimeline(timeline) | &Self::BeginUnwitnessedTimeline(timeline) => frame(
                 TRIM,
                 &TrimOrTimeline {
                     through: 0,
                     timeline,
+                    is_unwitnessed: matches!(self, Self::BeginUnwitnessedTimeline(_)),
                 },
             ),
         }
@@ -220,7 +225,8 @@ impl Command {
             | Self::Trim(_)
             | Self::Raise(_)
             | Self::ReadOnly(_)
-            | Self::BeginTimeline(_) => false,
+            | Self::BeginTimeline(_)
+            | Self::BeginUnwitnessedTimeline(_) => false,
         }
     }
 
@@ -260,7 +266,13 @@ impl Command {
                 TrimOrTimeline {
                     through,
                     timeline: 0,
+                    ..
                 } => Self::Trim(Revision(through)),
+                TrimOrTimeline {
+                    timeline,
+                    is_unwitnessed: true,
+                    ..
+                } => Self::BeginUnwitnessedTimeline(timeline),
                 TrimOrTimeline { timeline, .. } => Self::BeginTimeline(timeline),
             },
             GRANT => Self::Grant(Message::decode(message)?),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use tidemark_history::{History, HistoryId, Key, Reader, Record, Revision, Snapshot, View};
+use tidemark_history::{
+    History, HistoryId, Key, LastChanges, Reader, Record, Revision, Snapshot, View,
+};
 use tidemark_kv::{Error, Timelines, TxnOutcome, query};
 
 use crate::txn::ValueForm;
@@ -197,9 +199,10 @@ impl Machine {
             }
             Command::Raise(to) => self.raise(to.max(revision + 1))?,
             Command::ReadOnly(is_read_only) => self.is_read_only = is_read_only,
-            Command::BeginTimeline(id) => {
-                (self.timelines, self.timeline_term) = (self.timelines(), Some(term));
-                self.timelines.begin(id, revision);
+            Command::BeginTimeline(id) => self.begin_timeline(id, term),
+            Command::BeginUnwitnessedTimeline(id) => {
+                self.begin_timeline(id, term);
+                self.timelines.mark_unwitnessed();
             }
         }
         Ok(Outcome::Done(self.revision()))
@@ -213,14 +216,17 @@ impl Machine {
             "revision {compacted} is compacted, but the head is {revision}"
         );
         // This comes first, so that whoever reads a view then finds the timelines that reach it.
-        self.published.state.store(Arc::new(self.state()));
+        let before = self.published.state.swap(Arc::new(self.state()));
         match self.outgoing.take() {
             Some(followed) => {
                 let replacement = std::mem::replace(&mut self.history, followed);
                 let old = self.history.draft().clone();
-                self.history.replace(replacement);
+                match comes_from(&self.published.state(), &before) {
+                    true => self.history.catch_up(replacement),
+                    false => self.history.replace(replacement),
+                }
                 // Freeing a whole history takes seconds, which no write should wait for.
-                rayon::spawn(move || drop(old));
+                rayon::spawn(move || drop((old, before)));
             }
             None => self.history.publish(),
         }
@@ -238,10 +244,24 @@ impl Machine {
         let mut renamed = if has_no_events {
             starting_at(identity, view.head.clone(), revision)
         } else {
-            History::new(identity, view.head.clone(), ())
+            without_events(identity, view.head.clone())
         };
         renamed.compact(self.compacted);
         self.switch_to(renamed);
+    }
+
+    /// Frees the events, so that the next [`Machine::restore`] does not hold two histories at once. No
+    /// command may be applied before that has succeeded, since it might read the past.
+    pub fn make_room_for_restore(&mut self) {
+        // The old keys must not be published under a new name.
+        if self.outgoing.is_some() {
+            return;
+        }
+        self.publish();
+        let awaited = self.history.first_awaited();
+        self.history
+            .trim(awaited.map_or(self.revision(), |it| it - 1));
+        self.publish();
     }
 
     /// Takes on the state that [`State::chunks`] gave. An error leaves the old one in place.
@@ -258,6 +278,11 @@ impl Machine {
 
     pub(crate) fn revision(&self) -> Revision {
         self.history.draft().revision()
+    }
+
+    fn begin_timeline(&mut self, id: u64, term: u64) {
+        (self.timelines, self.timeline_term) = (self.timelines(), Some(term));
+        self.timelines.begin(id, self.revision());
     }
 
     fn timelines(&self) -> Timelines {
@@ -349,7 +374,23 @@ impl Machine {
 /// A history whose first revision changes nothing, so that a watch can start at it.
 fn starting_at(identity: HistoryId, mut head: Snapshot, revision: Revision) -> History {
     head.revision = revision - 1;
-    let mut history = History::new(identity, head, ());
+    let mut history = without_events(identity, head);
     history.advance(revision);
     history
+}
+
+fn without_events(identity: HistoryId, head: Snapshot) -> History {
+    let deletions = LastChanges::new(head.revision);
+    let mut history = History::new(identity, head, ());
+    history.keep_track_of_deletions(deletions);
+    history
+}
+
+/// Whether the timelines show that `earlier` lies on the way to `later`.
+fn comes_from(later: &State, earlier: &State) -> bool {
+    let revision = earlier.view.revision();
+    let timeline = earlier.timelines.id_at(revision);
+    later.view.identity == earlier.view.identity
+        && timeline != 0
+        && later.timelines.reaches(timeline, revision)
 }

@@ -100,8 +100,10 @@ impl Machine {
                 }
                 let value = match form {
                     ValueForm::Plain => Value::from(put.value.clone()),
-                    ValueForm::Portable => portable::read(&put.value, |id| self.bases.find(id))
-                        .ok_or(Error::RetiredBase)?,
+                    ValueForm::Portable => {
+                        portable::read_inherited(&put.value, |id| self.bases.find(id))
+                            .ok_or(Error::RetiredBase)?
+                    }
                 };
                 Ok(Step::Put(put, value))
             }

@@ -32,7 +32,7 @@ pub fn was_not_taken(refusal: &Status) -> bool {
     refusal.metadata().contains_key(NOT_TAKEN)
 }
 
-/// A sick member's refusal of a write, which it takes if the write comes back.
+/// A stalled member's refusal of a write, which another member would take.
 pub fn referral() -> Status {
     not_taken(Status::unavailable(TRY_NEXT_ENDPOINT))
 }

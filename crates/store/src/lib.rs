@@ -19,7 +19,6 @@ mod metrics;
 mod operator;
 mod orders;
 mod process;
-mod referrals;
 mod replica;
 pub mod restore;
 mod retention;

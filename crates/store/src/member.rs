@@ -138,7 +138,12 @@ impl Member {
             };
             match timeout(election_timeout * ELECTIONS_BEFORE_LEADERLESS, proof).await {
                 Ok(()) => sleep(election_timeout / 2).await,
-                Err(_) => self.set_quorum(false),
+                Err(_) => {
+                    self.set_quorum(false);
+                    // Its streams must end, and look only when they are woken.
+                    let is_stalled = self.status.borrow().phase == Phase::Stalled;
+                    self.has_quorum.send_if_modified(|_| is_stalled);
+                }
             }
         }
     }

@@ -102,7 +102,12 @@ impl Member {
     /// After a crash, the last confirmed writes are in the log, and only a leader would have them applied.
     async fn state_at_end_of_log(&self, history: u64) -> Result<State, Status> {
         let failed = |error: &dyn Display| Status::unavailable(format!("tidemark: {error}"));
-        let (chunks, commands) = self.node.copy_log().await.map_err(|it| failed(&it))?;
+        let mut status = self.status.clone();
+        let (chunks, commands) = tokio::select! {
+            biased;
+            copy = self.node.copy_log() => copy.map_err(|it| failed(&it))?,
+            _ = status.wait_for(|it| it.phase == Phase::Stalled) => return Err(failed(&Phase::Stalled)),
+        };
         if self.status.borrow().history != history {
             return Err(failed(&"this member has just changed its history"));
         }
@@ -187,6 +192,7 @@ impl Operator for Member {
                 phase => phase.to_string(),
             },
             is_paused: matches!(status.phase, Phase::Paused(_)),
+            is_stalled: status.phase == Phase::Stalled,
             logged: progress.logged,
             logged_term: Some(progress.logged_term),
             applied: progress.applied,

@@ -8,18 +8,20 @@ use tonic::Status;
 use crate::member::Member;
 
 impl Member {
-    /// Holds `order` until this member has a leader, and so needs it no more.
+    /// Holds `order` until this member needs it no more.
     pub async fn obey(&self, order: Order, operator: String) -> Result<OrderResponse, Status> {
         let loaded = self.status_once(|it| it.phase != Phase::Loading).await?;
         check(order, &loaded).map_err(refusal)?;
         let _order = self.node.order(order);
         tracing::info!(operator, ?order, "taking an order");
-        let is_led = |status: &consensus::Status| match status.phase {
+        let is_spent = |status: &consensus::Status| match status.phase {
+            // It has taken its place, so ending the call would no longer take the order back.
+            _ if order == Order::DiskLost => !status.members.is_empty(),
             // A restored cluster has a leader while it waits for copies.
             Phase::Waiting(_) => status.leader.is_some(),
             _ => status.phase == Phase::Serving,
         };
-        let status = self.status_once(is_led).await?;
+        let status = self.status_once(is_spent).await?;
         Ok(OrderResponse {
             history: status.history,
             phase: status.phase.to_string(),

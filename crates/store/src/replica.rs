@@ -84,6 +84,7 @@ impl StateMachine for Replica {
     }
 
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
+        self.machine.make_room_for_restore();
         self.machine.restore(chunks)
     }
 }

@@ -40,7 +40,6 @@ use crate::admission::{Admission, Reserved, Size, live_bytes};
 use crate::expiry::Countdowns;
 use crate::loudest::LoudestWriter;
 use crate::member::Member;
-use crate::referrals::Referrals;
 use crate::replica::Reply;
 use crate::substitutes::Substitutes;
 use crate::{alarm, backup, wrong_state};
@@ -70,7 +69,6 @@ pub(crate) struct Requests {
     lease_ids: Mutex<SmallRng>,
     run_id: u64,
     substitutes: Arc<Substitutes>,
-    referrals: Referrals,
     timeouts: Timeouts,
     loudest: LoudestWriter,
     /// Clients' proposals that have no outcome yet. It is closed once the member is told to stop.
@@ -96,7 +94,6 @@ impl Service {
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
             run_id: SmallRng::seed_from_u64(!seed).random(),
             substitutes,
-            referrals: Referrals::default(),
             timeouts: Timeouts::default(),
             loudest: LoudestWriter::default(),
             proposals: TaskTracker::new(),
@@ -617,12 +614,6 @@ impl Requests {
             return Err(tidemark_net::referral());
         }
         let is_bystander = self.loudest.is_other_than(flow);
-        let is_overworked = || {
-            self.member.status.borrow().sickness == Some(tidemark_consensus::Sickness::Processor)
-        };
-        if self.is_worse_than_others() && !(is_bystander && is_overworked()) {
-            self.referrals.refuse_once(&request)?;
-        }
         let started = Instant::now();
         let _under_way = self.proposals.token();
         let awaited = self.timeouts.watch(flow);

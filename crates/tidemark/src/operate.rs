@@ -125,15 +125,10 @@ async fn download(options: Backup) -> anyhow::Result<()> {
     let pieces = match options.history {
         Some(history) => {
             survey = Survey::of(&cluster, 0).await?;
-            let holder = survey.best_of(history)?;
+            let holder = survey.source_of_copy(history)?;
             // One that serves has applied whatever was confirmed more than a moment ago.
             let with_unapplied =
                 !holder.said.problem.is_empty() && holder.said.logged > holder.said.applied;
-            ensure!(
-                !with_unapplied || holder.said.logged_term.is_some(),
-                "the copy would lack the unapplied writes of {}; restart that member with this release",
-                holder.said.name
-            );
             let request = CopyHistoryRequest {
                 history,
                 with_unapplied,

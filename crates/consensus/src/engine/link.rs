@@ -14,7 +14,7 @@ use crate::MemberId;
 use crate::node::Shared;
 use crate::parts::Joiner;
 use crate::wire::frame::Body;
-use crate::wire::{Frame, Subscription};
+use crate::wire::{Frame, Report, Subscription};
 
 /// How a stream ends whose peer is of too old a release. No member answers with this code.
 const OUTDATED: Code = Code::AlreadyExists;
@@ -84,6 +84,23 @@ impl Link {
         });
     }
 
+    fn check_release(&self, report: &Report) -> Result<(), Status> {
+        let membership = self.shared.membership.lock();
+        let least = membership
+            .as_ref()
+            .map_or(0, |it| it.least_version_of(self.peer));
+        let release = match report.version {
+            ..OLDEST_PROTOCOL => "a release before 0.5.0",
+            version if version < least => "an older release than the store had when it was added",
+            _ => return Ok(()),
+        };
+        let name = &report.name;
+        let refusal = format!(
+            "tidemark: member {name} runs {release}, and is refused; restart it with this release"
+        );
+        Err(Status::new(OUTDATED, refusal))
+    }
+
     async fn listen(&self, heard: &mut bool) -> Result<Infallible, Status> {
         let limit = self.shared.config.silence_limit();
         let silent = |_| Status::deadline_exceeded("it has gone silent");
@@ -107,15 +124,8 @@ impl Link {
                     "another member answers at its address",
                 ));
             }
-            if let Body::Report(report) = &body
-                && report.version < OLDEST_PROTOCOL
-            {
-                let refusal = format!(
-                    "tidemark: member {} runs a release before 0.5.0, and is refused; restart it \
-                     with this release",
-                    report.name
-                );
-                return Err(Status::new(OUTDATED, refusal));
+            if let Body::Report(report) = &body {
+                self.check_release(report)?;
             }
             if !std::mem::replace(heard, true) {
                 self.publish_refusal(None);

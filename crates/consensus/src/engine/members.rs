@@ -16,6 +16,8 @@ use crate::{ChangeError, Error, Fatal, MemberId, storage};
 
 /// How many removed members a membership remembers.
 const REMOVED_KEPT: usize = 8;
+/// Members of earlier versions drop [`MemberRecord::least_version`].
+const FIRST_RECORDED_VERSION: u32 = 4;
 
 #[derive(Default)]
 pub struct Changes {
@@ -304,8 +306,11 @@ impl<R: Send + 'static> Engine<R> {
                 self.shared
                     .dial(&member.url)
                     .map_err(|status| ChangeError::Refused(status.message().to_owned()))?;
+                let reached =
+                    Some(self.lowest_version()).filter(|it| *it >= FIRST_RECORDED_VERSION);
                 let member = MemberRecord {
                     id: random_id(&mut self.random),
+                    least_version: reached.unwrap_or(0),
                     ..member
                 };
                 membership.members.push(member.clone());
@@ -360,8 +365,14 @@ impl<R: Send + 'static> Engine<R> {
         self.is_healthy(id) && Some(&held) >= self.changes.recent_commits.front()
     }
 
+    /// A learner that is older than every voter may have synced entries that it cannot read.
     fn may_vote(&self, learner: MemberId) -> bool {
-        self.keeps_up(learner) && self.matched(learner) >= self.membership.index
+        let version = self.version_of(learner);
+        self.membership
+            .voters()
+            .any(|it| self.version_of(it) <= version)
+            && self.keeps_up(learner)
+            && self.matched(learner) >= self.membership.index
     }
 
     fn matched(&self, id: MemberId) -> u64 {

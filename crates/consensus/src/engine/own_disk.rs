@@ -7,9 +7,6 @@ use super::{Engine, Readiness};
 use crate::Error;
 use crate::config::ELECTION_TICKS;
 
-/// A write that is under way can only be given up as unknown, so it waits longer than others.
-const WRITE_PATIENCE_TICKS: u64 = 2 * ELECTION_TICKS;
-
 /// Where this member's synced log ends, while a majority has synced more.
 #[derive(Clone, Copy)]
 pub struct DiskLag {
@@ -25,8 +22,13 @@ impl<R: Send + 'static> Engine<R> {
         lag.map_or(0, |lag| self.now - lag.since)
     }
 
+    /// Clients gain nothing from other members whose disks are about as slow.
+    fn patience_ticks(&self) -> u64 {
+        ELECTION_TICKS.max(self.ticks_of_sick_sync())
+    }
+
     pub(super) fn is_stalled(&self) -> bool {
-        self.ticks_without_sync() >= ELECTION_TICKS
+        self.ticks_without_sync() >= self.patience_ticks()
     }
 
     pub(super) fn tick_own_disk(&mut self) {
@@ -40,7 +42,8 @@ impl<R: Send + 'static> Engine<R> {
             self.proposals.refuse_unsent(Error::Recovering);
             self.reads.refuse_all(Error::Recovering);
         }
-        if self.ticks_without_sync() >= WRITE_PATIENCE_TICKS {
+        // A write that is under way can only be given up as unknown, so it waits longer than others.
+        if self.ticks_without_sync() >= self.patience_ticks() + ELECTION_TICKS {
             self.applier.give_up_replies();
         }
     }

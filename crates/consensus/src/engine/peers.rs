@@ -295,19 +295,22 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    fn lowest_version(&self) -> u32 {
-        let others = self
+    /// The version that a member is known to have reached.
+    pub(super) fn version_of(&self, id: MemberId) -> u32 {
+        if id == self.id {
+            return self.shared.config.version;
+        }
+        let heard = self.peers.get(&id).map_or(OLDEST_PROTOCOL, Peer::version);
+        heard.max(self.membership.least_version_of(id))
+    }
+
+    pub(super) fn lowest_version(&self) -> u32 {
+        let versions = self
             .membership
             .members
             .iter()
-            .filter(|member| member.id != self.id);
-        others
-            .map(|member| {
-                self.peers
-                    .get(&member.id)
-                    .map_or(OLDEST_PROTOCOL, Peer::version)
-            })
-            .fold(self.shared.config.version, u32::min)
+            .map(|it| self.version_of(it.id));
+        versions.fold(self.shared.config.version, u32::min)
     }
 
     /// Notes that every one of `members` is known to have reached `version`.

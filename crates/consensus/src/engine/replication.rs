@@ -35,6 +35,8 @@ pub struct Writes {
     writer: mpsc::UnboundedSender<(Batch, bool)>,
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: u64,
+    /// For how many ticks the writes of the last sync had waited.
+    last_sync_ticks: u64,
     /// The term and vote that were last given to the writer. `synced_vote` holds the last durable
     /// ones.
     written_vote: (u64, MemberId),
@@ -103,6 +105,7 @@ impl Writes {
             writer,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
+            last_sync_ticks: 0,
             written_vote: vote,
             synced_vote: vote,
             entries: Vec::new(),
@@ -129,6 +132,11 @@ impl Writes {
     /// For how many ticks the oldest write has waited for the disk.
     pub fn ticks_waited(&self, now: u64) -> u64 {
         (self.unsynced.front()).map_or(0, |oldest| now - oldest.since)
+    }
+
+    /// How many ticks a write takes on this disk at present.
+    pub fn sync_ticks(&self, now: u64) -> u64 {
+        self.last_sync_ticks.max(self.ticks_waited(now))
     }
 
     pub fn drop_held_for(&mut self, peer: MemberId) {
@@ -339,6 +347,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn handle_synced(&mut self, batches: usize) {
+        self.writes.last_sync_ticks = self.writes.ticks_waited(self.now);
         let mut held: Vec<Message> = Vec::new();
         for batch in self.writes.unsynced.drain(..batches) {
             self.writes.unsynced_bytes -= batch.bytes;

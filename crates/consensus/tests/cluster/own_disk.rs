@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::Error;
+use tidemark_consensus::{Error, Phase};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::ledger::command;
@@ -51,5 +51,25 @@ async fn a_stalled_member_refuses_at_once_while_the_others_serve_and_returns_wit
         cluster.members[stalled].disk.set_sync_delay(Duration::ZERO);
         sleep(seconds(20)).await;
         cluster.assert_holds_all_writes().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_member_stops_serving_when_all_disks_are_slow() {
+    let cluster = Cluster::start(3, 1).await;
+    let (leader, follower, other) = cluster.roles().await;
+    for (member, millis) in [(leader, 1000), (other, 1100), (follower, 2500)] {
+        (cluster.members[member].disk).set_sync_delay(Duration::from_millis(millis));
+    }
+    for value in 0..10 {
+        cluster
+            .node(leader)
+            .propose(command(value, 8))
+            .await
+            .unwrap();
+        for _ in 0..30 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(cluster.status(follower).phase, Phase::Serving);
+        }
     }
 }

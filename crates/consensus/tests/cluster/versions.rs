@@ -4,7 +4,8 @@ use tidemark_proto::{OLDEST_PROTOCOL, PROTOCOL};
 use tokio::time::sleep;
 
 use crate::harness::ledger::command;
-use crate::harness::{Cluster, seconds};
+use crate::harness::network::url;
+use crate::harness::{Cluster, name, seconds};
 
 #[tokio::test(start_paused = true)]
 async fn a_member_that_restarts_learns_the_version_of_one_that_is_down() {
@@ -77,4 +78,48 @@ async fn a_member_of_too_old_a_release_is_refused_by_name_until_it_is_upgraded()
     cluster.boot(2);
     cluster.settle().await;
     assert!((0..3).all(|member| cluster.status(member).outdated_members.is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_added_member_gets_no_vote_while_it_is_older_than_all_others() {
+    for version in [PROTOCOL - 1, PROTOCOL] {
+        let mut cluster = Cluster::stopped(3, 1);
+        cluster.members[2].version = version;
+        cluster.start_all();
+        cluster.settle().await;
+        let new = cluster.prepare_member(4);
+        let node = cluster.node(0);
+        node.add_member(name(new), url(new), false).await.unwrap();
+        cluster.members[new].version = version - 1;
+        cluster.boot(new);
+        sleep(seconds(10)).await;
+        assert!(cluster.status(0).members.iter().any(|it| it.is_learner));
+
+        cluster.kill(new).await;
+        cluster.members[new].version = version;
+        cluster.boot(new);
+        cluster.settle().await;
+        assert!(cluster.status(0).members.iter().all(|it| !it.is_learner));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_added_member_never_lowers_the_version_that_all_have_reached() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let new = cluster.prepare_member(4);
+    let node = cluster.node(0);
+    node.add_member(name(new), url(new), false).await.unwrap();
+    for member in 0..3 {
+        cluster.kill(member).await;
+    }
+    (0..3).for_each(|member| cluster.boot(member));
+    sleep(seconds(10)).await;
+    assert_eq!(cluster.status(0).lowest_version, PROTOCOL);
+
+    cluster.members[new].version = PROTOCOL - 1;
+    cluster.boot(new);
+    sleep(seconds(10)).await;
+    assert_eq!(cluster.status(0).lowest_version, PROTOCOL);
+    assert_eq!(cluster.status(0).outdated_members.len(), 1);
+    assert_eq!(cluster.node(new).progress().logged, 0);
 }

@@ -15,28 +15,35 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidemark_kv::Error;
 use tidemark_net::Queue;
 use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
-use crate::front::budget;
+use crate::front::budget_with_share;
 use crate::grpc::{Reply, RequestReader, ResponseWriter};
 
 pub const KEEP_ALIVE: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 
 /// Far above one renewal or its answer.
 const RENEWAL_BYTES: usize = 4 << 10;
-/// Renewals of one stream that may be unanswered together. They are answered in order, as in etcd.
+/// Renewals of one stream that may always be unanswered together. They are answered in order, as in etcd.
 const RENEWALS_PER_STREAM: usize = 256;
+/// Further ones, which all streams share. Without them, a slow disk would let a stream renew only a
+/// thousand leases a second. An answer that waits for its turn takes under 1 KB.
+const SPARE_PLACES: usize = 4 * RENEWALS;
 /// Renewals that may be under way in all, each with about 10 KB. So few take the store well under
 /// the shortest lease, which is how long another client's may wait behind them.
 const RENEWALS: usize = 4096;
+/// Enough for 12,000 a second, if each waits for its first resend.
+const RENEWALS_PER_CLIENT: usize = RENEWALS / 4 * 3;
 
 /// What the renewals at one server share.
 pub struct Renewals {
     seats: Queue,
+    spare_places: Arc<Semaphore>,
     /// The path upstream that a cache tries first: the one that last answered.
     first_path: AtomicUsize,
     verdicts: rights::Verdicts,
@@ -45,7 +52,8 @@ pub struct Renewals {
 impl Default for Renewals {
     fn default() -> Self {
         Self {
-            seats: budget(RENEWALS),
+            seats: budget_with_share(RENEWALS, RENEWALS_PER_CLIENT),
+            spare_places: Semaphore::new(SPARE_PLACES).into(),
             first_path: 0.into(),
             verdicts: rights::Verdicts::default(),
         }
@@ -82,17 +90,23 @@ async fn renew_all<B: Backend>(
     requests: RequestReader,
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
+    let own_places = &Arc::new(Semaphore::new(RENEWALS_PER_STREAM));
     let started = stream::try_unfold(requests, |mut requests| async move {
         let Some(request) = requests.next(RENEWAL_BYTES).await? else {
             return Ok::<_, Status>(None);
         };
+        let place = tokio::select! {
+            biased;
+            own = own_places.clone().acquire_owned() => own,
+            spare = renewals.spare_places.clone().acquire_owned() => spare,
+        };
         let task = start(call.clone(), renewals.clone(), request).await;
         let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
-        Ok(Some((outcome, requests)))
+        Ok(Some((outcome.map_ok(|it| (it, place)), requests)))
     });
-    let mut outcomes = started.try_buffered(RENEWALS_PER_STREAM).boxed();
+    let mut outcomes = started.try_buffered(RENEWALS).boxed();
     let mut was_denied = false;
-    while let Some(outcome) = writer.unless_abandoned(outcomes.try_next()).await?? {
+    while let Some((outcome, _place)) = writer.unless_abandoned(outcomes.try_next()).await?? {
         let answer = match outcome {
             Outcome::Answered(answer) => answer,
             // An error would end the stream, which a client shares among all its leases.

@@ -74,10 +74,16 @@ impl<B: Backend> WatchStream<B> {
         &self,
         request: &WatchCreateRequest,
         after: Revision,
+        head: Revision,
     ) -> Result<bool, Error> {
         let front = &self.call.front;
         if request.start_revision == 0 || self.call.route.from_cache {
             return Ok(false);
+        }
+        // A lone store cannot know that it has never issued the revisions above its own.
+        let timeline = || front.backend.timelines(front.view().identity)?.newest();
+        if after > head && timeline().is_some_and(|it| it.is_unwitnessed) {
+            return Ok(true);
         }
         match front.backend.check_restores(after) {
             Err(Error::Compacted) => return Ok(true),
@@ -236,7 +242,9 @@ impl<B: Backend> WatchStream<B> {
             .await?;
         if request.start_revision != 0 && Revision(request.start_revision) < compacted {
             self.cancel_as_too_old(id, compacted).await?;
-        } else if self.seems_replaced(after, head) || self.may_be_of_replaced(&request, after)? {
+        } else if self.seems_replaced(after, head)
+            || self.may_be_of_replaced(&request, after, head)?
+        {
             self.cancel_as_too_old(id, head + 1).await?;
         }
         Ok(())

@@ -1,8 +1,9 @@
-//! A value's bytes, as they came or packed. No other value has a bearing on its form.
+//! A value's bytes, as they came or packed. No other value has a bearing on the form that it shows.
 //!
 //! The member that takes a write packs its values, and all others get them in their [`portable`]
 //! form. A value that came from elsewhere, such as etcd, is packed in place.
 
+mod inherited;
 pub mod portable;
 
 use std::fmt;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
+use self::inherited::Inherited;
 use crate::{Base, codec};
 
 /// A longer value is left for its readers to share, since each would hold an unpacked copy. Files hold
@@ -38,6 +40,8 @@ enum Form {
         bytes: Arc<[u8]>,
         outline_length: u32,
     },
+    /// A code of 0.6.0, and the outline.
+    Inherited(Arc<Inherited>, Box<[u8]>),
 }
 
 /// A packed value, borrowed from where it is held or from a block.
@@ -120,13 +124,10 @@ impl Value {
         if base.text().is_empty() {
             return Some(Self::new(length, Form::of_code(code, outline)));
         }
-        let mut bytes = Vec::new();
-        base.unpack(code, length, &mut bytes);
-        let form = match code_of(&bytes) {
-            Some(code) => Form::of_code(&code, outline),
-            None => Form::Plain([&bytes[..], outline].concat().into()),
-        };
-        Some(Self::new(length, form))
+        Some(Self::new(
+            length,
+            Form::repacked(base, code, length, outline),
+        ))
     }
 
     /// Whether values of this length are packed.
@@ -162,6 +163,7 @@ impl Value {
         match &*self.form.read() {
             Form::Fresh(bytes) | Form::Plain(bytes) => bytes.len(),
             Form::Packed { bytes, .. } => bytes.len(),
+            Form::Inherited(held, outline) => held.own_length + outline.len(),
         }
     }
 
@@ -198,7 +200,7 @@ impl Value {
                     None => Form::Plain(held.clone()),
                 }
             }
-            Form::Plain(_) | Form::Packed { .. } => return,
+            Form::Plain(_) | Form::Packed { .. } | Form::Inherited(..) => return,
         };
         self.try_set(settled);
     }
@@ -221,7 +223,7 @@ impl Form {
     fn plain(&self) -> Option<&Bytes> {
         match self {
             Self::Fresh(bytes) | Self::Plain(bytes) => Some(bytes),
-            Self::Packed { .. } => None,
+            Self::Packed { .. } | Self::Inherited(..) => None,
         }
     }
 
@@ -242,6 +244,9 @@ impl Form {
     }
 
     fn append_to(&self, length: usize, out: &mut Vec<u8>) {
+        if let Self::Inherited(held, _) = self {
+            return held.base.unpack(&held.code, length, out);
+        }
         match self.packed(length) {
             Some(packed) => packed.append_to(out),
             None => out.extend_from_slice(&self.plain().expect("it is not packed")[..length]),
@@ -249,6 +254,9 @@ impl Form {
     }
 
     fn outline(&self, length: usize) -> &[u8] {
+        if let Self::Inherited(_, outline) = self {
+            return outline;
+        }
         match self.packed(length) {
             Some(packed) => packed.outline,
             None => &self.plain().expect("it is not packed")[length..],
@@ -263,10 +271,20 @@ impl Form {
         match (self, self.packed(length)) {
             (Self::Fresh(bytes), _) => Self::Fresh(joined(bytes)),
             (Self::Plain(bytes), _) => Self::Plain(joined(bytes)),
+            (Self::Inherited(held, _), _) => Self::Inherited(held.clone(), outline.into()),
             (_, packed) => {
                 let packed = packed.expect("it is packed");
                 Self::of_code(packed.code, outline)
             }
+        }
+    }
+
+    fn repacked(base: &Base, code: &[u8], length: usize, outline: &[u8]) -> Self {
+        let mut bytes = Vec::new();
+        base.unpack(code, length, &mut bytes);
+        match code_of(&bytes) {
+            Some(code) => Self::of_code(&code, outline),
+            None => Self::Plain([&bytes[..], outline].concat().into()),
         }
     }
 
@@ -328,7 +346,12 @@ impl<'a> ValueRef<'a> {
         match self {
             Self::Slice(_) => None,
             Self::Packed(packed) => Some(show(*packed)),
-            Self::Value(value) => value.form.read().packed(value.length).map(show),
+            Self::Value(value) => value
+                .form
+                .read()
+                .own(value.length)
+                .packed(value.length)
+                .map(show),
         }
     }
 

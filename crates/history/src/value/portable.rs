@@ -26,7 +26,7 @@ pub fn make(value: &[u8], outline: &[u8]) -> Vec<u8> {
     let is_packable = Value::is_packable(value.len());
     if is_packable && let Some(code) = code_of(value) {
         begin(&mut out, PACKED, outline);
-        put_code(&mut out, &code);
+        put_code(&mut out, Base::empty(), &code);
     } else {
         begin(&mut out, if is_packable { PLAIN } else { FRESH }, outline);
         out.extend_from_slice(value);
@@ -40,20 +40,48 @@ pub fn write(value: &Value, out: &mut Vec<u8>) {
         return;
     }
     let (form, length) = (value.form.read(), value.length);
+    let form = form.own(length);
     let kind = match *form {
         Form::Fresh(_) => FRESH,
         Form::Plain(_) => PLAIN,
-        Form::Packed { .. } => PACKED,
+        Form::Packed { .. } | Form::Inherited(..) => PACKED,
     };
     begin(out, kind, form.outline(length));
     match form.packed(length) {
-        Some(packed) => put_code(out, packed.code),
+        Some(packed) => put_code(out, Base::empty(), packed.code),
         None => form.append_to(length, out),
     }
 }
 
+/// The same for a member's own history, which keeps the codes of 0.6.0. Returns the base that it has named.
+pub fn write_inherited(value: &Value, out: &mut Vec<u8>) -> Option<Base> {
+    if let Form::Inherited(held, outline) = &*value.form.read() {
+        begin(out, PACKED, outline);
+        put_code(out, &held.base, &held.code);
+        return Some(held.base.clone());
+    }
+    write(value, out);
+    None
+}
+
 /// Copies a value out of its portable form. `None` if that is malformed, or its base is not found.
-pub fn read<'a>(mut bytes: &[u8], find: impl FnOnce(BaseId) -> Option<&'a Base>) -> Option<Value> {
+pub fn read<'a>(bytes: &[u8], find: impl FnOnce(BaseId) -> Option<&'a Base>) -> Option<Value> {
+    read_with(bytes, find, Value::from_code)
+}
+
+/// The same for a member's own history, which keeps the codes of 0.6.0.
+pub fn read_inherited<'a>(
+    bytes: &[u8],
+    find: impl FnOnce(BaseId) -> Option<&'a Base>,
+) -> Option<Value> {
+    read_with(bytes, find, Value::inheriting)
+}
+
+fn read_with<'a>(
+    mut bytes: &[u8],
+    find: impl FnOnce(BaseId) -> Option<&'a Base>,
+    from_code: fn(&Base, &[u8], &[u8]) -> Option<Value>,
+) -> Option<Value> {
     let Some(&kind) = bytes.split_off_first() else {
         return Some(Bytes::new().into());
     };
@@ -68,7 +96,7 @@ pub fn read<'a>(mut bytes: &[u8], find: impl FnOnce(BaseId) -> Option<&'a Base>)
                 id if id == Base::empty().id() => Base::empty(),
                 id => find(id)?,
             };
-            Value::from_code(base, bytes, outline)
+            from_code(base, bytes, outline)
         }
         _ => None,
     }
@@ -80,7 +108,7 @@ fn begin(out: &mut Vec<u8>, kind: u8, outline: &[u8]) {
     out.extend_from_slice(outline);
 }
 
-fn put_code(out: &mut Vec<u8>, code: &[u8]) {
-    out.put_u64_le(Base::empty().id());
+fn put_code(out: &mut Vec<u8>, base: &Base, code: &[u8]) {
+    out.put_u64_le(base.id());
     out.extend_from_slice(code);
 }

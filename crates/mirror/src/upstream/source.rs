@@ -47,6 +47,13 @@ impl Source {
         &self.member
     }
 
+    /// Goes to `member`, unless it is there already.
+    pub fn move_to(&mut self, member: Arc<Member>) {
+        if !Arc::ptr_eq(&self.member, &member) {
+            (self.member, self.channel, self.is_plain) = (member, None, false);
+        }
+    }
+
     pub async fn channel(&mut self) -> anyhow::Result<Channel> {
         if let Some(channel) = &self.channel {
             return Ok(channel.clone());

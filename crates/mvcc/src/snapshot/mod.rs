@@ -18,6 +18,7 @@ mod read;
 mod rebuild;
 mod write;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
 
@@ -54,6 +55,12 @@ struct Header {
     /// The table of [`Bases`](crate::Bases).
     #[prost(message, repeated, tag = "11")]
     bases: Vec<crate::Rebase>,
+    /// By topic, the last deletion after `deletions_known_from`. It has all those up to the floor.
+    #[prost(btree_map = "fixed64, int64", tag = "12")]
+    deletions: BTreeMap<u64, i64>,
+    /// Backups and releases before 0.7.0 leave both out.
+    #[prost(int64, optional, tag = "13")]
+    deletions_known_from: Option<i64>,
 }
 
 fn damaged(how: impl Display) -> io::Error {

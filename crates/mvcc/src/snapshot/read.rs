@@ -7,7 +7,9 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use prost::Message;
 use rayon::prelude::*;
-use tidemark_history::{Base, BaseId, History, HistoryId, Record, Revision, Value, portable};
+use tidemark_history::{
+    Base, BaseId, History, HistoryId, LastChanges, Record, Revision, Topic, Value, portable,
+};
 use tidemark_kv::Timelines;
 use tidemark_kv::block::{self, Malformed, take_counted, take_number};
 use tidemark_kv::replaced::NoteReader;
@@ -67,6 +69,12 @@ pub(crate) fn read(
     let mut history = rebuild::history(identity, &versions, header.records as usize, floor, head)
         .ok_or_else(|| damaged("changes a key that it never created"))?;
     history.compact(Revision(header.compacted));
+    let known_from = header.deletions_known_from.map_or(floor, Revision);
+    let mut deletions = LastChanges::new(known_from);
+    for (&topic, &revision) in &header.deletions {
+        deletions.note(Topic(topic), Revision(revision));
+    }
+    history.keep_track_of_deletions(deletions);
 
     let live = history
         .draft()
@@ -74,8 +82,10 @@ pub(crate) fn read(
         .records()
         .iter()
         .map(|record| &**record);
+    let live = Vec::from_iter(live);
+    live.par_iter().for_each(|record| record.value.leave_base());
     Ok(Restored {
-        leases: Leases::restore(leases, header.last_lease_stamp, live)
+        leases: Leases::restore(leases, header.last_lease_stamp, live.into_iter())
             .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
         bases,
         was_packed,
@@ -176,7 +186,9 @@ fn unpack(frame: &[u8], length: usize, bases: Option<&BasesById>) -> Unpacked {
         let entry = entry?;
         let bytes = &*entry.value.read();
         let value = match bases {
-            Some(bases) => portable::read(bytes, |id| bases.get(&id)).ok_or(Malformed::Packing)?,
+            Some(bases) => {
+                portable::read_inherited(bytes, |id| bases.get(&id)).ok_or(Malformed::Packing)?
+            }
             None => Value::from(bytes),
         };
         Ok(Arc::new(entry.to_record_with(notes.attach(value), ())))

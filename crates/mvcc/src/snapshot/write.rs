@@ -1,31 +1,34 @@
 //! Cuts a state into chunks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::iter;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
-use tidemark_history::{Record, Revision, Tree, ValueRef, portable};
+use tidemark_history::{BaseId, LastChanges, Record, Tree, ValueRef, portable};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::replaced::NoteWriter;
 
 use super::{Header, PACKED_FORMAT, PLAIN_FORMAT};
 use crate::{Lease, Rebase, State};
 
+enum Extent {
+    WithHistory,
+    Head,
+}
+
 impl State {
     /// The whole state, history included. All the work is done while iterating.
     pub fn chunks(self) -> impl Iterator<Item = Bytes> + Send {
-        let floor = self.view.floor;
-        self.chunks_from(floor, PACKED_FORMAT)
+        self.chunks_of(Extent::WithHistory, PACKED_FORMAT)
     }
 
     /// The same, in a format that every member can read, although one may still run 0.5.0.
     pub fn chunks_for_members(self) -> impl Iterator<Item = Bytes> + Send {
-        let floor = self.view.floor;
         match self.has_packed_log {
-            true => self.chunks_from(floor, PACKED_FORMAT),
-            false => self.chunks_from(floor, PLAIN_FORMAT),
+            true => self.chunks_of(Extent::WithHistory, PACKED_FORMAT),
+            false => self.chunks_of(Extent::WithHistory, PLAIN_FORMAT),
         }
     }
 
@@ -35,8 +38,7 @@ impl State {
     pub fn chunks_of_head(mut self) -> impl Iterator<Item = Bytes> + Send {
         self.is_read_only = false;
         (self.bases, self.timelines, self.timeline_term) = Default::default();
-        let head = self.view.revision();
-        self.chunks_from(head, PLAIN_FORMAT)
+        self.chunks_of(Extent::Head, PLAIN_FORMAT)
     }
 
     /// The size of what a chunk other than the first holds.
@@ -44,7 +46,7 @@ impl State {
         chunk.get_u32_le() as usize
     }
 
-    fn chunks_from(self, floor: Revision, format: u8) -> impl Iterator<Item = Bytes> + Send {
+    fn chunks_of(self, extent: Extent, format: u8) -> impl Iterator<Item = Bytes> + Send {
         iter::once_with(move || {
             let Self {
                 view,
@@ -56,9 +58,17 @@ impl State {
                 timeline_term,
                 compacted,
             } = self;
+            let (floor, deletions) = match extent {
+                Extent::WithHistory => (view.floor, view.trimmed_deletions()),
+                Extent::Head => (view.revision(), None),
+            };
             let oldest = view.snapshot_at(floor).expect("the floor is in the window");
             let events = view.events(floor, view.revision());
             let header = Header {
+                deletions_known_from: deletions.as_ref().map(|it| it.known_from().0),
+                deletions: (deletions.iter().flat_map(LastChanges::iter))
+                    .map(|(topic, revision)| (topic.0, revision.0))
+                    .collect(),
                 floor: floor.0,
                 revision: view.revision().0,
                 compacted: compacted.0,
@@ -83,6 +93,7 @@ impl State {
                 records_written: 0,
                 events: events.map(|event| event.record.clone()).collect(),
                 is_packed: format == PACKED_FORMAT,
+                written_bases: BTreeSet::new(),
                 raw: Vec::new(),
             };
             iter::once(header.into()).chain(iter::from_fn(move || blocks.next_block()))
@@ -100,6 +111,7 @@ struct Blocks {
     records_written: usize,
     events: VecDeque<Arc<Record>>,
     is_packed: bool,
+    written_bases: BTreeSet<BaseId>,
     raw: Vec<u8>,
 }
 
@@ -109,8 +121,16 @@ impl Blocks {
         raw.clear();
         let mut notes = NoteWriter::default();
         let mut has_room = true;
-        let mut add = |entry: Entry<'_>| {
+        let mut bases = Vec::new();
+        let mut add = |entry: Entry<'_>, is_event: bool| {
             match entry.value {
+                // Only events name bases, so that their texts go when the history of 0.6.0 does.
+                ValueRef::Value(value) if self.is_packed && is_event => {
+                    entry.encode_with(raw, |raw| {
+                        let base = portable::write_inherited(value, raw);
+                        bases.extend(base.filter(|it| self.written_bases.insert(it.id())));
+                    })
+                }
                 ValueRef::Value(value) if self.is_packed => entry.encode_with(raw, |raw| {
                     portable::write(value, raw);
                 }),
@@ -121,26 +141,29 @@ impl Blocks {
         };
         let mut leases = self.leases.slice(self.leases_written..usize::MAX);
         while has_room && let Some(lease) = leases.next() {
-            has_room = add(lease_entry(lease));
+            has_room = add(lease_entry(lease), false);
             self.leases_written += 1;
         }
         let mut records = self.records.slice(self.records_written..usize::MAX);
         while has_room && let Some(record) = records.next() {
-            has_room = add(Entry::from(&**record));
+            has_room = add(Entry::from(&**record), false);
             self.records_written += 1;
         }
         if self.records_written == self.records.len() {
             (self.records, self.records_written) = Default::default();
         }
         while has_room && let Some(record) = self.events.pop_front() {
-            has_room = add(Entry::from(&*record));
+            has_room = add(Entry::from(&*record), true);
         }
         let length = raw.len() as u32;
         (length > 0).then(|| {
             let mut chunk = length.to_le_bytes().to_vec();
             if self.is_packed {
-                // The number of bases that it brings.
-                chunk.put_u32_le(0);
+                chunk.put_u32_le(bases.len() as u32);
+                for base in bases {
+                    chunk.put_u32_le(base.text().len() as u32);
+                    chunk.put_slice(base.text());
+                }
             }
             chunk.extend(block::compress(raw));
             notes.append_to(&mut chunk);

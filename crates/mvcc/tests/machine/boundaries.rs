@@ -13,7 +13,7 @@ use tidemark_proto::etcdserverpb::response_op::Response;
 const LEASE: i64 = 5;
 const TERM: u64 = 3;
 
-fn txn(request: Request) -> pb::TxnRequest {
+pub fn txn(request: Request) -> pb::TxnRequest {
     pb::TxnRequest {
         success: vec![pb::RequestOp {
             request: Some(request),
@@ -22,7 +22,7 @@ fn txn(request: Request) -> pb::TxnRequest {
     }
 }
 
-fn put(key: impl Into<Bytes>, value: impl Into<Bytes>, lease: i64) -> Command {
+pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>, lease: i64) -> Command {
     let put = pb::PutRequest {
         key: key.into(),
         value: value.into(),
@@ -36,7 +36,7 @@ fn grant(id: i64) -> Command {
     Command::Grant(pb::LeaseGrantRequest { id, ttl: 10 })
 }
 
-fn apply(machine: &mut Machine, commands: impl IntoIterator<Item = Command>) {
+pub fn apply(machine: &mut Machine, commands: impl IntoIterator<Item = Command>) {
     for command in commands {
         machine.apply(command, TERM).unwrap();
     }

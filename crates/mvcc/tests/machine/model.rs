@@ -92,7 +92,8 @@ impl Model {
                 self.compacted = to.max(self.revision() + 1);
                 self.states.insert(self.compacted, before.head().clone());
             }
-            Command::Trim(_) | Command::BeginTimeline(_) => {}
+            Command::Trim(_) | Command::BeginTimeline(_) | Command::BeginUnwitnessedTimeline(_) => {
+            }
             Command::Expire(_)
             | Command::GuardedRevoke(_)
             | Command::ProtectedRevoke(_)

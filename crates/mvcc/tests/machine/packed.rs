@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::{Base, HistoryId, Revision, ValueRef, portable};
 use tidemark_kv::{Error, block};
-use tidemark_mvcc::{Command, Machine, Rebase};
+use tidemark_mvcc::{Command, Machine, Rebase, State};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::request_op::Request;
 
@@ -244,4 +244,32 @@ fn an_erased_base_is_in_no_snapshot_and_its_values_stay() {
     apply(&mut machine, Command::Rebase(erasure)).unwrap();
     assert!(!has_base(&machine) && machine.state().bases.next_erasure().is_none());
     assert_packed(&restored(machine.state().chunks()), "a", 1);
+}
+
+#[test]
+fn the_history_of_an_earlier_release_stays_small_and_takes_its_base_with_it() {
+    let rebase = |text: Vec<u8>, replaces| {
+        Command::Rebase(Rebase {
+            directory: DIRECTORY.into(),
+            text: text.into(),
+            replaces,
+        })
+    };
+    let rewrite = Command::PackedTxn(txn([put("a", copy_of_base(&noise(1), 1500))]));
+    let mut commands = vec![rebase(noise(1), None)];
+    commands.extend(vec![rewrite; 100]);
+    commands.push(rebase(Vec::new(), Some(Base::new(&noise(1)).id())));
+    let mut machine = restored(after(commands).state().chunks());
+    let blocks = machine.state().chunks().skip(1);
+    assert!(blocks.map(|it| State::unpacked_bytes(&it)).sum::<usize>() < 100 * 200);
+    let past = machine.state().view.snapshot_at(Revision(50)).unwrap();
+    let (value, mut sent) = (&past.records().get(0).unwrap().value, Vec::new());
+    portable::write(value, &mut sent);
+    assert_eq!(sent, portable::make(&noise(1)[..1500], OUTLINE));
+
+    apply(&mut machine, Command::Txn(txn([put("b", Vec::new())]))).unwrap();
+    apply(&mut machine, Command::Compact(Revision(102))).unwrap();
+    apply(&mut machine, Command::Trim(Revision(102))).unwrap();
+    let (all, base) = (Vec::from_iter(machine.state().chunks()).concat(), noise(1));
+    assert!(!all.windows(16).any(|it| it == &base[1600..1616]));
 }

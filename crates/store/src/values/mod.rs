@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_consensus::Patience;
 use tidemark_kv::{Error, TxnOutcome};
-use tidemark_mvcc::{Command, Outcome};
+use tidemark_mvcc::{Command, Outcome, Vouched};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tokio::time::Instant;
 use tonic::Status;
@@ -34,6 +34,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// `tidemark status` shows a refusal for as long as the alert `DamagedWrites` fires.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_mins(10);
 const WRITERS_TOO_EARLY: &str = "tidemark: a collection can name its writers only once every member has been seen to run 0.6.0, because an older one would let anybody write: finish the upgrade first";
+const PARTIAL_TOO_EARLY: &str = "tidemark: an object without a `spec` can be rewritten only once every member has been seen to run 0.6.0 or later, because an older one would take it for damage: give it a `spec`, or finish the upgrade first";
 const REMEDY: &str = "mend its writer, or the collection with `tidemark collections apply`";
 
 #[derive(Default)]
@@ -69,8 +70,7 @@ impl ValueGate {
         request: TxnRequest,
         outlines: Outlines,
     ) -> Result<TxnOutcome, Status> {
-        let may_pack = member.published.state().has_packed_log
-            || member.status.borrow().lowest_version >= PACKED_LOG_VERSION;
+        let may_pack = is_past_0_5(member);
         if !may_pack && names_writers(&request) {
             return Err(Status::failed_precondition(WRITERS_TOO_EARLY));
         }
@@ -103,6 +103,11 @@ impl ValueGate {
                 Decision::Refuse(damage) if has_caught_up => return Err(self.refusal(&damage)),
                 // This member may lag behind a confirmed write that makes the value good.
                 Decision::Refuse(_) => member.barrier().await?,
+                Decision::ProposeInstead(Command::VouchedTxn(vouched, _), _)
+                    if vouched != Vouched::default() && !is_past_0_5(member) =>
+                {
+                    return Err(Status::failed_precondition(PARTIAL_TOO_EARLY));
+                }
                 Decision::ProposeInstead(outer, conditional) => {
                     match conditional.fate(run(member, patience, outer).await?) {
                         Fate::Ran(outcome) => return Ok(outcome?),
@@ -138,6 +143,12 @@ impl ValueGate {
         }
         Status::invalid_argument(damage.to_string())
     }
+}
+
+/// Whether no member can be running 0.5.0.
+fn is_past_0_5(member: &Member) -> bool {
+    member.published.state().has_packed_log
+        || member.status.borrow().lowest_version >= PACKED_LOG_VERSION
 }
 
 /// The errors are those of [`Member::propose`].

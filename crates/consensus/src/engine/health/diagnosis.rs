@@ -10,7 +10,7 @@ use crate::wire::Vitals;
 use crate::{MemberId, Sickness};
 
 /// How many times slower than the majority a sick member is.
-const SICK_FACTOR: u64 = 4;
+pub const SICK_FACTOR: u64 = 4;
 
 /// The latest vitals of the voters that serve and were heard lately.
 pub struct Examination<'a> {
@@ -24,8 +24,8 @@ impl Examination<'_> {
     pub fn diagnose(&self, patient: MemberId) -> Option<Sickness> {
         let (vitals, others) = (self.vitals.get(&patient)?, self.delay_without(patient)?);
         let tick = self.tick.as_micros() as u64;
-        // One slow path may be the fault of its other end.
-        let link = self.links_of(patient, patient).min()?;
+        // A slow path may be the fault of its other end, so only the one that completes a majority counts.
+        let link = nth_lowest(self.links_of(patient, patient), self.majority - 1)?;
         // A starved process answers late over any link, so that cause comes first. A slow disk delays no
         // write while a majority is quicker, and a snapshot can make it slow for a while.
         let symptoms = [
@@ -80,7 +80,7 @@ impl Examination<'_> {
 }
 
 /// Counts from one.
-fn nth_lowest(values: impl Iterator<Item = u64>, nth: usize) -> Option<u64> {
+pub fn nth_lowest(values: impl Iterator<Item = u64>, nth: usize) -> Option<u64> {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.get(nth.checked_sub(1)?).copied()
@@ -120,6 +120,33 @@ mod tests {
         assert_eq!(sick(3, &[WELL, WELL, [1, 1, 900]]), [(2, Disk)]);
         let two = [WELL, [1, 200, 0], WELL, [1, 1, 900], WELL];
         assert_eq!(sick(5, &two), [(1, Link), (3, Disk)]);
+    }
+
+    #[test]
+    fn two_of_five_behind_one_slow_uplink_are_sick() {
+        let is_behind = |id| id < 2;
+        let vitals = [0, 1, 2, 3, 4].map(|id| Vitals {
+            link_micros: (0..5)
+                .map(|other| {
+                    (
+                        other,
+                        400_000 * u64::from(is_behind(id) != is_behind(other)),
+                    )
+                })
+                .collect(),
+            ..Vitals::default()
+        });
+        let examination = Examination {
+            vitals: (0..).zip(&vitals).collect(),
+            majority: 3,
+            tick: Duration::from_millis(60),
+        };
+        for id in 0..5 {
+            assert_eq!(
+                examination.diagnose(id),
+                is_behind(id).then_some(Sickness::Link)
+            );
+        }
     }
 
     #[test]

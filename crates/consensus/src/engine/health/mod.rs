@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 
 use tokio::time::Instant;
 
-use self::diagnosis::Examination;
+use self::diagnosis::{Examination, SICK_FACTOR, nth_lowest};
 use self::symptoms::{Observation, Symptoms};
 use self::treatment::{Findings, Treatment};
 use super::{Engine, Readiness};
@@ -65,8 +65,20 @@ impl<R: Send + 'static> Engine<R> {
         Vitals {
             is_serving: self.is_examined() && self.stop_by.is_none(),
             deposes_term: if deposes { health.leader.1 } else { 0 },
+            sync_micros: self.writes.sync_ticks(self.now) * self.tick_micros(),
             ..health.symptoms.vitals(health.micros())
         }
+    }
+
+    /// After so many ticks, a sync is far slower than those of a majority of the other members.
+    pub(super) fn ticks_of_sick_sync(&self) -> u64 {
+        let syncs = self.vitals_of_peers().map(|(_, it)| it.sync_micros);
+        let usual = nth_lowest(syncs, self.membership.majority()).unwrap_or(0);
+        SICK_FACTOR * (usual / self.tick_micros())
+    }
+
+    fn tick_micros(&self) -> u64 {
+        self.shared.config.tick().as_micros() as u64
     }
 
     pub(super) fn note_vitals(&mut self, report: &Report) {
@@ -124,7 +136,7 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn observe_self(&mut self) {
-        let tick_micros = self.shared.config.tick().as_micros() as u64;
+        let tick_micros = self.tick_micros();
         let seen = Observation {
             now: self.health.micros(),
             tick_micros,

@@ -44,7 +44,9 @@ struct Path {
     sent: u64,
     heard: u64,
     round_trip: Option<u64>,
-    /// The least round trips of this period and of the one before.
+    /// Those of the last ticks before which a report came. A clock that was suspended makes a few too short.
+    round_trips: Window,
+    /// The least median of those in this period, and in the one before.
     least_round_trips: [u64; 2],
     delay: Window,
 }
@@ -57,9 +59,17 @@ impl Window {
 
     /// Samples that are still missing count as zero.
     fn median(&self) -> u64 {
+        self.nth_highest(WINDOW_TICKS / 2)
+    }
+
+    fn median_so_far(&self) -> u64 {
+        self.nth_highest(self.0.len() / 2)
+    }
+
+    fn nth_highest(&self, nth: usize) -> u64 {
         let mut samples = Vec::from(self.0.clone());
         samples.sort_unstable_by(|a, b| b.cmp(a));
-        samples.get(WINDOW_TICKS / 2).copied().unwrap_or(0)
+        samples.get(nth).copied().unwrap_or(0)
     }
 }
 
@@ -70,6 +80,7 @@ impl Symptoms {
             sent,
             heard: now,
             round_trip: None,
+            round_trips: Window::default(),
             least_round_trips: [u64::MAX; 2],
             delay: Window::default(),
         });
@@ -78,7 +89,6 @@ impl Symptoms {
             *earlier = std::mem::replace(latest, u64::MAX);
         }
         path.round_trip = echo.map(|echo| now.saturating_sub(echo));
-        *latest = path.round_trip.unwrap_or(u64::MAX).min(*latest);
         (path.sent, path.heard) = (sent, now);
     }
 
@@ -93,6 +103,11 @@ impl Symptoms {
         self.processor.push(lateness, count);
         self.disk.push(seen.sync_wait_micros, count);
         for path in self.paths.values_mut() {
+            if let Some(round_trip) = path.round_trip.filter(|_| now - path.heard <= elapsed) {
+                path.round_trips.push(round_trip, 1);
+                let [latest, _] = &mut path.least_round_trips;
+                *latest = path.round_trips.median_so_far().min(*latest);
+            }
             let (silence, [latest, earlier]) = (now - path.heard, path.least_round_trips);
             let overdue = silence.saturating_sub((HEARTBEAT_TICKS + 1) * tick);
             let beyond_distance =
@@ -162,6 +177,16 @@ mod tests {
             vitals.processor_micros / 1000,
             vitals.link_micros[&7] / 1000,
         )
+    }
+
+    #[test]
+    fn a_suspended_clock_does_not_turn_distance_into_delay() {
+        for shortened in [0, 50] {
+            let symptoms = &mut Symptoms::default();
+            play(symptoms, 100, 60, 150);
+            play(symptoms, 3, 60, shortened);
+            assert_eq!(play(symptoms, 100, 60, 150), (0, 0));
+        }
     }
 
     #[test]

@@ -57,6 +57,9 @@ impl Search {
     /// Says where the objects lie at `through` or later, and whether the prefix has any key. There were
     /// none anywhere at `none_at`. It keeps trying until it knows.
     pub async fn run(&mut self, none_at: Option<Revision>, through: Revision) -> (Found, bool) {
+        // The feed waits for this, so it must not stay at a member that the feed has left.
+        let preferred = self.source.upstream.members.preferred().clone();
+        self.source.move_to(preferred);
         loop {
             match self.try_run(none_at, through).await {
                 Ok(found) => return (found, self.has_keys),

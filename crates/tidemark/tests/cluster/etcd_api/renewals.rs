@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use futures::future::{join_all, pending};
 use futures::{FutureExt, StreamExt, stream};
+use http_body_util::{BodyExt, Full};
 use tidemark_kv::Error;
 use tidemark_net::Role;
 use tidemark_net::pki::Subject;
@@ -13,6 +14,7 @@ use tidemark_proto::etcdserverpb::*;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tonic::Code;
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -285,4 +287,59 @@ async fn a_clients_large_reads_do_not_hold_up_the_list_of_a_leases_keys() {
     until("the reads", async || held.load(SeqCst) == SHARE).await;
     let request = LeaseTimeToLiveRequest { id, keys: true };
     etcd.lease().lease_time_to_live(request).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_stream_gets_many_renewals_to_a_store_that_answers_late() {
+    const LEASES: i64 = 400;
+    let mut cluster = Cluster::start(1, 0).await;
+    let late = LeaseKeepAliveRequest {
+        id: 0x1234_5678_9abc,
+    };
+    let mark = prost::Message::encode_to_vec(&late);
+    let (store, seen) = (
+        cluster.stores[0].patient_etcd().channel,
+        Arc::new(AtomicBool::new(false)),
+    );
+    let (last, noted) = (
+        prost::Message::encode_to_vec(&LeaseKeepAliveRequest { id: LEASES }),
+        seen.clone(),
+    );
+    // The first renewal is answered only once the last has come.
+    start_cache_behind(&mut cluster, &[], move |request| {
+        if !request.uri().path().ends_with("/LeaseKeepAlive") {
+            return Continue(request);
+        }
+        let (store, seen, mark, last) = (store.clone(), noted.clone(), mark.clone(), last.clone());
+        let answer = async move {
+            let (head, body) = request.into_parts();
+            let bytes = body
+                .into_data_stream()
+                .next()
+                .await
+                .and_then(Result::ok)
+                .unwrap_or_default();
+            seen.fetch_or(bytes.ends_with(&last), SeqCst);
+            while bytes.ends_with(&mark) && !seen.load(SeqCst) {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+            let body = tonic::body::Body::new(Full::new(bytes));
+            store
+                .oneshot(http::Request::from_parts(head, body))
+                .await
+                .unwrap()
+        };
+        Break(answer.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    let others = (1..=LEASES).map(|id| LeaseKeepAliveRequest { id });
+    let renewals = stream::iter([late].into_iter().chain(others));
+    let answers = cluster.caches[0]
+        .patient_etcd()
+        .lease()
+        .lease_keep_alive(renewals)
+        .await;
+    let first = answers.unwrap().into_inner().message().await;
+    assert_eq!(first.unwrap().unwrap().id, late.id);
 }

@@ -1,6 +1,6 @@
 //! Only `tidemark found` founds a store.
 
-use crate::harness::{Cluster, Node, tidemark, until};
+use crate::harness::{Cluster, Node, patiently, tidemark, until};
 
 async fn asks_for(store: &Node, command: &str) {
     until(&format!("{} to ask for an order", store.name), async || {
@@ -42,4 +42,19 @@ async fn a_store_is_founded_once_and_not_again_when_its_volumes_are_missing() {
         cluster.ready().await;
         assert_eq!(store.etcd().get("/kept").await.unwrap(), "v");
     }
+}
+
+#[tokio::test]
+async fn the_word_that_a_disk_is_lost_ends_once_it_cannot_be_taken_back() {
+    let cluster = Cluster::start(3, 0).await;
+    let lost = &cluster.stores[0];
+    cluster.nodes().for_each(Node::kill);
+    lost.wipe();
+    cluster.stores[..2]
+        .iter()
+        .for_each(Node::start_without_order);
+    asks_for(lost, "disk-lost").await;
+    let order = tidemark(["member", "disk-lost", "--endpoints", &lost.url]);
+    patiently("the order", order).await.success();
+    assert!(lost.data_dir.join("member").exists());
 }

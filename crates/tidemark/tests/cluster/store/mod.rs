@@ -20,6 +20,7 @@ pub mod new_history;
 mod overrules;
 mod random_operator;
 mod refused_threads;
+mod reissued_revisions;
 mod removals;
 pub mod resolving;
 mod slow_syncs;

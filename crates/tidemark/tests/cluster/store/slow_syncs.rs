@@ -61,3 +61,21 @@ async fn one_quick_disk_of_three_confirms_nothing_whoever_leads() {
         assert_writes_take(1, member).await;
     }
 }
+
+#[tokio::test]
+async fn a_sick_follower_takes_each_write() {
+    let cluster = stores(3, &[]).await;
+    let follower = cluster.stores_except(cluster.leader().await)[0];
+    until("the follower to count as sick", async || {
+        for _ in 0..5 {
+            follower.pause();
+            tokio::time::sleep(DELAY).await;
+            follower.resume();
+            tokio::time::sleep(DELAY / 20).await;
+        }
+        follower.log().contains("this member is sick")
+    })
+    .await;
+    follower.ready().await;
+    follower.patient_etcd().put("/a", "").await;
+}
