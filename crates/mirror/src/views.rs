@@ -105,9 +105,10 @@ impl Mirror {
 
     /// The same for one `revision`. Every read that goes on from a client's revision has to pass this.
     pub fn verdict_on(&self, revision: Revision) -> Verdict {
-        let restores = &self.upstream.restores;
+        let (restores, followed) = (&self.upstream.restores, self.upstream.members.followed());
         match restores.verdict() {
             Verdict::Trusted if restores.doubts().may_be_lost(revision.0) => Verdict::MayBeLost,
+            Verdict::Trusted if followed.reissues(revision) => Verdict::MayBeLost,
             verdict => verdict,
         }
     }

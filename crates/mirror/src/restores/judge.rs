@@ -49,7 +49,7 @@ impl Verdict {
                  run `tidemark accept-restore` once no client has been running since before that restore",
             ),
             Self::MayBeLost => {
-                Some("etcd may have been restored since then, while no cache was looking")
+                Some("the store may have been restored since then, and may have issued it again")
             }
             Self::Unchecked => Some("the cache has yet to check whether etcd was restored"),
         }

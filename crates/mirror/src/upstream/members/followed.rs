@@ -4,6 +4,7 @@
 //! connection it came from. `journal/timelines.md` has the argument. Without timelines only the identity
 //! is checked here, and [`super::trust`] judges the servers.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -22,12 +23,26 @@ use tonic::transport::Channel;
 use crate::Era;
 use crate::timing::PROBE_TIMEOUT;
 
+/// How many earlier histories a cache remembers.
+const REPLACED_KEPT: usize = 16;
+
+/// What the cache has seen of a history.
+#[derive(Clone)]
+struct Seen {
+    identity: HistoryId,
+    revisions: RangeInclusive<Revision>,
+}
+
 #[derive(Default)]
 pub struct Followed {
     pub era: Era,
     pub identity: HistoryId,
     /// The newest ends at the highest revision of any answer. Only a change of the list wakes anybody.
     timelines: Option<watch::Sender<Timelines>>,
+    /// Its revision when the cache took it on.
+    since: Revision,
+    /// The histories before it, latest first.
+    replaced: Vec<Seen>,
     probe_wanted: Arc<Notify>,
 }
 
@@ -42,12 +57,27 @@ impl Followed {
 
     /// The history that takes the place of this one.
     pub fn replaced_by(&self, era: Era, identity: HistoryId, timelines: Option<Timelines>) -> Self {
+        let seen = self.position().map(|position| Seen {
+            identity: self.identity,
+            revisions: self.since..=position.revision,
+        });
+        let replaced = seen.iter().chain(&self.replaced).take(REPLACED_KEPT);
+        let newest = timelines.as_ref().and_then(Timelines::newest);
         Self {
             era,
             identity,
+            since: Revision(newest.map_or(0, |it| it.last)),
+            replaced: replaced.cloned().collect(),
             timelines: timelines.map(watch::Sender::new),
             probe_wanted: self.probe_wanted.clone(),
         }
+    }
+
+    /// Whether the cache has seen another history issue `revision` too, as after a restore by a wrong clock.
+    pub fn reissues(&self, revision: Revision) -> bool {
+        let has_issued =
+            |it: &Seen| it.identity != self.identity && it.revisions.contains(&revision);
+        revision >= self.since && self.replaced.iter().any(has_issued)
     }
 
     pub fn has_timelines(&self) -> bool {
