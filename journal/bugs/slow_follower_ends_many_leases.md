@@ -1,6 +1,6 @@
 # One follower's slow disk ends the leases of a client that renews thousands
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store under faults.
 
