@@ -1,6 +1,6 @@
-# A write of only the metadata is not checked against the schema's rules for labels
+# A write of only the metadata was not checked against the schema's rules for labels
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of schemas.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** `require_valid` (crates/kube/src/write/rules.rs:401) skips the schema if only the metadata has changed, unless that is `generateName`. Nothing limits a schema's rules for the metadata to the two names.
 
-**Test.** `bugs/scripts/label_patch_skips_schema.py`, which is expected to fail.
+**Fix.** The schema is also checked if a member of the metadata for which it has rules has changed.
+
+**Test.** `a_write_of_only_a_label_is_held_to_the_rule_for_labels`, and `bugs/scripts/label_patch_skips_schema.py`.
+
+**Rejected, by reasoning.** Checking every write would [hold a large object's finalizer](large_object_keeps_finalizer.md) again.

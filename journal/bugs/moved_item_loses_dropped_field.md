@@ -1,6 +1,6 @@
-# An item that one write both moves and changes loses a field that the schema has dropped
+# An item that one write both moved and changed lost a field that the schema had dropped
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes after a change of schema.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** crates/kube/src/schema/normalize.rs:98 pairs a changed item with the stored one at its index, even if the list has keys.
 
-**Test.** `bugs/scripts/moved_item_loses_dropped_field.py`, which is expected to fail.
+**Fix.** In a list with keys, an item's past is the stored item with its key, [as in validation](new_default_freezes_list.md).
+
+**Test.** `a_dropped_field_stays_in_an_item_that_is_both_moved_and_changed`, and `bugs/scripts/moved_item_loses_dropped_field.py`.
+
+**Cost.** An item whose key changes is a new one, and is pruned.

@@ -1,6 +1,6 @@
-# After a stricter schema with a new default, an old item of a list blocks the addition of a valid one
+# After a stricter schema with a new default, an old item of a list blocked the addition of a valid one
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes after a change of schema.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** crates/kube/src/schema/normalize.rs:139 gives defaults to all items of a changed list. `find_unchanged` in violations.rs then compares them with the stored items, which have none.
 
-**Test.** `bugs/scripts/new_default_freezes_list.py`, which is expected to fail.
+**Fix.** Defaults and validation each had their own way to find a value's past. Both now use `crates/kube/src/schema/past.rs`, so what one leaves alone the other excuses. An unchanged item of a list with keys gets no defaults, and a missing key counts as its default.
+
+**Test.** `an_older_item_of_a_list_with_keys_is_left_alone_and_keeps_its_key`, and `bugs/scripts/new_default_freezes_list.py`.

@@ -1,6 +1,6 @@
-# An older object gets no new default at its top level, even a required one beside the field that a write changes
+# An older object got no new default at its top level, even beside the field that a write changed
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes after a change of schema.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** `is_updated_root` (crates/kube/src/schema/normalize.rs:117) skips the root's defaults in every update, also in one that changes more than the metadata. `was_missing_from_root` in violations.rs then excuses the missing field.
 
-**Test.** `bugs/scripts/update_skips_top_level_default.py`, which is expected to fail.
+**Fix.** The top level gets its defaults like any other map, when a write changes it. Only the metadata and the status do not count, so that neither raises the generation. A write that changes nothing adds nothing.
+
+**Test.** `a_write_of_the_spec_adds_a_default_beside_it`, and `bugs/scripts/update_skips_top_level_default.py`.

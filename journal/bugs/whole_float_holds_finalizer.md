@@ -1,6 +1,6 @@
-# An update that sends a stored `1.0` back counts as a change, so a stricter schema holds the finalizer
+# An update that sent a stored `1.0` back counted as a change, so a stricter schema held the finalizer
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of writes after a change of schema.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** The request's whole floats become integers (crates/kube/src/write/body.rs:169, whole.rs:34), and the stored object's do not. Every comparison of the two then tells `1` from `1.0`.
 
-**Test.** `bugs/scripts/whole_float_holds_finalizer.py`, which is expected to fail.
+**Fix.** Pruning, defaults, validation and the generation share one comparison, in `crates/kube/src/schema/past.rs`, to which `1.0` is `1`.
+
+**Test.** `a_whole_float_that_is_sent_back_is_no_change`, and `bugs/scripts/whole_float_holds_finalizer.py`.
+
+**Rejected, by reasoning.** Converting the stored object too would make a patch respell numbers that it does not name.

@@ -7,6 +7,7 @@
 mod dialect;
 mod embedded;
 mod normalize;
+mod past;
 mod pattern;
 mod violations;
 
@@ -16,6 +17,7 @@ use jsonschema::Validator;
 use serde_json::Value;
 
 pub(crate) use self::dialect::Unsupported;
+pub(crate) use self::past::is_same_except;
 use crate::write::make_whole_numbers_integers;
 
 /// A kind's schema. It is compiled for the first write, so that it delays no cache's start.
@@ -60,6 +62,18 @@ impl Schema {
             unsupported,
             validator,
         })
+    }
+
+    /// Whether it may have a rule for a part in which `object` differs from `old`.
+    fn concerns_change(&self, object: &Value, old: &Value) -> bool {
+        let rules = &self.root["properties"]["metadata"];
+        let metadata = [object, old].map(|it| &it["metadata"]);
+        let mut names = (metadata.iter().filter_map(|it| it.as_object())).flat_map(|it| it.keys());
+        !is_same_except(object, old, &["metadata"])
+            || names.any(|name| {
+                (name == "generateName" || schema_of_member(rules, name).is_some())
+                    && metadata[0][name] != metadata[1][name]
+            })
     }
 }
 

@@ -1,9 +1,8 @@
 //! Gives an object the form in which it is checked and stored.
 
-use std::collections::HashSet;
-
 use serde_json::{Map, Value};
 
+use super::past::{PastItems, has_keys, is_same, is_same_except};
 use super::{Schema, schema_of_member};
 use crate::field_error::Path;
 use crate::status::Status;
@@ -39,8 +38,10 @@ impl Schema {
         stored: Option<&Value>,
         budget: &mut Budget,
     ) -> Result<Vec<String>, Status> {
-        let unknown = Vec::new();
-        let mut normalizer = Normalizer { unknown, budget };
+        let mut normalizer = Normalizer::new(budget);
+        // Neither a label nor the status may change what the object asks for.
+        normalizer.defaults_root =
+            stored.is_none_or(|it| !is_same_except(object, it, &["metadata", "status"]));
         normalizer.value(&self.root, object, stored, Path::Root, false)?;
         Ok(normalizer.unknown)
     }
@@ -49,26 +50,34 @@ impl Schema {
 /// What a missing value becomes, with the defaults inside it too.
 pub(super) fn default_of(schema: &Value) -> Option<Result<Value, Status>> {
     let mut default = schema.get("default").filter(|it| !it.is_null())?.clone();
-    let (unknown, budget) = (Vec::new(), &mut Budget(MAX_BUDGET));
+    let budget = &mut Budget(MAX_BUDGET);
     let path = Path::Member(&Path::Root, "default");
-    let outcome = Normalizer { unknown, budget }.value(schema, &mut default, None, path, false);
+    let outcome = Normalizer::new(budget).value(schema, &mut default, None, path, false);
     Some(outcome.map(|()| default))
-}
-
-fn is_in_list(path: &Path) -> bool {
-    match path {
-        Path::Root => false,
-        Path::Member(parent, _) => is_in_list(parent),
-        Path::Item(..) => true,
-    }
 }
 
 struct Normalizer<'a> {
     unknown: Vec<String>,
     budget: &'a mut Budget,
+    defaults_root: bool,
+    /// A changed list without keys is validated as a whole, so all of it needs its defaults.
+    is_in_keyless_list: bool,
 }
 
-impl Normalizer<'_> {
+impl<'a> Normalizer<'a> {
+    fn new(budget: &'a mut Budget) -> Self {
+        Self {
+            unknown: Vec::new(),
+            budget,
+            defaults_root: true,
+            is_in_keyless_list: false,
+        }
+    }
+
+    fn leaves_alone(&self, value: &Value, stored: Option<&Value>) -> bool {
+        !self.is_in_keyless_list && stored.is_some_and(|it| is_same(value, it))
+    }
+
     /// A list that keeps unknown fields passes that on to its items, as `keeps_unknown`.
     fn value(
         &mut self,
@@ -85,20 +94,19 @@ impl Normalizer<'_> {
         match value {
             Value::Object(members) => self.members(schema, members, stored, path, keeps_unknown),
             Value::Array(items) => {
-                let stored_items: HashSet<_> = stored
-                    .and_then(Value::as_array)
-                    .into_iter()
-                    .flatten()
-                    .collect();
-                items.iter_mut().enumerate().try_for_each(|(index, item)| {
-                    // An item may have moved, or have been changed in its place.
-                    let stored = stored_items
-                        .get(&*item)
-                        .copied()
-                        .or_else(|| stored?.get(index));
-                    let path = Path::Item(&path, index);
-                    self.value(&schema["items"], item, stored, path, keeps_unknown)
-                })
+                let (past, is_keyless) = (PastItems::new(schema, stored), !has_keys(schema));
+                let outside = self.is_in_keyless_list;
+                self.is_in_keyless_list |= is_keyless;
+                for (index, item) in items.iter_mut().enumerate() {
+                    let in_its_place = || stored?.get(index).filter(|_| is_keyless);
+                    let stored = past.find(item).or_else(in_its_place);
+                    if !self.leaves_alone(item, stored) {
+                        let path = Path::Item(&path, index);
+                        self.value(&schema["items"], item, stored, path, keeps_unknown)?;
+                    }
+                }
+                self.is_in_keyless_list = outside;
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -113,12 +121,11 @@ impl Normalizer<'_> {
         keeps_unknown: bool,
     ) -> Result<(), Status> {
         let stored_member = |name: &str| stored?.get(name);
-        // Every update changes the root, so there it gets a default only for what it has removed.
-        let is_updated_root = matches!(path, Path::Root) && stored.is_some();
+        let gets_defaults = self.defaults_root || !matches!(path, Path::Root);
         for (name, property) in schema["properties"].as_object().into_iter().flatten() {
             if !property["default"].is_null()
                 && !members.contains_key(name)
-                && (!is_updated_root || stored_member(name).is_some())
+                && (gets_defaults || stored_member(name).is_some())
             {
                 self.budget.add_member(name, members.len())?;
                 members.insert(name.clone(), self.budget.copy(&property["default"])?);
@@ -134,9 +141,8 @@ impl Normalizer<'_> {
                 _ if outcome.is_err() => true,
                 _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
                 Some(Value::Bool(true)) => true,
-                None if stored == Some(&*member) => true,
-                // A changed list may be validated as a whole, so all of it needs its defaults.
-                Some(_) if stored == Some(&*member) && !is_in_list(&path) => true,
+                None if stored.is_some_and(|it| is_same(member, it)) => true,
+                Some(_) if self.leaves_alone(member, stored) => true,
                 Some(schema) => {
                     outcome = self.value(schema, member, stored, path, false);
                     !member.is_null() || schema["nullable"] == true

@@ -1,12 +1,13 @@
 //! Finds where an object breaks its schema, and says so in kube-apiserver's terms.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use json_patch::jsonptr::Pointer;
 use jsonschema::ValidationError;
 use jsonschema::error::{TypeKind, ValidationErrorKind as Kind};
 use serde_json::Value;
 
+use super::past::{PastItems, has_keys, is_same, key_of_item};
 use super::{Schema, schema_of_member};
 use crate::field_error::{FieldError, Path};
 use crate::status::Status;
@@ -32,6 +33,10 @@ impl Schema {
         budget: &mut Budget,
     ) -> Result<Vec<FieldError>, Status> {
         let mut errors = Vec::new();
+        // Finding errors that would all be let through could spend the budget.
+        if old.is_some_and(|it| !self.concerns_change(object, it)) {
+            return Ok(errors);
+        }
         if let Err(first) = self.validator.validate(object) {
             let mut unchanged = Unchanged::new();
             if let Some(old) = old {
@@ -109,7 +114,7 @@ fn path_if_changed(
 /// Collects the outermost values that are as they were. Only in a list with keys has an item a past.
 fn find_unchanged(schema: &Value, [new, old]: [&Value; 2], found: &mut Unchanged) {
     match (new, old) {
-        _ if new == old => drop(found.insert(new)),
+        _ if is_same(new, old) => drop(found.insert(new)),
         (Value::Object(members), _) => {
             for (name, new) in members {
                 if let Some(old) = old.get(name) {
@@ -118,30 +123,15 @@ fn find_unchanged(schema: &Value, [new, old]: [&Value; 2], found: &mut Unchanged
                 }
             }
         }
-        (Value::Array(items), Value::Array(old)) if schema["x-kubernetes-list-type"] == "map" => {
-            let old = old.iter().map(|it| (key_of_item(schema, it), it));
-            let old = HashMap::<_, _>::from_iter(old);
+        (Value::Array(items), _) if has_keys(schema) => {
+            let past = PastItems::new(schema, Some(old));
             for new in items {
-                if let Some(old) = old.get(&key_of_item(schema, new)) {
+                if let Some(old) = past.find(new) {
                     find_unchanged(&schema["items"], [new, old], found);
                 }
             }
         }
         _ => {}
-    }
-}
-
-/// What no two items of a list may share, if its schema says so.
-fn key_of_item(list: &Value, item: &Value) -> Option<Value> {
-    match list["x-kubernetes-list-type"].as_str()? {
-        "set" => Some(item.clone()),
-        "map" => {
-            let names = list["x-kubernetes-list-map-keys"].as_array()?.iter();
-            let names = names.filter_map(Value::as_str);
-            let members = names.filter_map(|name| Some((name, item.get(name)?.clone())));
-            Some(members.collect())
-        }
-        _ => None,
     }
 }
 

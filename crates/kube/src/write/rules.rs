@@ -14,6 +14,7 @@ use super::{
     Access, Body, Change, Effect, MAX_BODY_BYTES, Outcome, WriteVerb, events, set, text, validate,
 };
 use crate::field_error::FieldError;
+use crate::schema::is_same_except;
 use crate::status::Status;
 
 /// Controllers search for these words.
@@ -280,7 +281,7 @@ impl Change {
             if self.write.collection.has_status && !self.is_whole() {
                 restore_members(object, old, |name| name == "status", budget)?;
             }
-            let has_changed = !contents(object).eq(contents(old));
+            let has_changed = !is_same_except(object, old, &["metadata"]);
             keep_servers_metadata(&mut object["metadata"], &old["metadata"]);
             if has_changed {
                 raise_generation(&mut object["metadata"]);
@@ -397,18 +398,12 @@ impl Change {
             let why = format!("must be {kind}");
             errors.push(FieldError::invalid("kind", object["kind"].clone(), why));
         }
-        // Unchanged values are let through anyway, and finding their errors could spend the budget.
-        if old.is_none_or(|old| {
-            !contents(object).eq(contents(old))
-                || text(object, "generateName") != text(old, "generateName")
-        }) {
-            errors.extend(validate::validate(
-                &self.write.collection,
-                object,
-                old,
-                budget,
-            )?);
-        }
+        errors.extend(validate::validate(
+            &self.write.collection,
+            object,
+            old,
+            budget,
+        )?);
         match errors.is_empty() {
             true => Ok(()),
             false => Err(self.invalid(errors)),
@@ -487,11 +482,6 @@ fn keep_servers_metadata(new: &mut Value, old: &Value) {
             set(new, member, old.get(member).cloned());
         }
     }
-}
-
-/// All but the metadata.
-fn contents(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
-    (object.as_object().into_iter().flatten()).filter(|(name, _)| *name != "metadata")
 }
 
 fn raise_generation(metadata: &mut Value) {

@@ -5,7 +5,7 @@ use serde_json::Value;
 use super::budget::Budget;
 use crate::collection::Collection;
 use crate::field_error::FieldError;
-use crate::schema::LazySchema;
+use crate::schema::{LazySchema, is_same_except};
 use crate::status::Status;
 
 /// Prunes and defaults all but the metadata of an object. Returns the paths of what it pruned.
@@ -30,6 +30,9 @@ pub(super) fn validate(
 ) -> Result<Vec<FieldError>, Status> {
     match collection.schema.as_ref().map(LazySchema::get) {
         Some(Ok(schema)) => schema.violations(object, old, budget),
+        Some(Err(_)) if old.is_some_and(|it| is_same_except(object, it, &["metadata"])) => {
+            Ok(Vec::new())
+        }
         // Only a record that was written by hand can have such a schema.
         Some(Err(why)) => {
             let why = format!("{why}: mend it with `tidemark collections apply`");

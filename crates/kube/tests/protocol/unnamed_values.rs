@@ -17,10 +17,18 @@ fn catalog() -> Catalog {
     port["required"] = json!(["weight"]);
     let [ports, rows] =
         [port, object(json!({"a": text}))].map(|it| json!({"type": "array", "items": it}));
-    let spec = object(json!({"image": text, "replicas": three, "ports": ports, "rows": rows}));
+    let mut spec = object(json!({"image": text, "replicas": three, "ports": ports, "rows": rows}));
+    let mut step = object(json!({"name": text, "queue": text, "lane": three}));
+    step["required"] = json!(["name", "queue"]);
+    spec["properties"]["steps"] = json!({
+        "type": "array", "items": step,
+        "x-kubernetes-list-type": "map", "x-kubernetes-list-map-keys": ["name", "lane"],
+    });
     let status = object(json!({"load": {"type": "number"}}));
     let mut schema = object(json!({"spec": spec, "status": status, "tier": three}));
     schema["required"] = json!(["tier"]);
+    let labels = json!({"type": "object", "additionalProperties": {"enum": ["b"]}});
+    schema["properties"]["metadata"] = object(json!({"labels": labels}));
     let names = "group = 'a.b'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'";
     let file = format!("[[collection]]\n{names}\nstatus-subresource = true\nschema = '{schema}'");
     Catalog::new("/", &file).unwrap()
@@ -122,4 +130,49 @@ fn a_put_stores_a_whole_float_as_an_integer() {
     let change = Change::put(tasks, b"/a.b/tasks/a/b", br#"{"spec":{"replicas":2.0}}"#, 0);
     let object = change.unwrap().apply(None, 0).unwrap().object;
     assert_eq!(object["spec"]["replicas"].to_string(), "2");
+}
+
+#[test]
+fn a_write_of_the_spec_adds_a_default_beside_it() {
+    let outcome = patch("", r#"{"spec":{"image":"a"}}"#, &task(json!({})));
+    assert_eq!(outcome.unwrap().object["tier"], 3);
+}
+
+#[test]
+fn a_write_of_only_a_label_is_held_to_the_rule_for_labels() {
+    let outcome = patch("", r#"{"metadata":{"labels":{"a":"c"}}}"#, &task(json!({})));
+    assert_eq!(outcome.err().map(|it| it.code), Some(422));
+}
+
+#[test]
+fn an_older_item_of_a_list_with_keys_is_left_alone_and_keeps_its_key() {
+    let stored = task(json!({"steps": [{"name": "a"}]}));
+    let append = |name| {
+        let step = json!({"name": name, "queue": "fast"});
+        let body = json!([{"op": "add", "path": "/spec/steps/-", "value": step}]);
+        patch("", &body.to_string(), &stored)
+    };
+    assert_eq!(
+        append("b").unwrap().object["spec"]["steps"],
+        json!([{"name": "a"}, {"name": "b", "queue": "fast", "lane": 3}])
+    );
+    assert!(append("a").is_err_and(|it| it.message.contains("Duplicate")));
+}
+
+#[test]
+fn a_dropped_field_stays_in_an_item_that_is_both_moved_and_changed() {
+    let stored = task(json!({"steps": [{"name": "a", "note": 1}, {"name": "b", "note": 2}]}));
+    let body = json!([
+        {"op": "remove", "path": "/spec/steps/0"},
+        {"op": "add", "path": "/spec/steps/0/queue", "value": "fast"},
+    ]);
+    let object = patch("", &body.to_string(), &stored).unwrap().object;
+    assert_eq!(object["spec"]["steps"][0]["note"], 2);
+}
+
+#[test]
+fn a_whole_float_that_is_sent_back_is_no_change() {
+    let spec = json!({"dropped": 2.0, "steps": [{"name": "a", "lane": 1.0}]});
+    let outcome = patch("", &json!({"spec": spec}).to_string(), &task(spec));
+    assert_eq!(outcome.unwrap().object["metadata"]["generation"], 1);
 }
