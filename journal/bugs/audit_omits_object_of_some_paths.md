@@ -1,6 +1,6 @@
-# Audit omits object of some paths
+# The audit log omitted the object of some paths
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of rights and guards.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/gateway/src/audit.rs:126 parses the path again with the gateway's `Attributes::from_path`, which gives up on whatever a gateway would forward. A standalone cache answers those.
 
-**Fix.** None has been tried.
+**Fix.** The log reads such a path as the cache does: it decodes each segment, and allows a final slash, `/watch/` and any subresource.
 
-**Test.** `bugs/scripts/audit_omits_object_of_some_paths.py`, which is expected to fail.
+**Test.** `the_audit_log_has_the_caches_own_paths_and_the_object_of_every_spelling`, and `bugs/scripts/audit_omits_object_of_some_paths.py`.

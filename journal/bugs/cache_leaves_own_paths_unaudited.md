@@ -1,6 +1,6 @@
-# Cache leaves own paths unaudited
+# A standalone cache left its own paths unaudited
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** The 429 of a full server (crates/net/src/over_limit.rs, `screen`) and the 431 of `Session::open`, by reading.
 
-**Fix.** None has been tried.
+**Fix.** Each of those paths gets an event, but for the health checks.
 
-**Test.** `bugs/scripts/cache_leaves_own_paths_unaudited.py`, which is expected to fail.
+**Test.** `the_audit_log_has_the_caches_own_paths_and_the_object_of_every_spelling`, and `bugs/scripts/cache_leaves_own_paths_unaudited.py`.
+
+**Not covered.** The 429 of a full server and the 431 come before a request reaches the cache, and still get none.

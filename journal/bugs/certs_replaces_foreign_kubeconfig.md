@@ -1,6 +1,6 @@
-# Certs replaces foreign kubeconfig
+# `tidemark certs` replaced another cluster's kubeconfig
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/tidemark/src/certs.rs:205 writes it unchecked; the check at :177-193 covers only `.crt` and `.key`.
 
-**Fix.** None has been tried.
+**Fix.** Without `--overwrite`, it replaces only a kubeconfig that uses the key which it renews. That is checked before any file is written.
 
-**Test.** `bugs/scripts/certs_replaces_foreign_kubeconfig.py`, which is expected to fail.
+**Test.** `a_kubeconfig_is_replaced_only_to_renew_it`, and `bugs/scripts/certs_replaces_foreign_kubeconfig.py`.

@@ -1,6 +1,6 @@
-# Colon in name breaks kubeconfig
+# A colon in a client's name broke its kubeconfig
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/net/src/pki.rs:57 takes the colons out only for `system:node:`.
 
-**Fix.** None has been tried.
+**Fix.** The kubeconfig's name has a dash for each colon. The certificate and the key keep their names, so an older kubeconfig works on after a renewal.
 
-**Test.** `bugs/scripts/colon_in_name_breaks_kubeconfig.py`, which is expected to fail.
+**Test.** `the_name_of_a_kubeconfig_has_no_colon`, and `bugs/scripts/colon_in_name_breaks_kubeconfig.py`.

@@ -1,6 +1,6 @@
-# Odd boolean makes an authority
+# A boolean that DER forbids made an authority
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the faults that the journal had recorded.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/net/src/verifier/certificate.rs:58 and 120 take x509-parser's lenient booleans.
 
-**Fix.** None has been tried.
+**Fix.** A certificate is refused if a boolean in its structure, such as a `critical`, or in its basic constraints is neither 0 nor 255.
 
-**Test.** `bugs/scripts/odd_boolean_makes_an_authority.py`, which is expected to fail.
+**Test.** `a_boolean_that_der_forbids_makes_no_authority`, and `bugs/scripts/odd_boolean_makes_an_authority.py`.

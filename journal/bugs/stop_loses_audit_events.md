@@ -1,6 +1,6 @@
-# Stop loses audit events
+# A stop lost the audit events of the lists that it cut off
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of servers under rude clients.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** In front of kube-apiserver the same `serve` and `finish` are used, and the ends of watches that are cut off go the same way (by reading).
 
-**Fix.** None has been tried.
+**Fix.** The log counts the requests whose last event is still to come, and its final flush waits for them, in every mode.
 
-**Test.** `bugs/scripts/stop_loses_audit_events.py`, which is expected to fail.
+**Test.** `a_flush_includes_the_requests_that_are_still_being_cut_off`, and `bugs/scripts/stop_loses_audit_events.py`.
+
+**Cost.** A stop takes up to 2 s longer.

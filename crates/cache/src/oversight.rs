@@ -4,8 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::HttpBody;
 use axum::response::{IntoResponse, Response};
 use http::header::CONTENT_TYPE;
+use http::request::Parts;
 use http::{StatusCode, Uri};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -13,8 +15,9 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidemark_clients::Clients;
+use tidemark_clients::{Clients, verb_and_resource};
 use tidemark_gateway::{AuditLog, Gateway};
+use tidemark_net::monitoring::HEALTH_PATHS;
 use tidemark_net::{Account, Peer, Policy, RequestInfo, Usage, Verdict};
 
 use crate::Options;
@@ -82,6 +85,38 @@ impl Oversight {
         let report = report.await.expect("it does not panic");
         let report = report.expect("its keys are strings");
         ([(CONTENT_TYPE, "application/json")], report).into_response()
+    }
+
+    /// Begins the event of a request for one of the cache's own paths, and returns what completes it. A
+    /// health check gets none, since it needs no certificate.
+    pub fn audit_own_path(&self, head: &Parts) -> impl FnOnce(&Response) + Send + use<> {
+        let audit = (self.audit.as_ref()).filter(|_| !HEALTH_PATHS.contains(&head.uri.path()));
+        let account = audit.map(|audit| {
+            let peer: &Peer = head.extensions.get().expect("the server adds it");
+            let user = peer.caller.identity();
+            let request = RequestInfo {
+                peer,
+                user: user.name,
+                groups: user.groups,
+                user_agent: "",
+                verb: verb_and_resource(head).0,
+                api_group: "",
+                resource: "",
+                head,
+                flow: peer.flow(),
+                is_passed_on: false,
+            };
+            audit.account(&request, true)
+        });
+        move |response| {
+            if let Some(account) = account {
+                account.answered(response.status().as_u16(), None);
+                account.charge(Usage {
+                    bytes: response.body().size_hint().lower() as usize,
+                    ..Usage::default()
+                });
+            }
+        }
     }
 
     /// Waits for the audit log to be written, before the process ends.

@@ -220,8 +220,11 @@ fn http_routes(
             report.to_string()
         }
     };
-    let top = async move |Extension(peer): Extension<Peer>, uri: http::Uri| {
-        oversight.respond_to_top(&peer, &uri).await
+    let top = {
+        let oversight = oversight.clone();
+        async move |Extension(peer): Extension<Peer>, uri: http::Uri| {
+            oversight.respond_to_top(&peer, &uri).await
+        }
     };
     let own = monitoring::routes(registry, readiness).route(STATUS_PATH, get(status));
     let own = own.route(TOP_PATH, get(top));
@@ -234,6 +237,7 @@ fn http_routes(
         router,
         reads,
         cache,
+        oversight,
     }
 }
 
@@ -245,6 +249,7 @@ struct HttpRoutes {
     /// router would take a fifth as long again as a resumed watch does.
     reads: Option<Arc<HttpApi>>,
     cache: Arc<Cache>,
+    oversight: Arc<Oversight>,
 }
 
 impl Service for HttpRoutes {
@@ -266,10 +271,15 @@ impl Service for HttpRoutes {
             let peer: &Peer = request.extensions().get().expect("the server adds it");
             peer.connection.count_as_client();
         }
-        let Some(api) = self.reads.as_ref().filter(|_| is_client).cloned() else {
+        let Some(api) = self.reads.clone() else {
             return self.router.respond(request);
         };
         let (mut request, body) = request.into_parts();
+        if !is_client {
+            let audited = self.oversight.audit_own_path(&request);
+            let responding = self.router.respond(Request::from_parts(request, body));
+            return Box::pin(async move { responding.await.inspect(audited) });
+        }
         // A future of its own, so that no read carries the size of a write.
         if request.method != http::Method::GET {
             return Box::pin(async move {

@@ -15,10 +15,12 @@ use axum::body::{Body, HttpBody};
 use http::header::USER_AGENT;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response};
+use percent_encoding::percent_decode_str;
 use prometheus_client::metrics::counter::Counter;
 use serde_json::{Value, json};
 use tidemark_net::{Account, Peer, RequestInfo, Usage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use crate::attributes::Attributes;
 use crate::body::observed;
@@ -44,6 +46,8 @@ pub struct AuditLog {
     room: Arc<Semaphore>,
     lost: Counter,
     is_for_secrets_only: bool,
+    /// The requests whose last event is still to come.
+    unfinished: TaskTracker,
 }
 
 enum Entry {
@@ -65,6 +69,7 @@ struct Audited {
     /// The HTTP status, or zero until there is one.
     code: AtomicU16,
     sent_bytes: AtomicUsize,
+    _unfinished: TaskTrackerToken,
 }
 
 impl AuditLog {
@@ -87,11 +92,15 @@ impl AuditLog {
             room: Semaphore::new(MAX_QUEUED_BYTES).into(),
             lost,
             is_for_secrets_only,
+            unfinished: TaskTracker::new(),
         })
     }
 
-    /// Waits until everything that was logged so far has been written, or for two seconds.
+    /// Waits for the requests that a shutdown is cutting off, and then until every event has been written.
+    /// Each gets two seconds.
     pub async fn flush(&self) {
+        self.unfinished.close();
+        _ = tokio::time::timeout(FLUSH_PATIENCE, self.unfinished.wait()).await;
         let (flushed, is_flushed) = oneshot::channel();
         _ = self.queue.send(Entry::Flush(flushed));
         _ = tokio::time::timeout(FLUSH_PATIENCE, is_flushed).await;
@@ -122,19 +131,18 @@ impl AuditLog {
     /// authorization.
     pub fn account(&self, request: &RequestInfo, is_allowed: bool) -> Box<dyn Account> {
         let (peer, head) = (request.peer, request.head);
-        let path = head.uri.path();
-        let read = Attributes::of(head).or_else(|| Attributes::from_path(path));
-        let of_status = (path.strip_suffix("/status").filter(|_| read.is_none()))
-            .and_then(Attributes::from_path);
+        let read = Attributes::of(head);
         let mut event = describe(
             peer,
             head,
             &audit_id(head),
             SystemTime::now(),
-            read.as_ref().or(of_status.as_ref()),
+            read.as_ref(),
         );
-        if of_status.is_some() {
-            event["objectRef"]["subresource"] = "status".into();
+        if read.is_none()
+            && let Some(named) = object_named_by(head.uri.path())
+        {
+            event["objectRef"] = named;
         }
         let (verb, user) = (request.verb.rsplit('/').next(), peer.caller.identity());
         event["verb"] = verb.into();
@@ -154,6 +162,7 @@ impl AuditLog {
             resource: OnceLock::new(),
             code: 0.into(),
             sent_bytes: 0.into(),
+            _unfinished: self.unfinished.token(),
         }
     }
 }
@@ -223,6 +232,36 @@ fn object_reference(read: &Attributes) -> Value {
     ];
     let named = members.into_iter().filter(|(_, value)| !value.is_empty());
     named.map(|(key, value)| (key, value.as_str())).collect()
+}
+
+/// The same for any request and any spelling of its path. [`Attributes`] knows only what a gateway may answer.
+fn object_named_by(path: &str) -> Option<Value> {
+    let segments = path.split_terminator('/').skip(1);
+    let segments = Vec::from_iter(segments.map(|it| percent_decode_str(it).decode_utf8_lossy()));
+    let segments = Vec::from_iter(segments.iter().map(|it| &**it));
+    let (group, version, rest) = match &segments[..] {
+        ["api", version, rest @ ..] => ("", *version, rest),
+        ["apis", group, version, rest @ ..] => (*group, *version, rest),
+        _ => return None,
+    };
+    let rest = rest.strip_prefix(&["watch"]).unwrap_or(rest);
+    let (namespace, rest) = match rest {
+        ["namespaces", name] | ["namespaces", name, "status"] => (*name, rest),
+        ["namespaces", namespace, rest @ ..] => (*namespace, rest),
+        _ => ("", rest),
+    };
+    let mut named = object_reference(&Attributes {
+        group: group.into(),
+        version: version.into(),
+        namespace: namespace.into(),
+        plural: (*rest.first()?).into(),
+        name: rest.get(1).copied().unwrap_or_default().into(),
+        ..Attributes::default()
+    });
+    if let Some(subresource) = rest.get(2) {
+        named["subresource"] = (*subresource).into();
+    }
+    Some(named)
 }
 
 impl Account for Audited {
@@ -338,4 +377,18 @@ fn keep_writing(path: Option<PathBuf>, events: &Receiver<Entry>, lost: &Counter)
         }
         is_failing = written.is_err();
     }
+}
+
+#[tokio::test]
+async fn a_flush_includes_the_requests_that_are_still_being_cut_off() {
+    let (queue, entries) = channel();
+    let log = AuditLog {
+        queue,
+        ..AuditLog::open(None, Counter::default()).unwrap()
+    };
+    let request = log.audited(&json!({"verb": "list"}), true);
+    let mut flushing = Box::pin(log.flush());
+    assert!(futures::poll!(&mut flushing).is_pending());
+    drop(request);
+    assert!(matches!(entries.try_recv(), Ok(Entry::Line(..))));
 }

@@ -483,3 +483,28 @@ fn a_subject_is_not_read_up_to_its_first_malformed_part() {
     assert_eq!(std::mem::replace(&mut der[set], 0x04), 0x31);
     assert!(tidemark_net::Subject::of(&der).is_err());
 }
+
+#[test]
+fn a_boolean_that_der_forbids_makes_no_authority() {
+    let trusts_with = |is_authority: u8| {
+        let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+        let [mut root, mut middle, client] = ["root", "middle", "client"].map(|name| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params
+        });
+        root.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        middle.custom_extensions = vec![CustomExtension::from_oid_content(
+            &[2, 5, 29, 19],
+            vec![0x30, 3, 1, 1, is_authority],
+        )];
+        let listed = root.self_signed(&root_key).unwrap();
+        let signed = middle.signed_by(&middle_key, &Issuer::new(root, root_key));
+        let client = client.signed_by(&key, &Issuer::new(middle, middle_key));
+        let chain = [client, signed].map(|it| it.unwrap().der().clone());
+        let authorities = Authorities::new(std::slice::from_ref(listed.der()));
+        (authorities.vouch_for(&Chain::new(&chain).unwrap(), UnixTime::now())).is_ok()
+    };
+    assert!(trusts_with(0xff));
+    assert!(!trusts_with(1));
+}

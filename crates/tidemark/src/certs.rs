@@ -92,6 +92,19 @@ fn kubeconfig(server: &str, client: &Subject) -> String {
     crate::kubeconfig::render(&[("tidemark", cluster)], name, user)
 }
 
+/// `$KUBECONFIG` is a list with colons, so no name in it can have one.
+fn kubeconfig_name(client: &Subject) -> String {
+    format!("{}.kubeconfig", client.file_stem().replace(':', "-"))
+}
+
+/// Whether `file` uses the key of `client`. kubectl may have rewritten it as YAML.
+fn is_kubeconfig_of(file: &std::path::Path, client: &Subject) -> bool {
+    let key = format!("{}.key", client.file_stem());
+    std::fs::read_to_string(file).is_ok_and(|text| {
+        text.contains(&json!(key).to_string()) || text.contains(&format!("client-key: {key}\n"))
+    })
+}
+
 fn server(text: &str) -> anyhow::Result<Server> {
     let (server, hosts) = text
         .split_once('=')
@@ -174,8 +187,23 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             .map_err(|why| anyhow!("{why:#}, or give --overwrite to make a new authority"))?;
     }
     let mut replaced = String::new();
+    let mut kubeconfigs = std::collections::BTreeSet::new();
     for subject in &subjects {
         let [cert, key] = subject.files(&options.dir)?;
+        if options.server.is_some() && subject.hosts.is_empty() {
+            let file = options.dir.join(kubeconfig_name(subject));
+            ensure!(
+                kubeconfigs.insert(file.clone()),
+                "two names would share {}: choose another for one",
+                file.display()
+            );
+            ensure!(
+                options.overwrite || !file.exists() || is_kubeconfig_of(&file, subject),
+                "{} does not use {}, so this is no renewal: choose another name, or give --overwrite to replace it",
+                file.display(),
+                key.display()
+            );
+        }
         let renewal = match (cert.exists(), key.exists()) {
             (false, false) => continue,
             (false, true) => Err(anyhow!("{} has no certificate beside it", key.display())),
@@ -199,9 +227,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         let flags = authority.issue(subject)?.flags();
         report += &format!("{}: {}\n", subject.name, flags.join(" "));
         if let Some(server) = options.server.as_ref().filter(|_| subject.hosts.is_empty()) {
-            let path = options
-                .dir
-                .join(format!("{}.kubeconfig", subject.file_stem()));
+            let path = options.dir.join(kubeconfig_name(subject));
             let written = std::fs::write(&path, kubeconfig(server, subject));
             written.with_context(|| format!("cannot write {}", path.display()))?;
             report += &format!("{}: --kubeconfig {}\n", subject.name, path.display());

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use rustls::CertificateError::{self, BadEncoding};
-use x509_parser::asn1_rs::{Oid, ToDer, oid};
+use x509_parser::asn1_rs::{Any, FromDer, Oid, ToDer, oid};
 use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::prelude::{AlgorithmIdentifier, X509Certificate, X509Version};
 
@@ -80,6 +80,7 @@ impl Parsed {
             && *certificate.raw_serial().first()? < 0x80
             && signature_algorithm == contents(&certificate.signature)?
             && certificate.signature_value.unused_bits == 0
+            && has_strict_booleans(certificate.tbs_certificate.as_ref())
             && Subject::decode(certificate.issuer()).is_some();
         let (key, validity) = (certificate.public_key(), certificate.validity());
         let mut parsed = is_sound.then_some(Self {
@@ -118,6 +119,7 @@ impl Parsed {
         }
         match extension.parsed_extension() {
             ParsedExtension::BasicConstraints(basic) => {
+                has_strict_booleans(extension.value).then_some(())?;
                 self.is_authority = basic.ca;
                 self.path_length = basic.path_len_constraint.map(|length| length as usize);
             }
@@ -168,6 +170,23 @@ impl Parsed {
     pub fn is_self_issued(&self) -> bool {
         self.raw_issuer == self.raw_subject
     }
+}
+
+/// Whether every boolean in `der` is 0 or 255, as Go demands. The library takes any other byte for true.
+fn has_strict_booleans(der: &[u8]) -> bool {
+    const BOOLEAN: u8 = 1;
+    let mut unread = vec![der];
+    while let Some(der) = unread.pop() {
+        let Ok((following, item)) = Any::from_der(der) else {
+            continue;
+        };
+        if der[0] == BOOLEAN && !matches!(item.data, [0 | 255]) {
+            return false;
+        }
+        unread.push(following);
+        unread.extend(item.header.is_constructed().then_some(item.data));
+    }
+    true
 }
 
 /// The DER inside an algorithm's identifier, which is how rustls names algorithms.

@@ -243,3 +243,28 @@ async fn a_renewal_that_cannot_write_its_certificate_keeps_the_working_key() {
     issue().await.failure();
     assert!(key() == before);
 }
+
+const SERVER: &str = "--server=https://127.0.0.1:1";
+
+#[tokio::test]
+async fn a_kubeconfig_is_replaced_only_to_renew_it() {
+    let pki = authority().await;
+    let (file, foreign) = (pki.path().join("a.kubeconfig"), "client-key-data: a2V5");
+    fs::write(&file, foreign).unwrap();
+    let issue = || Output::of(certs(pki.path(), &["--admin=a", SERVER]));
+    assert!(issue().await.failure().contains("a.kubeconfig"));
+    assert_eq!(fs::read_to_string(&file).unwrap(), foreign);
+    fs::remove_file(file).unwrap();
+    issue().await.success();
+    issue().await.success();
+}
+
+#[tokio::test]
+async fn the_name_of_a_kubeconfig_has_no_colon() {
+    let pki = authority().await;
+    let issue = |names| Output::of(certs(pki.path(), &[names, SERVER]));
+    issue("--reader=logs:a,logs-a").await.failure();
+    issue("--reader=logs:a").await.success();
+    assert!(pki.path().join("logs-a.kubeconfig").exists());
+    issue("--reader=logs-a").await.failure();
+}

@@ -49,11 +49,6 @@ impl HttpApi {
         head: &Parts,
         body: Body,
     ) -> Result<Response<Body>, Status> {
-        if head.headers.contains_key("impersonate-user") {
-            return Err(Status::bad_request(
-                "impersonation is not supported: ask with that user's certificate",
-            ));
-        }
         let Ok(Ok(body)) = timeout(TIMEOUT, axum::body::to_bytes(body, MAX_BODY_BYTES)).await
         else {
             return Err(Status::bad_request(format!(

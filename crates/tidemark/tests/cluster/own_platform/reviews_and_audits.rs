@@ -69,3 +69,29 @@ async fn no_path_that_needs_no_certificate_is_audited() {
         "{log}"
     );
 }
+
+#[tokio::test]
+async fn the_audit_log_has_the_caches_own_paths_and_the_object_of_every_spelling() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let flags = [&*format!("--audit-log-path={}", log.path().display())];
+    let cluster = Cluster::builder().tls().cache_args(&flags).start().await;
+    let pod = json!({"resource": "pods", "namespace": "a", "name": "b", "apiVersion": "v1"});
+    let expected = [
+        ("/api/v1/namespaces/a/pods/b/", &pod),
+        ("/api/v1/namespaces/a/pod%73/%62", &pod),
+        ("/api/v1/watch/namespaces/a/pods/b?timeoutSeconds=1", &pod),
+        ("/tidemark/top", &Value::Null),
+        ("/metrics", &Value::Null),
+    ];
+    for (path, _) in expected {
+        cluster.caches[0].http().get(path).await;
+    }
+    cluster.caches[0].stop().await;
+    let log = std::fs::read_to_string(log.path()).unwrap();
+    let events = Vec::<Value>::from_iter(log.lines().map(|it| it.parse().unwrap()));
+    let logged = expected.map(|(path, _)| {
+        let event = events.iter().find(|it| it["requestURI"] == path)?;
+        Some((path, &event["objectRef"]))
+    });
+    assert_eq!(logged, expected.map(Some));
+}
