@@ -1,6 +1,6 @@
-# Crd singular is ignored
+# A CRD's `singular` and `listKind` were dropped without a word
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/kube/src/crd.rs:55-61 copies neither; discovery.rs:109 and render/json.rs:38 make them up from the kind.
 
-**Fix.** None has been built. Carrying the two names takes two new keys in the record, and a server of 0.6.0 cannot serve a collection with a key that it does not know. So `collections apply` would first have to know that none is left.
+**Fix.** An unusual singular becomes a short name, by which clients find the kind too. An unusual `listKind` is still not served, and `collections apply` names it among the CRD's parts that are not.
 
-**Test.** `bugs/scripts/crd_singular_is_ignored.py`, which is expected to fail.
+**Test.** `a_crds_own_singular_finds_its_kind_and_its_own_list_kind_is_named`, and `bugs/scripts/crd_singular_is_ignored.py`.
+
+**Cost.** Such a file has to be applied again.
+
+**Rejected, by reasoning.** Two new keys in the record would stop every server of 0.6.0 from serving that collection.

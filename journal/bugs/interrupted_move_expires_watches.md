@@ -1,6 +1,6 @@
-# After an interrupted `collections move`, the next start of a cache makes resumes fail with 410
+# After an interrupted `collections move`, the next start of a cache made resumes fail with 410
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of changes to the collections.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** `rule_out` in crates/tidemark/src/collections/caches_of_0_5.rs writes both meanings to the key of 0.5.0, and nothing takes that back if the command ends early. `of_0_5` in crates/kube/src/record.rs dates every name with two meanings at the first record, which the next cache writes.
 
-**Test.** `bugs/scripts/interrupted_move_expires_watches.py`.
+**Fix.** The command disputes the old meanings with a fixed text that no cache serves, and readers of the key ignore that text. So nothing has to be taken back.
+
+**Test.** `a_move_that_was_only_announced_changes_no_meaning`, and `bugs/scripts/interrupted_move_expires_watches.py`.

@@ -1,6 +1,6 @@
-# Mistyped prefix raises no alert
+# A mistyped prefix raised no alert
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the files in `deploy/`.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/report.rs:121 reports only the record's refusal, and not that of crates/mirror/src/upstream/intake/prefix.rs:85.
 
-**Fix.** None has been tried.
+**Fix.** That refusal sets `tidemark_cache_collections_refused` too, and `tidemark status` prints it.
 
-**Test.** `bugs/scripts/mistyped_prefix_raises_no_alert.py`, which is expected to fail.
+**Test.** `a_mistyped_prefix_is_refused_by_name_until_its_first_key`, and `bugs/scripts/mistyped_prefix_raises_no_alert.py`.

@@ -1,6 +1,6 @@
-# After `collections move`, a kind that 0.6.0 recorded has no status subresource, and updates erase its status
+# After `collections move`, a kind that 0.6.0 had recorded had no status subresource
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of moves between prefixes.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** `Declaration::replacing` inherits the setting only from the same prefix's record, so the new record gets `false` (crates/tidemark/src/collections/mod.rs:218). `check_move_keeps` (line 162) compares only the kinds' names and whether they have writers.
 
-**Test.** `bugs/scripts/move_drops_status_subresource.py`, which is expected to fail.
+**Fix.** A move is refused unless the new prefix declares each kind just as the old one does. That covers every key, such as `owner`, `prefix` and the names in `writers`. The refusal names those that differ.
+
+**Test.** `a_move_is_refused_if_the_new_prefix_declares_a_kind_otherwise`, and `bugs/scripts/move_drops_status_subresource.py`.
+
+**Cost.** A change of a kind takes an `apply` before or after the move.

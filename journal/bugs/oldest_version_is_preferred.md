@@ -1,6 +1,6 @@
-# Oldest version is preferred
+# Discovery preferred a group's oldest version
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of real clients.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/kube/src/discovery.rs:77 takes the first version in alphabetical order; its comment says that the preference decides nothing.
 
-**Fix.** None has been tried.
+**Fix.** Versions are listed in Kubernetes' order: stable, beta and alpha, each with the highest first, and then any others alphabetically.
 
-**Test.** `bugs/scripts/oldest_version_is_preferred.py`, which is expected to fail.
+**Test.** `versions_are_preferred_in_the_order_of_kubernetes`, and `bugs/scripts/oldest_version_is_preferred.py`.

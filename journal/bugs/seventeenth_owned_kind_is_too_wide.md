@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A member keeps at most 16 indexes by owner, and gives up an unused one for a new one, even that of pods. The manual names that limit only for the slice stream, and calls a read wide only for its size.
 
-**Fix.** A seventeenth such kind is refused when it is declared, with the limit in the message. Tenants still share a member's 16 indexes, which the manual now says.
+**Fix.** A seventeenth such kind is refused when it is declared, with the limit in the message. Tenants [shared a member's 16 indexes](tenants_use_up_owner_indexes.md) until 0.7.0.
 
 **Test.** `no_more_kinds_may_have_an_owner_than_a_source_can_index` in `crates/kube/tests/protocol/records.rs`.
 

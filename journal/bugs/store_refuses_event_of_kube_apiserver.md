@@ -1,6 +1,6 @@
-# Store refuses event of kube apiserver
+# The store refused an Event of kube-apiserver's whose name is not UTF-8
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** By reading, declared RBAC kinds and CertificateSigningRequests, whose names are as free.
 
-**Fix.** None has been tried.
+**Fix.** The store takes such a name, of any kind, if the value has its type and uid, and fits its key.
 
-**Test.** `bugs/scripts/store_refuses_event_of_kube_apiserver.py`, which is expected to fail.
+**Test.** `the_store_takes_an_event_whose_name_kube_apiserver_has_cut_inside_a_character`, and `bugs/scripts/store_refuses_event_of_kube_apiserver.py`.
+
+**Cost.** A standalone cache cannot serve that value, as in front of etcd.

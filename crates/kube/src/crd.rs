@@ -57,12 +57,22 @@ pub(crate) fn complete(
     );
 
     let names = &spec["names"];
+    let kind = names["kind"].as_str().unwrap_or_default();
+    let unusual = |key, usual: String| names[key].as_str().filter(|it| ![&*usual, ""].contains(it));
+    if let Some(list_kind) = unusual("listKind", format!("{kind}List")) {
+        notes.push(format!(
+            "the listKind {list_kind} is not served, only {kind}List"
+        ));
+    }
+    // Clients find a kind by either, and earlier releases serve no collection that has a new key.
+    let singular = unusual("singular", kind.to_lowercase()).map(Value::from);
+    let short_names = Value::from_iter(items(&names["shortNames"]).cloned().chain(singular));
     for (key, value) in [
         ("group", &spec["group"]),
         ("version", &version["name"]),
         ("kind", &names["kind"]),
         ("plural", &names["plural"]),
-        ("short-names", &names["shortNames"]),
+        ("short-names", &short_names),
         ("categories", &names["categories"]),
         ("namespaced", &namespaced.into()),
         (

@@ -94,9 +94,13 @@ impl Declaration {
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         let mut collection = self.clone();
         for declared in &mut collection.0 {
-            if declared.definition.leaves_status_open() {
-                declared.set_status(Some(true));
-            }
+            // A file needs no key to say that there is no subresource, and 0.5.0 would refuse one.
+            let setting = declared.definition.status_subresource;
+            declared.set_status(None);
+            declared.set_status(match declared.definition.leaves_status_open() {
+                true => (setting != Some(false)).then_some(true),
+                false => setting,
+            });
         }
         toml::to_string(&File { collection })
     }
@@ -113,6 +117,28 @@ impl Declaration {
             }
         }
         Self(all)
+    }
+
+    /// What it declares of a kind otherwise than `other` does, such as "the owner of tasks".
+    pub fn settings_unlike(&self, other: &Self) -> Vec<String> {
+        let mut found = Vec::new();
+        for own in &self.0 {
+            let is_its = |it: &&Declared| it.definition.resource() == own.definition.resource();
+            let Some(other) = other.0.iter().find(is_its) else {
+                continue;
+            };
+            let [own, other] = [own.clone(), other.clone()].map(|mut it| {
+                it.set_status(Some(it.definition.clone().completed().has_status()));
+                it
+            });
+            if own != other {
+                let keys = BTreeSet::from_iter(own.written.keys().chain(other.written.keys()));
+                let unlike =
+                    (keys.into_iter()).filter(|it| own.written.get(*it) != other.written.get(*it));
+                found.extend(unlike.map(|key| format!("the {key} of {}", own.definition.plural)));
+            }
+        }
+        found
     }
 
     /// Whether it leaves the default collections as they are, and adds none.

@@ -1,5 +1,6 @@
 //! The documents that tell clients what is served, in their unaggregated form.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -64,12 +65,22 @@ fn groups(catalog: &Catalog) -> BTreeMap<&str, BTreeSet<&str>> {
     groups
 }
 
+/// Kubernetes prefers the more stable version, and then the higher one. `None` if it has another form.
+fn priority(version: &str) -> Option<(u8, u64, u64)> {
+    let numbers = version.strip_prefix('v')?;
+    let (stability, (major, minor)) = (numbers.split_once("alpha").map(|it| (0, it)))
+        .or(numbers.split_once("beta").map(|it| (1, it)))
+        .unwrap_or((2, (numbers, "0")));
+    Some((stability, major.parse().ok()?, minor.parse().ok()?))
+}
+
 fn group(name: &str, versions: &BTreeSet<&str>) -> Value {
+    let mut versions = Vec::from_iter(versions);
+    versions.sort_by_key(|it| Reverse(priority(it)));
     let versions: Vec<_> = versions
         .iter()
         .map(|version| json!({"groupVersion": format!("{name}/{version}"), "version": version}))
         .collect();
-    // A collection is served in one version only, so the preference decides nothing.
     json!({
         "kind": "APIGroup",
         "apiVersion": "v1",

@@ -206,7 +206,7 @@ impl CollectionsRecord {
     /// They kept several meanings of a name while they disagreed. Of those, this keeps the one among
     /// `own`, if there is one.
     pub fn of_0_5(value: &[u8], revision: Revision, own: &[Meaning]) -> Result<Self, RecordError> {
-        let RecordOf05(entries) = serde_json::from_slice(value)?;
+        let RecordOf05(entries) = RecordOf05::decode(value)?;
         let dated = |(name, entry): (String, Entry)| {
             let own = own.iter().find(|it| it.name == name).map(|it| &it.text);
             let own = own.filter(|text| entry.meanings.contains_key(*text));

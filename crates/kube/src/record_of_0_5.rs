@@ -12,6 +12,10 @@ use crate::catalog::Catalog;
 use crate::meaning::Meaning;
 use crate::own_keys::THIS_WRITE;
 
+/// The meaning with which a command disputes the present ones. No cache serves it, so it says nothing if an
+/// interrupted command leaves it behind.
+const ANNOUNCED: &str = "about to change";
+
 /// The value of that key, by the meanings' names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecordOf05(pub(crate) BTreeMap<String, Entry>);
@@ -25,6 +29,15 @@ pub(crate) struct Entry {
 }
 
 impl RecordOf05 {
+    /// Reads the meanings that caches may have served.
+    pub fn decode(value: &[u8]) -> serde_json::Result<Self> {
+        let mut record: Self = serde_json::from_slice(value)?;
+        for entry in record.0.values_mut() {
+            entry.meanings.remove(ANNOUNCED);
+        }
+        Ok(record)
+    }
+
     /// Whether it says that one of `catalog`'s collections lies where that has it.
     pub fn names_prefix_of(&self, catalog: &Catalog, tenant: &str) -> bool {
         catalog.meanings(tenant).iter().any(|it| {
@@ -46,7 +59,7 @@ impl RecordOf05 {
         resources.filter(|it| !declared.contains(it)).collect()
     }
 
-    /// The two values that take the key to `meanings`: one with the old and the new meanings, and one
+    /// The two values that take the key to `meanings`: one that disputes the old meanings, and one
     /// with the new alone. `None` if no name changes its meaning.
     pub fn steps_to(&self, meanings: &[Meaning]) -> Option<[Self; 2]> {
         let mut steps = None;
@@ -60,7 +73,7 @@ impl RecordOf05 {
                 && entry.meanings.keys().any(|text| *text != new.text)
             {
                 let [disputed, settled] = steps.get_or_insert_with(|| [self.clone(), self.clone()]);
-                entry.meanings.entry(new.text.clone()).or_default();
+                entry.meanings.entry(ANNOUNCED.into()).or_default();
                 disputed.0.insert(new.name.clone(), entry);
                 (settled.0).insert(new.name.clone(), only(&new.text, THIS_WRITE));
             }

@@ -6,6 +6,7 @@ use tidemark_history::Topic;
 use tidemark_kube::Collection;
 
 use crate::Mirror;
+use crate::barrier::Unproven;
 use crate::index::{foreign_topic, malformed_topic};
 use crate::restores::Verdict;
 use crate::timing::duration_of;
@@ -118,7 +119,8 @@ impl Report {
             departed,
             revisions: mirror.restore_verdict(),
             members: members.learned(),
-            collections_refused: mirror.definitions().refusal(),
+            collections_refused: (mirror.definitions().refusal())
+                .or_else(|| (mirror.has_wrong_prefix()).then(|| Unproven::WrongPrefix.to_string())),
             collections_differ: mirror.definitions().difference(),
             sickness: None,
             stalled_kind: None,

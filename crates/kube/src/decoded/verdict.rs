@@ -113,8 +113,10 @@ fn may_be_from_kube_apiserver(
             Defect::OtherObject(other) if other.has_wrong_type => false,
             Defect::OtherObject(_) | Defect::OwnerType(_) if collection.is_custom => true,
             Defect::OtherObject(_) => {
+                // It may cut a `generateName` inside a character, and some kinds take any name.
                 identity.kind == collection.kind.as_bytes()
-                    && identity.api_version != collection.api_version.as_bytes()
+                    && (identity.api_version != collection.api_version.as_bytes()
+                        || str::from_utf8(&identity.name).is_err())
             }
             _ => false,
         }

@@ -357,3 +357,23 @@ fn a_pod_that_loses_its_spec_is_damaged_also_where_pods_have_equivalent_versions
         assert!(!is_served(&decoded) && own.matches(POD_KEY, &decoded));
     }
 }
+
+#[test]
+fn the_store_takes_an_event_whose_name_kube_apiserver_has_cut_inside_a_character() {
+    let field = |number: u8, bytes: &[u8]| [&[number << 3 | 2, bytes.len() as u8], bytes].concat();
+    let key = b"/registry/events/a/x\xc3";
+    let is_taken = |uid: &[u8]| {
+        let metadata = [field(1, b"x\xc3"), field(3, b"a"), field(5, uid)].concat();
+        let kind = [field(1, b"v1"), field(2, b"Event")].concat();
+        let value = [
+            b"k8s\0".to_vec(),
+            field(1, &kind),
+            field(2, &field(1, &metadata)),
+        ]
+        .concat();
+        let events = super::CATALOG.collection_of(key).unwrap();
+        tidemark_kube::judge(events, key, &value) == tidemark_kube::Verdict::Acceptable
+    };
+    assert!(is_taken(b"uid"));
+    assert!(!is_taken(b""));
+}

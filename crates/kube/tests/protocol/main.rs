@@ -2,6 +2,7 @@
 
 mod catalog;
 mod damage;
+mod declared_names;
 mod fields;
 mod jobs;
 mod json_model;

@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use crate::{Filter, Join, Part, Refusal, State};
 use tidemark_history::{Event, Forgotten, Indexes, KeyRange, Revision, View};
-use tidemark_kube::{Catalog, Collection, Decoded};
+use tidemark_kube::{Catalog, Collection, Decoded, MAX_OWNED_KINDS};
 use tidemark_kv::block::TARGET_BYTES;
 use tokio::task::coop::consume_budget;
 
@@ -26,7 +26,10 @@ pub use self::mailbox::{Delivery, Ended, Mailbox};
 const EVENTS_PER_RUN: usize = 1024;
 /// A smaller delivery is cheaper to compress again than to send as a message of its own.
 const MIN_SHARED_BYTES: usize = 16 << 10;
-const MAX_INDEXES: usize = tidemark_kube::MAX_OWNED_KINDS;
+/// Each index decodes every write to its keys.
+const MAX_INDEXES_OF_KEY: usize = MAX_OWNED_KINDS;
+/// Any other write costs it only a comparison, so there is room for many tenants.
+const MAX_INDEXES: usize = 16 * MAX_OWNED_KINDS;
 
 /// What a history knows about its values, so that a source need not decode them again.
 pub trait Cataloged: Indexes {
@@ -142,11 +145,17 @@ impl<I: Cataloged> Source<I> {
         // never be finished.
         let is_unused =
             |it: &Index<_>| it.is_built(self.floor) && !self.audience.filters(&it.collection);
-        if self.indexes.len() == MAX_INDEXES {
-            let Some(latest) = self.indexes.iter().rposition(is_unused) else {
-                return;
-            };
-            self.indexes.remove(latest);
+        let keys = KeyRange::prefix(collection.prefix.as_bytes());
+        let overlaps = |it: &Index<_>| it.keys.overlaps(&keys);
+        let is_crowded =
+            self.indexes.iter().filter(|it| overlaps(it)).count() >= MAX_INDEXES_OF_KEY;
+        if self.indexes.len() >= MAX_OWNED_KINDS {
+            let makes_room = |it: &Index<_>| is_unused(it) && (!is_crowded || overlaps(it));
+            match self.indexes.iter().rposition(makes_room) {
+                Some(latest) => drop(self.indexes.remove(latest)),
+                None if is_crowded || self.indexes.len() == MAX_INDEXES => return,
+                None => {}
+            }
         }
         let index = Index::new(collection, noted, self.view.revision());
         self.indexes.push(index);

@@ -1,8 +1,8 @@
 //! Keeps a name from changing its meaning while a cache of 0.5.0 serves the old one.
 //!
 //! Such a cache does not follow the record, so it would hand out later revisions under the old meaning.
-//! The command therefore changes their key as one of them would: it adds the new meaning, and drops the
-//! old one once no cache has spoken for that.
+//! The command therefore changes their key as one of them would: it adds a second meaning, and puts the
+//! new one in place of both once no cache has spoken for the old one.
 
 use std::time::Duration;
 
@@ -49,7 +49,7 @@ impl CachesOf05 {
     async fn of_tenant(store: &Store, tenant: &str) -> anyhow::Result<Self> {
         let key = definitions_key_of_0_5(tenant);
         let stored = get_if_allowed(store, key.clone()).await.map_err(explain)?;
-        let agreed = stored.as_ref().map(|it| serde_json::from_slice(&it.value));
+        let agreed = stored.as_ref().map(|it| RecordOf05::decode(&it.value));
         let agreed = (agreed.transpose())
             .with_context(|| format!("{key} is damaged: delete it once no cache of 0.5.0 runs"))?;
         Ok(Self {

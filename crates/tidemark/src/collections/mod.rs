@@ -160,17 +160,13 @@ fn check_writers_are_kept(present: &Catalog, file: &Catalog) -> anyhow::Result<(
 
 /// The new prefix may have a record already, if only the default one that its first cache wrote.
 fn check_move_keeps(present: &Catalog, next: &Catalog, to: &str) -> anyhow::Result<()> {
-    let with_writers = |catalog: &Catalog| -> BTreeSet<String> {
-        let guarded = (catalog.collections().iter()).filter(|it| it.write_rights.writers.is_some());
-        guarded
-            .map(|it| format!("the writers of {}", it.resource()))
-            .collect()
-    };
     let mut lost = Vec::from_iter(&present.declared_resources() - &next.declared_resources());
-    lost.extend(&with_writers(present) - &with_writers(next));
+    if let (Some(present), Some(next)) = (present.declaration(), next.declaration()) {
+        lost.extend(present.settings_unlike(next));
+    }
     ensure!(
         lost.is_empty(),
-        "the collections of {to} lack {}, so nothing was moved: first give it yours with `tidemark collections apply FILE --prefix {to} --tenant {to}`",
+        "the collections of {to} lack {}, so nothing was moved: first give it what `tidemark collections show` prints, with `tidemark collections apply FILE --prefix {to} --tenant {to}`",
         lost.join(", ")
     );
     Ok(())

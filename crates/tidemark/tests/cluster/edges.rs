@@ -574,3 +574,35 @@ async fn wide_lists_that_nobody_reads_take_little_of_an_edge() {
     let growth = edge.peak_memory_bytes() - before;
     assert!(growth < 200 << 20, "it grew by {growth}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_tenants_owned_kinds_leave_room_for_anothers() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let kind = |nth| {
+        let names = format!("group = 'a.b'\nversion = 'v1'\nkind = 'K{nth}'\nplural = 'k{nth}s'");
+        format!("[[collection]]\n{names}\nowner = 'host'\n")
+    };
+    let file = cluster.path().join("kinds.toml").display().to_string();
+    std::fs::write(&file, String::from_iter((0..9).map(kind))).unwrap();
+    let mut watches = Vec::new();
+    for prefix in ["/registry/", "/blue/"] {
+        let tenant = ["--prefix", prefix, "--tenant", prefix];
+        let command = [&["collections", "apply", &file][..], &tenant].concat();
+        cluster.cli(&command).await.success();
+        let objects = (0..9).map(|nth| {
+            (
+                format!("{prefix}a.b/k{nth}s/a/b"),
+                r#"{"host":"n1"}"#.into(),
+            )
+        });
+        cluster.stores[0].etcd().put_all(objects).await;
+        let edge = cluster.add_edge(0, &tenant);
+        edge.start();
+        edge.ready().await;
+        for nth in 0..9 {
+            let path = format!("/apis/a.b/v1/k{nth}s?fieldSelector=host=n1");
+            until(&path, async || edge.http().get(&path).await.status == 200).await;
+            watches.push(edge.http().watch(&format!("{path}&watch=1")).await);
+        }
+    }
+}

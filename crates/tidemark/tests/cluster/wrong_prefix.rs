@@ -30,6 +30,10 @@ async fn expect_refusals(cache: &Node) {
     expect_refusal(cache).await;
     let readiness = cache.http().get("/readyz").await;
     assert!(readiness.status != 200 && readiness.text().contains("--prefix"));
+    assert_eq!(
+        cache.metric("tidemark_cache_collections_refused").await,
+        1.0
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

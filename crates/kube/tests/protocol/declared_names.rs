@@ -1,0 +1,81 @@
+//! What clients and older releases are told of the declared kinds.
+
+use serde_json::{Value, json};
+use tidemark_history::Revision;
+use tidemark_kube::{Catalog, CollectionsRecord, Declaration, RecordOf05, Request};
+
+fn kind(name: &str, version: &str) -> String {
+    format!(
+        "[[collection]]\ngroup = 'a.b'\nversion = '{version}'\nkind = 'K{name}'\nplural = '{name}s'\n"
+    )
+}
+
+fn document(catalog: &Catalog, path: &str) -> Value {
+    match super::request(catalog, path, "") {
+        Ok(Request::Document(json)) => serde_json::from_slice(&json).unwrap(),
+        other => panic!("{path} gave {other:?}"),
+    }
+}
+
+#[test]
+fn versions_are_preferred_in_the_order_of_kubernetes() {
+    let order = [
+        "v10",
+        "v2",
+        "v1",
+        "v11beta2",
+        "v3beta10",
+        "v3beta2",
+        "v12alpha1",
+        "foo1",
+        "foo10",
+    ];
+    let file = String::from_iter(order.map(|it| kind(it, it)));
+    let group = document(&Catalog::new("/", &file).unwrap(), "/apis/a.b");
+    let versions = group["versions"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(versions.map(|it| it["version"].clone())),
+        order
+    );
+    assert_eq!(group["preferredVersion"]["version"], "v10");
+}
+
+#[test]
+fn a_crds_own_singular_finds_its_kind_and_its_own_list_kind_is_named() {
+    let names =
+        json!({"kind": "WorkerPool", "plural": "pools", "singular": "pool", "listKind": "Pools"});
+    let schema = json!({"openAPIV3Schema": {"type": "object"}});
+    let versions = json!([{"name": "v1", "storage": true, "schema": schema}]);
+    let crd = json!({
+        "apiVersion": "apiextensions.k8s.io/v1", "kind": "CustomResourceDefinition",
+        "spec": {"group": "a.b", "scope": "Cluster", "names": names, "versions": versions},
+    });
+    let parsed = Declaration::parse_with("[[collection]]\ncrd = 'a'", |_| Ok(crd.to_string()));
+    let (declaration, notes) = parsed.unwrap();
+    let served = document(
+        &Catalog::declared("/", declaration).unwrap(),
+        "/apis/a.b/v1",
+    );
+    assert_eq!(served["resources"][0]["shortNames"], json!(["pool"]));
+    assert!(notes.concat().contains("listKind"), "{notes:?}");
+}
+
+#[test]
+fn a_kind_of_0_5_is_shown_with_only_the_keys_of_0_5() {
+    let declaration = Declaration::parse(&kind("task", "v1")).unwrap();
+    let shown = declaration.to_toml().unwrap();
+    assert!(!shown.contains("status"), "{shown}");
+    assert_eq!(Declaration::parse(&shown).unwrap(), declaration);
+}
+
+#[test]
+fn a_move_that_was_only_announced_changes_no_meaning() {
+    let [present, moved] =
+        ["/registry/", "/blue/"].map(|it| Catalog::new(it, "").unwrap().meanings("/registry/"));
+    let [announced, _] = RecordOf05::default().steps_to(&moved).unwrap();
+    let announced = serde_json::to_vec(&announced).unwrap();
+    let record = CollectionsRecord::of_0_5(&announced, Revision(9), &present).unwrap();
+    for meaning in &present {
+        assert_eq!(record.since_of(meaning), Revision(0));
+    }
+}
