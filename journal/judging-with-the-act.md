@@ -17,7 +17,7 @@ the act, or a client was taken for a cache.
 | When | The write compares the revision of each record under whose prefix it writes, and that no listing is newer. If that fails it has done nothing, and is judged again by fresh records. Only fresh records refuse a list's writer |
 | Revoking at the store | A new command names the protected keys and those conditions, and is judged as it is applied |
 | Revoking in front of etcd | etcd has no conditional revocation. So only a caller who may write every collection, and secrets, is let through, by records that are read during the call |
-| Renewing | Refused only if the lease has keys, and the caller may write none of them. In front of etcd, never for a caller who may write every object |
+| Renewing | Refused only if the lease has keys, and the caller may write none of them. In front of etcd, never for a caller who may write every object, nor [while etcd is slow to list the keys](bugs/long_write_ends_writers_lease.md) |
 | Who is a cache | A certificate with the group `tidemark:caches`. A write that claims to be another's without it is refused. kube-apiserver's certificate may keep a cache's own keys, and speaks for nobody |
 | Secrets | `secrets/` under `/registry/`, under each listed prefix, and under a cache's own |
 
@@ -27,14 +27,14 @@ the act, or a client was taken for a cache.
   to whom any collection is closed can revoke no lease.
 - In front of etcd such a writer can never revoke one. Go's `Session.Close` then fails, and the lease runs out.
 - Each write of a `--writer` certificate carries two more compares, or four if it has its own. In front of etcd, a transaction with compares
-  has room for two operations fewer than `--max-txn-ops`. A renewal there by one to which any object is closed also lists the lease's keys. None of this was timed.
+  has [less room](bugs/writers_txn_has_half_the_room.md) than `--max-txn-ops`. A renewal there by one to which any object is closed also lists the lease's keys. None of this was timed.
 - A cache whose etcd port has TLS reads the listings once a second.
 - While a prefix's record cannot be read, only administrators and caches write under it.
 - Caches need new certificates.
 
 ## What is not judged with the act
 
-- A read has no conditions. So for about a second after a prefix is first recorded, or for as long as a server lags, a cache or an open watch
+- A read has no conditions. So for about a second after a prefix is first recorded, or inside a cache's own prefix for as long as that cache lags, a cache or an open watch
   may not yet know its secrets. The manual has the prefix recorded before any secret is copied there.
 - A revocation in front of etcd is judged during its call. A `collections apply` that overlaps that call may not stop it.
 - A renewal changes no key, and rules that are out of date can allow one. A writer who puts a key of its own on a lease may renew that lease.

@@ -23,6 +23,7 @@ use crate::call::{Call, Headed};
 use crate::delivery::{Answer, DELIVERY_TIMEOUT, Delivery, decode, ending_in, only_message};
 use crate::grpc::{Reply, ResponseWriter};
 use crate::metrics::Kind;
+use crate::rights::SecretsGuard;
 use crate::route::Route;
 use crate::upstream::{Expected, Guard, Lane, Target, Upstream};
 use crate::write_error::{WriteError, unreachable};
@@ -89,6 +90,7 @@ impl<B: Backend> Call<B> {
         from_cache: bool,
     ) -> Result<Messages<A>, Status> {
         self.method.passed_on.inc();
+        let secrets = self.secrets_guard();
         let target = match &self.front.authority {
             Authority::Upstream(upstream) => upstream.target(Lane::Shared),
             Authority::Local(_) => None,
@@ -113,7 +115,7 @@ impl<B: Backend> Call<B> {
         let answers = answers.map_err(ended_by)?.into_inner();
         let checked = guard.check_answer(&channel, None).await;
         checked.map_err(|why| unreachable(why.message()))?;
-        Ok(guarded(answers, guard))
+        Ok(guarded(answers, guard, secrets))
     }
 
     /// Passes on a request that is answered with a stream that lasts. Keep the target as long as the stream.
@@ -124,12 +126,13 @@ impl<B: Backend> Call<B> {
     ) -> Result<(Messages<A>, Target), Status> {
         // A server that is cut off from the store would only stay silent.
         (self.route.needs_leader, self.may_wait_for_ever) = (true, true);
+        let secrets = self.secrets_guard();
         let delivery = self.deliver(upstream, Lane::Dedicated, self.method.path, request);
         let (answer, target) = delivery.await.map_err(ended_by)?;
         let (head, body) = answer.into_parts();
         let decoder = ProstDecoder::new(Default::default());
         let answers = Streaming::new_response(decoder, body, head.status, None, Some(usize::MAX));
-        Ok((guarded(answers, target.guard.clone()), target))
+        Ok((guarded(answers, target.guard.clone(), secrets), target))
     }
 
     /// For a connection upstream that lasts as long as this call. Large reads need none, since
@@ -272,13 +275,19 @@ impl<B: Backend> Call<B> {
     }
 }
 
-/// Has `guard` check each of the `messages` before it is relayed.
-fn guarded<A: Headed>(messages: Streaming<A>, guard: Arc<dyn Guard>) -> Messages<A> {
+/// Has both guards check each of the `messages` before it is relayed.
+fn guarded<A: Headed>(
+    messages: Streaming<A>,
+    guard: Arc<dyn Guard>,
+    secrets: SecretsGuard<impl Backend>,
+) -> Messages<A> {
+    let secrets = Arc::new(secrets);
     let check = move |mut message: A| {
-        let guard = guard.clone();
+        let (guard, secrets) = (guard.clone(), secrets.clone());
         async move {
             let checked = guard.check_message(*message.header_mut()).await;
             checked.map_err(|why| unreachable(why.message()))?;
+            secrets.check().await?;
             Ok(message)
         }
     };

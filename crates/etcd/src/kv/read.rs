@@ -94,6 +94,31 @@ async fn pass_on_range<B: Backend>(
     request: RangeRequest,
     keys: &KeyRange,
 ) -> Reply {
+    let reply = ask_for_range(call, upstream, request, keys).await?;
+    call.recheck_secrets(std::slice::from_ref(keys)).await?;
+    Ok(reply)
+}
+
+async fn pass_on_txn<B: Backend>(
+    call: &mut Call<B>,
+    upstream: &dyn Upstream,
+    request: TxnRequest,
+    footprint: &Footprint,
+) -> Reply {
+    let reply = match request.success.is_empty() && request.failure.is_empty() {
+        true => Box::pin(pass_on_compares(call, upstream, request)).await?,
+        false => write::pass_on(call, upstream, request, footprint).await?,
+    };
+    call.recheck_secrets(&footprint.keys).await?;
+    Ok(reply)
+}
+
+async fn ask_for_range<B: Backend>(
+    call: &Call<B>,
+    upstream: &dyn Upstream,
+    request: RangeRequest,
+    keys: &KeyRange,
+) -> Reply {
     if let Some(key) = keys.single_key() {
         let shortcut = call.front.backend.shortcut_for(key);
         let lane = match shortcut {
@@ -154,18 +179,18 @@ pub async fn txn<B: Backend>(
     };
     if let Some(upstream) = upstream {
         if request.success.is_empty() && request.failure.is_empty() {
-            return Box::pin(pass_on_compares(call, &*upstream, request)).await;
+            return pass_on_txn(call, &*upstream, request, &footprint).await;
         }
         if is_serializable(&request) {
             call.must_include = call.front.acknowledged.latest(call.front.backend.era());
             call.route.may_be_stale = true;
-            let reply = write::pass_on(call, &*upstream, request.clone(), &footprint).await;
+            let reply = pass_on_txn(call, &*upstream, request.clone(), &footprint).await;
             if !must_ask_again(call, &reply) {
                 return reply;
             }
             make_linearizable(&mut request);
         }
-        return write::pass_on(call, &*upstream, request, &footprint).await;
+        return pass_on_txn(call, &*upstream, request, &footprint).await;
     }
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();

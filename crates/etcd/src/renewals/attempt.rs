@@ -11,7 +11,7 @@ use crate::backend::{Backend, Store};
 use crate::call::Call;
 use crate::delivery::{Answer, Delivery, decode, no_server, only_message};
 use crate::route::Route;
-use crate::upstream::{Lane, Target, Upstream};
+use crate::upstream::{Expected, Lane, Target, Upstream};
 
 pub async fn renew_locally<B: Backend>(
     call: &Call<B>,
@@ -70,6 +70,12 @@ impl<'a, B: Backend> Attempt<'a, B> {
             lane,
             route,
         })
+    }
+
+    /// Whether that server is another cache in front of etcd, which judges the renewal itself.
+    pub fn leads_to_cache(&self) -> bool {
+        let target = self.upstream.target(self.lane);
+        target.is_some_and(|it| matches!(it.guard.expected(), Expected::Run(_)))
     }
 
     pub(super) async fn renew(&self, request: LeaseKeepAliveRequest) -> Result<Outcome, Status> {

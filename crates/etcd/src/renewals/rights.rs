@@ -2,16 +2,20 @@
 //!
 //! etcd can only list all of a lease's keys, which may take megabytes. So a caller's renewals of one lease
 //! that are under way together share that list.
+//!
+//! While etcd applies a long write, it takes renewals but lists no keys. A lease that ends loses data, and
+//! one that is renewed without the right only lasts longer. So a renewal whose list is late goes ahead.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tidemark_proto::etcdserverpb::{
     LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, RangeRequest, RangeResponse,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
 use super::attempt::Attempt;
@@ -19,10 +23,15 @@ use crate::backend::Backend;
 use crate::lease::TIME_TO_LIVE;
 use crate::rights::{ReadRange, Rights};
 
+/// The shortest lease, renewed after a third of its time, can spare this. If only one member is slow,
+/// another has been asked by then.
+const LIST_PATIENCE: Duration = Duration::from_millis(600);
+
 #[derive(Clone, Copy)]
 struct Verdict {
     is_allowed: bool,
-    began: Instant,
+    /// It counts for the renewals that came before this.
+    as_of: Instant,
 }
 
 /// It is locked while a renewal finds out.
@@ -53,19 +62,21 @@ pub struct SharedVerdict<'a> {
 }
 
 impl SharedVerdict<'_> {
-    /// Runs `judging` unless another renewal has. A refusal ends a lease, so none from before this call counts.
+    /// Runs `judging` unless another renewal's ends meanwhile. A refusal ends a lease, so that must have
+    /// begun meanwhile too.
     pub async fn allows(
         &self,
         judging: impl Future<Output = Result<bool, Status>>,
     ) -> Result<bool, Status> {
         let asked_at = Instant::now();
         let mut latest = self.latest.lock().await;
-        if let Some(verdict) = latest.filter(|it| it.is_allowed || it.began > asked_at) {
+        if let Some(verdict) = latest.filter(|it| it.as_of > asked_at) {
             return Ok(verdict.is_allowed);
         }
         let began = Instant::now();
         let is_allowed = judging.await?;
-        *latest = Some(Verdict { is_allowed, began });
+        let as_of = if is_allowed { Instant::now() } else { began };
+        *latest = Some(Verdict { is_allowed, as_of });
         Ok(is_allowed)
     }
 }
@@ -82,11 +93,14 @@ impl Drop for SharedVerdict<'_> {
 
 pub async fn may_renew<B: Backend>(attempt: &Attempt<'_, B>, id: i64) -> Result<bool, Status> {
     let call = attempt.call;
-    if !call.renewal_needs_keys() {
+    if !call.renewal_needs_keys() || attempt.leads_to_cache() {
         return Ok(true);
     }
     let request = LeaseTimeToLiveRequest { id, keys: true };
-    let lease: LeaseTimeToLiveResponse = attempt.ask(TIME_TO_LIVE, request).await?;
+    let Ok(listed) = timeout(LIST_PATIENCE, attempt.ask(TIME_TO_LIVE, request)).await else {
+        return Ok(true);
+    };
+    let lease: LeaseTimeToLiveResponse = listed?;
     match call.authorize_renewal_at_etcd(attempt, &lease.keys).await {
         Err(refusal) if refusal.code() == Code::PermissionDenied => Ok(false),
         verdict => verdict.map(|()| true),
@@ -98,4 +112,14 @@ impl<B: Backend> ReadRange for Attempt<'_, B> {
     async fn read_range(&self, request: RangeRequest) -> Result<RangeResponse, Status> {
         self.ask("/etcdserverpb.KV/Range", request).await
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verdict_counts_only_for_the_renewals_that_waited_for_it() {
+    let verdicts = Verdicts::default();
+    let share = || verdicts.share(1, crate::route::Route::default().rights());
+    let earlier = share();
+    assert!(earlier.allows(async { Ok(true) }).await.unwrap());
+    tokio::time::advance(Duration::from_millis(1)).await;
+    assert!(!share().allows(async { Ok(false) }).await.unwrap());
 }

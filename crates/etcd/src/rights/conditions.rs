@@ -38,6 +38,9 @@ pub enum Form {
     Merged,
     /// Its failure branch has also become a nested transaction, with only the conditions.
     Nested,
+    /// Its failure branch only reads, and now begins with an empty transaction that has the conditions. etcd
+    /// gives a nested transaction only the room that the outer one leaves, which may be too little for the reads.
+    Prefaced,
 }
 
 impl Conditions {
@@ -57,13 +60,18 @@ impl Conditions {
         } else if footprint.depth > MAX_DEPTH {
             return Err(Error::TooManyOperations);
         } else {
+            let is_read = |it: &RequestOp| matches!(it.request, Some(Request::RequestRange(_)));
+            let (success, form) = match request.failure.iter().all(is_read) {
+                true => (Vec::new(), Form::Prefaced),
+                false => (std::mem::take(&mut request.failure), Form::Nested),
+            };
             let nested = Some(Request::RequestTxn(TxnRequest {
                 compare: self.0.clone(),
-                success: request.failure,
+                success,
                 failure: Vec::new(),
             }));
-            request.failure = vec![RequestOp { request: nested }];
-            Form::Nested
+            request.failure.insert(0, RequestOp { request: nested });
+            form
         };
         request.compare.extend(self.0);
         Ok((request, form))
@@ -76,10 +84,11 @@ impl Form {
         if outcome.succeeded || self == Self::Unchanged {
             return Some(outcome);
         }
-        let StepResult::Txn(nested) = outcome.results.pop()? else {
-            unreachable!("the failure branch holds only the nested transaction");
+        let mut results = std::mem::take(&mut outcome.results).into_iter();
+        let StepResult::Txn(nested) = results.next()? else {
+            unreachable!("the failure branch begins with the nested transaction");
         };
-        outcome.results = nested.results;
+        outcome.results = nested.results.into_iter().chain(results).collect();
         nested.succeeded.then_some(outcome)
     }
 
@@ -135,18 +144,19 @@ fn own_start(framed: &[u8], is_alone: bool) -> Option<Start> {
     let length = u32::from_be_bytes(*length) as usize;
     let (header, rest) = split_header(message)?;
     let own = match rest.strip_prefix(&SUCCEEDED) {
-        Some(responses) if is_alone => only_response(responses)?,
+        Some(responses) if is_alone => first_response(responses)?,
         Some(_) => rest,
         None => {
-            let nested = if rest.is_empty() {
-                rest
-            } else {
-                only_response(rest)?
+            // A prefaced branch's own responses follow the nested answer, just where those inside it would be.
+            let nested = match rest {
+                [] if message.len() == length => rest,
+                _ => first_response(rest)?,
             };
-            if nested.is_empty() && message.len() == length {
-                return Some(Start::Void);
+            match nested.strip_prefix(&SUCCEEDED) {
+                Some(responses) => responses,
+                None if nested.len() < SUCCEEDED.len() && message.len() < length => return None,
+                None => return Some(Start::Void),
             }
-            nested.strip_prefix(&SUCCEEDED)?
         }
     };
     let removed = message.len() - header.len() - own.len();
@@ -156,8 +166,8 @@ fn own_start(framed: &[u8], is_alone: bool) -> Option<Start> {
     Some(Start::Own(start.into()))
 }
 
-/// What follows the header of the one answer among `responses`.
-fn only_response(mut responses: &[u8]) -> Option<&[u8]> {
+/// What follows the header of the first answer among `responses`.
+fn first_response(mut responses: &[u8]) -> Option<&[u8]> {
     // The tags and lengths of `TxnResponse.responses`, and of the one field of that `ResponseOp`.
     for _ in 0..4 {
         decode_varint(&mut responses).ok()?;

@@ -47,8 +47,18 @@ impl ReadRange for Arc<dyn Upstream> {
     }
 }
 
+/// What a server has found out about the rules.
+#[derive(Clone)]
+struct Reading {
+    rules: Arc<Rules>,
+    /// The rules had every prefix that was listed by then.
+    as_of: Instant,
+    /// The prefixes whose record etcd has hidden. Nothing tells a cache when that ends.
+    hidden: Vec<KeyRange>,
+}
+
 pub struct KnownRules {
-    latest: RwLock<Option<Arc<Rules>>>,
+    latest: RwLock<Option<Reading>>,
     /// When the last reading that succeeded began. It is locked during one, so that a burst shares it.
     read_at: Mutex<Option<Instant>>,
     new_prefixes: watch::Sender<()>,
@@ -68,12 +78,25 @@ impl Default for KnownRules {
 
 impl KnownRules {
     fn get(&self) -> Option<Arc<Rules>> {
-        self.latest.read().clone()
+        self.latest.read().as_ref().map(|it| it.rules.clone())
     }
 
-    fn set(&self, rules: Rules) -> Arc<Rules> {
-        let rules = Arc::new(rules);
-        if let Some(earlier) = self.latest.write().replace(rules.clone()) {
+    fn are_recent(&self) -> bool {
+        (self.latest.read().as_ref()).is_some_and(|it| it.as_of.elapsed() < FOLLOW_INTERVAL)
+    }
+
+    fn miss_record_of(&self, footprint: &Footprint) -> bool {
+        let latest = self.latest.read();
+        let mut hidden = latest.iter().flat_map(|it| &it.hidden);
+        hidden.any(|prefix| footprint.written_keys().any(|it| it.overlaps(prefix)))
+    }
+
+    /// Keeps `reading`, unless a later one has overtaken it.
+    fn set(&self, reading: Reading) -> Arc<Rules> {
+        let (rules, mut latest) = (reading.rules.clone(), self.latest.write());
+        if latest.as_ref().is_none_or(|it| it.as_of <= reading.as_of)
+            && let Some(Reading { rules: earlier, .. }) = latest.replace(reading)
+        {
             let was_known = |it: &Prefix| earlier.prefixes.iter().any(|old| old.name == it.name);
             if !rules.prefixes.iter().all(was_known) {
                 self.new_prefixes.send_replace(());
@@ -137,10 +160,14 @@ impl<'a, B: Backend> Judging<'a, B> {
         rights: Rights,
         footprint: &Footprint,
     ) -> Result<Conditions, Status> {
-        match rights.depend_on_records(footprint) {
-            true => self.next(|rules| rules.judge(rights, footprint)).await,
-            false => Ok(Conditions(Vec::new())),
+        if !rights.depend_on_records(footprint) {
+            return Ok(Conditions(Vec::new()));
         }
+        // No condition can say that a record is still hidden.
+        if self.attempts == 0 && self.front.known_rules.miss_record_of(footprint) {
+            self.attempts = 1;
+        }
+        self.next(|rules| rules.judge(rights, footprint)).await
     }
 }
 
@@ -166,6 +193,21 @@ impl<B: Backend> Call<B> {
         Ok(())
     }
 
+    /// Call it before showing what upstream has answered of `keys`. etcd knows no secrets, and they may
+    /// have become some while this cache was paused or kept waiting.
+    pub async fn recheck_secrets(&self, keys: &[KeyRange]) -> Result<(), Status> {
+        if self.route.spares_secrets {
+            self.front.require_recent_rules().await?;
+        }
+        Ok(keys.iter().try_for_each(|it| self.check_secrets(it))?)
+    }
+
+    /// The same for each message of a stream that is opened now.
+    pub fn secrets_guard(&self) -> SecretsGuard<B> {
+        let new_prefixes = self.front.known_rules.new_prefixes.subscribe();
+        SecretsGuard((self.route.spares_secrets).then(|| (self.front.clone(), new_prefixes)))
+    }
+
     /// Like [`Call::interruption`], for a stream of changes. A new prefix may make secrets of its keys, so
     /// a caller without the right to those has to ask again.
     pub fn end_of_watching(&self) -> impl Future<Output = Status> + Send + use<B> {
@@ -175,12 +217,29 @@ impl<B: Backend> Call<B> {
             tokio::select! {
                 biased;
                 status = interruption => status,
-                Ok(()) = new_prefixes.changed(), if spares_secrets => {
-                    Status::unavailable("tidemark: a new prefix has been recorded, so watch again")
-                }
+                Ok(()) = new_prefixes.changed(), if spares_secrets => new_prefix(),
             }
         }
     }
+}
+
+/// See [`Call::secrets_guard`]. It is empty for a caller who may read secrets.
+pub struct SecretsGuard<B>(Option<(Arc<Front<B>>, watch::Receiver<()>)>);
+
+impl<B: Backend> SecretsGuard<B> {
+    pub async fn check(&self) -> Result<(), Status> {
+        if let Some((front, new_prefixes)) = &self.0 {
+            front.require_recent_rules().await?;
+            if new_prefixes.has_changed().unwrap_or(true) {
+                return Err(new_prefix());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn new_prefix() -> Status {
+    Status::unavailable("tidemark: a new prefix has been recorded, so watch again")
 }
 
 impl<B: Backend> Front<B> {
@@ -248,7 +307,11 @@ impl<B: Backend> Front<B> {
         };
         let names = prefix_names(listings.map(|it| &it.key[..]), &self.held);
         let prefixes = names.into_iter().map(read).collect();
-        self.known_rules.set(Rules { listed, prefixes })
+        self.known_rules.set(Reading {
+            rules: Arc::new(Rules { listed, prefixes }),
+            as_of: Instant::now(),
+            hidden: Vec::new(),
+        })
     }
 
     async fn read_rules_once(&self, reader: &dyn ReadRange) -> Result<Arc<Rules>, Status> {
@@ -274,15 +337,17 @@ impl<B: Backend> Front<B> {
     }
 
     async fn read_rules(&self, reader: &dyn ReadRange) -> Result<Arc<Rules>, Status> {
+        let as_of = Instant::now();
         let (listed, listings) = self.read_listings(reader).await?;
         let names = prefix_names(listings.iter().map(|it| &it.key[..]), &self.held);
         let keys =
             Vec::from_iter((names.iter()).map(|it| KeyRange::key(record_key(it).as_bytes())));
         let records =
             try_join_all(keys.iter().map(|key| self.read_if_allowed(reader, key))).await?;
-        let earlier = self.known_rules.get();
+        let (earlier, mut hidden) = (self.known_rules.get(), Vec::new());
         let prefixes = names.into_iter().zip(records).map(|(name, found)| {
             let Some(found) = found else {
+                hidden.push(KeyRange::prefix(name.as_bytes()));
                 return Prefix::hidden(name);
             };
             let record = found
@@ -291,17 +356,43 @@ impl<B: Backend> Front<B> {
             Prefix::new(name, record, earlier.as_deref())
         });
         let prefixes = prefixes.collect();
-        Ok(self.known_rules.set(Rules { listed, prefixes }))
+        Ok(self.known_rules.set(Reading {
+            rules: Arc::new(Rules { listed, prefixes }),
+            as_of,
+            hidden,
+        }))
+    }
+
+    /// Reads the listings, and the records too if they may have changed. It takes no lock, since the
+    /// stream of a slow client may stop halfway through it.
+    async fn confirm_rules(&self, reader: &dyn ReadRange) -> Result<(), Status> {
+        let (as_of, known) = (Instant::now(), self.known_rules.latest.read().clone());
+        let confirming = async {
+            match known.filter(|it| it.hidden.is_empty()) {
+                Some(same) if same.rules.listed == self.read_listings(reader).await?.0 => {
+                    Ok(self.known_rules.set(Reading { as_of, ..same }))
+                }
+                _ => self.read_rules(reader).await,
+            }
+        };
+        let confirmed = timeout(DELIVERY_TIMEOUT, confirming).await;
+        confirmed.or(Err(Error::Timeout))?.map(drop)
+    }
+
+    async fn require_recent_rules(&self) -> Result<(), Status> {
+        match self.upstream_if_etcd() {
+            Some(etcd) if !self.known_rules.are_recent() => {
+                let confirmed = Box::pin(self.confirm_rules(&etcd)).await;
+                confirmed.map_err(|why| not_serving(why.message()))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn follow_rules(self: Arc<Self>) {
         loop {
-            let known = self.rules().map(|it| it.listed);
-            if let Authority::Upstream(upstream) = &self.authority
-                && let Ok((listed, _)) = self.read_listings(upstream).await
-                && known != Some(listed)
-            {
-                _ = self.fresh_rules(None).await;
+            if let Authority::Upstream(upstream) = &self.authority {
+                _ = self.confirm_rules(upstream).await;
             }
             if self.rules().is_none() {
                 sleep(FIRST_READING_PAUSE).await;

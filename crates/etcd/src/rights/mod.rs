@@ -18,7 +18,7 @@ use tidemark_proto::etcdserverpb::{TxnRequest, TxnResponse};
 use tonic::Status;
 
 pub use self::conditions::Conditions;
-pub use self::known::{Judging, KnownRules, ReadRange};
+pub use self::known::{Judging, KnownRules, ReadRange, SecretsGuard};
 pub use self::own_keys::OwnKeyWrites;
 pub use self::revocation::revoke;
 pub use self::writer::Writer;

@@ -6,7 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures::future::join_all;
 use tidemark_net::Role;
-use tidemark_proto::etcdserverpb::LeaseTimeToLiveResponse;
+use tidemark_proto::etcdserverpb::compare::TargetUnion;
+use tidemark_proto::etcdserverpb::request_op::Request;
+use tidemark_proto::etcdserverpb::{
+    Compare, LeaseTimeToLiveResponse, RangeRequest, RequestOp, TxnRequest,
+};
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
 use tokio_util::sync::CancellationToken;
@@ -182,10 +186,65 @@ async fn a_ready_cache_serves_its_first_reader_without_the_store() {
     let cluster = Cluster::builder().tls().start().await;
     cluster.stores[0].kill();
     let reader = client(&cluster, &cluster.caches[0], "reader", &[Role::Reader]);
-    let request = tidemark_proto::etcdserverpb::RangeRequest {
+    let request = RangeRequest {
         key: MAP.into(),
         serializable: true,
         ..Default::default()
     };
     assert_eq!(reader.kv().range(request).await.unwrap().get_ref().count, 0);
+}
+
+#[tokio::test]
+async fn a_lease_is_renewed_while_etcd_lists_no_keys() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    start_cache_behind(&mut cluster, &[], |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        path if path.ends_with("/LeaseTimeToLive") => Break(Box::pin(std::future::pending())),
+        _ => Continue(request),
+    })
+    .await;
+    cluster.ready().await;
+    let writer = client(&cluster, &cluster.caches[0], "writer", &[Role::Writer]);
+    assert_eq!(writer.renew(writer.grant(600).await).await, Some(600));
+}
+
+#[tokio::test]
+async fn only_the_cache_next_to_etcd_judges_a_renewal() {
+    let cluster = chain().await;
+    let writer = client(&cluster, &cluster.caches[2], "writer", &[Role::Writer]);
+    let id = writer.grant(600).await;
+    assert_eq!(writer.renew(id).await, Some(600));
+    let secret = put("/registry/secrets/default/a", id);
+    cluster.stores[0].etcd().kv().put(secret).await.unwrap();
+    until("a refusal", async || writer.renew(id).await == Some(0)).await;
+    let lists = "tidemark_etcd_requests_total{method=\"LeaseTimeToLive\"}";
+    assert_eq!(cluster.caches[1].metric(lists).await, 0.0);
+}
+
+#[tokio::test]
+async fn a_writer_may_compare_put_and_otherwise_get_over_a_hundred_keys() {
+    let cluster = cluster().await;
+    for node in cluster.nodes() {
+        let mut txn = TxnRequest::default();
+        for key in (0..124).map(|nth| format!("/{}/{nth}", node.name)) {
+            let put = put(&key, 0);
+            txn.compare.push(Compare {
+                key: put.key.clone(),
+                target_union: Some(TargetUnion::Version(0)),
+                ..Default::default()
+            });
+            let request = Some(Request::RequestRange(RangeRequest {
+                key: put.key.clone(),
+                ..Default::default()
+            }));
+            txn.failure.push(RequestOp { request });
+            let request = Some(Request::RequestPut(put));
+            txn.success.push(RequestOp { request });
+        }
+        let writer = client(&cluster, node, "writer", &[Role::Writer]);
+        for is_first in [true, false] {
+            let answer = writer.kv().txn(txn.clone()).await.unwrap().into_inner();
+            assert_eq!((answer.succeeded, answer.responses.len()), (is_first, 124));
+        }
+    }
 }

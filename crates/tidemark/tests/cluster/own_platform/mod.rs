@@ -3,8 +3,10 @@
 mod denied;
 mod judged_writes;
 mod lawful_calls;
+mod moved_kinds;
 mod namespaces;
 mod nodes;
+mod old_rules;
 mod put;
 mod reviews_and_audits;
 mod writers;
