@@ -234,15 +234,9 @@ impl Request<'_> {
             header(head, ACCEPT),
             header(head, CONTENT_TYPE),
         )?;
-        let refusal = match peer.caller.is_anonymous() {
-            // To ignore it would be to write with more rights than the client meant to.
-            _ if head.headers.contains_key("impersonate-user") => {
-                Some("impersonation is not supported")
-            }
-            true => api.settings.anonymous_writes.refusal(peer, head),
-            false => None,
-        };
-        if let Some(why) = refusal {
+        if peer.caller.is_anonymous()
+            && let Some(why) = api.settings.anonymous_writes.refusal(peer, head)
+        {
             return Err(Status::forbidden(&write.collection, why));
         }
         let rights = WriteRights::of(&peer.caller, &write)?;

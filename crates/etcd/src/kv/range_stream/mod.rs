@@ -64,7 +64,9 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
             .acknowledged
             .latest(call.front.backend.era())
             .is_none();
-        return pass_on(&call, &*upstream, request).await;
+        let reply = pass_on(&call, &*upstream, request).await?;
+        call.recheck_secrets(&[keys]).await?;
+        return Ok(reply);
     }
     let memory = call.take(&call.front.range_streams, STREAM_BYTES).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
