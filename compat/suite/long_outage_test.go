@@ -168,8 +168,11 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 			}
 
 			stop := writer.Churn(t.Context(), 300)
+			launched := time.Now()
 			server.Launch().Await()
 			requireSameEvents(t, expected, eventsUntil(t, through, first, "last"))
+			// A watch cache usually keeps 75 s, of which the writes take 15 at the peak rate.
+			assert.Less(t, time.Since(launched), 60*time.Second, "kube-apiserver would have forgotten by then")
 			_, err := stop()
 			require.NoError(t, err)
 			requireExact(stopped)

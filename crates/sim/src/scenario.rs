@@ -79,8 +79,7 @@ pub enum Emphasis {
     /// Many watchers reach three caches or edges through a balancer. The only fault is that one of those
     /// has a slow processor, a thin link or loss for a while.
     SickCache,
-    /// One of several others, with values that are packed. What they have in common keeps changing,
-    /// so the members replace their bases while writes are under way.
+    /// One of several others, with long values, most of which are packed.
     LongValues,
     /// Writes are frequent, and the leader waits so long for a round that it holds followers in reserve.
     Reserves,

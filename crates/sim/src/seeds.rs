@@ -128,8 +128,12 @@ fn the_promises_hold_with_followers_in_reserve() {
 fn expected(emphasis: Emphasis, seeds: u64) -> &'static [Count] {
     use Count::*;
     match emphasis {
+        Emphasis::Reserves if seeds >= 30 => &[Reserves],
+        // Each of its seeds also demands that the watchers leave and return.
+        Emphasis::SickCache => &[Resumes, Bookmarks],
         _ if seeds < 40 || emphasis.is_rollback() => &[],
         Emphasis::Definitions => &[Redefinitions, Resumes],
+        Emphasis::LongValues => &[PackedValues],
         Emphasis::Etcd => &[Resumes, Bookmarks, EtcdEvents],
         Emphasis::EtcdRestores => &[Restores, RestoresWithoutBump, Acceptances, WritesGivenUp],
         Emphasis::Restores => &[Restores, WritesGivenUp],
@@ -251,10 +255,11 @@ fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
 
 /// `SIM_LOG` is a level, at which every host's log is printed with the simulated time.
 fn run_logged(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
-    let Ok(level) = std::env::var("SIM_LOG") else {
-        return run(seed, emphasis);
+    let level: LevelFilter = match std::env::var("SIM_LOG") {
+        Ok(level) => level.parse().expect("SIM_LOG is a level, such as info"),
+        Err(_) if emphasis == Emphasis::Reserves => LevelFilter::OFF,
+        Err(_) => return run(seed, emphasis),
     };
-    let level: LevelFilter = level.parse().expect("SIM_LOG is a level, such as info");
     let clock: fn(&mut Writer<'_>) -> std::fmt::Result =
         |writer| write!(writer, "{:7.3}", now().as_secs_f64());
     let lines = tracing_subscriber::fmt::layer()
@@ -262,8 +267,22 @@ fn run_logged(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
         .with_ansi(false)
         .with_target(false)
         .with_test_writer();
+    // No client can tell that a leader holds reserves, so only its log shows that.
+    let reserves = LineCount::default();
+    let of_rounds = Targets::new().with_target("tidemark_consensus::engine::rounds", LevelFilter::TRACE);
     let subscriber = tracing_subscriber::registry()
-        .with(lines)
-        .with(Targets::new().with_target("tidemark", level));
-    tracing::subscriber::with_default(subscriber, || run(seed, emphasis))
+        .with(lines.with_filter(Targets::new().with_target("tidemark", level)))
+        .with(reserves.clone().with_filter(of_rounds));
+    let mut summary = tracing::subscriber::with_default(subscriber, || run(seed, emphasis))?;
+    (0..reserves.0.load(Relaxed)).for_each(|_| summary.tally.count(Count::Reserves));
+    Ok(summary)
+}
+
+#[derive(Clone, Default)]
+struct LineCount(std::sync::Arc<AtomicU64>);
+
+impl<S: tracing::Subscriber> tracing_subscriber::Layer<S> for LineCount {
+    fn on_event(&self, _: &tracing::Event<'_>, _: tracing_subscriber::layer::Context<'_, S>) {
+        self.0.fetch_add(1, Relaxed);
+    }
 }

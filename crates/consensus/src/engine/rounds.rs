@@ -102,6 +102,9 @@ impl Rounds {
             {
                 let unneeded = Some(lacking(index)).filter(|it| !it.contains(&leader));
                 self.reserves = unneeded.unwrap_or_default();
+                if !self.reserves.is_empty() {
+                    tracing::trace!(reserves = ?self.reserves, "holding followers in reserve");
+                }
             }
         }
     }

@@ -32,9 +32,12 @@ pub enum Count {
     OldDisks,
     /// Confirmed, and then given up by the operator.
     WritesGivenUp,
+    PackedValues,
+    /// How often a leader has begun to hold followers in reserve.
+    Reserves,
 }
 
-const ALL: [Count; 26] = [
+const ALL: [Count; 28] = [
     Count::AcknowledgedWrites,
     Count::UnansweredWrites,
     Count::Gets,
@@ -61,6 +64,8 @@ const ALL: [Count; 26] = [
     Count::DiscardedOverrules,
     Count::OldDisks,
     Count::WritesGivenUp,
+    Count::PackedValues,
+    Count::Reserves,
 ];
 
 #[derive(Clone, Debug, Default, PartialEq)]

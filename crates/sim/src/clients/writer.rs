@@ -212,7 +212,10 @@ impl Actor {
         }
         if self.scenario.has_long_values {
             let mut common = StdRng::seed_from_u64(now().as_secs() / COMMON_TEXT_SECONDS);
-            object["notes"] = Alphanumeric.sample_string(&mut common, 1000).into();
+            let text = Alphanumeric.sample_string(&mut common, 1000);
+            // Only a value that repeats itself is packed.
+            let repeated = if text.starts_with(char::is_uppercase) { 0 } else { 200 };
+            object["notes"] = [&text, &text[..repeated]].concat().into();
         }
         if flaw.is_some() {
             // With a uid a kube-apiserver may have written it, so the store takes it.
@@ -223,6 +226,11 @@ impl Actor {
         }
         object.sort_all_objects();
         let mut value = object.to_string().into_bytes();
+        let held = tidemark_history::Value::from(&value[..]);
+        held.pack();
+        if held.held_len() < value.len() {
+            self.log.count(Count::PackedValues);
+        }
         if flaw == Some(Flaw::Damaged) {
             let nest = "[".repeat(TOO_DEEP) + &"]".repeat(TOO_DEEP);
             value.pop();
