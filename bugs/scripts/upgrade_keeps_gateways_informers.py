@@ -1,6 +1,6 @@
 """The upgrade of a cache from 0.5.0 makes no informer list again, and forgets no earlier change of kube-apiserver's gates.
 
-RELEASED is 0.5.0. It sees kube-apiserver restart with another gate, and is then replaced. A resume from before that restart must
+RELEASED is 0.5.0 or 0.6.0. It sees kube-apiserver restart with another gate, and is then replaced. A resume from before that restart must
 get 410, and one from after it must be served.
 """
 
@@ -29,7 +29,10 @@ def check(rig):
     rig.kill(rig.cache, rig.api)
     rig.api_flags = ("--feature-gates=MaxUnavailableStatefulSet=true",)
     rig.start_api()
-    after = start_and_list(released)
+    start_and_list(released)
+    # The killed cache's hold on the old defaults lasts a few seconds more.
+    need(until(lambda: is_expired(before), 40), "the released cache has not noticed the other gate")
+    after = rig.call(CACHE, MAPS).json()["metadata"]["resourceVersion"]
     rig.kill(rig.cache)
     start_and_list(TIDEMARK)
     return ["an informer resumes with the old defaults"] * (not is_expired(before)) + ["an informer has to list again"] * is_expired(after)
