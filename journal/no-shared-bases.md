@@ -46,6 +46,6 @@ its bytes holds fewer events.
 
 ## What is left
 
-A batch of the log, a block of a snapshot or a copy, and a feed's large responses are still compressed as a whole, and counts of bytes
-show their sums. A guess would have to share a batch or a block with its target, and that block be made again for each guess. Nobody
-has tried to read a value that way.
+A batch of the log, a block of a snapshot or a copy, and a feed's large responses are still compressed as a whole, and so is a gzipped
+list. Counts of bytes showed their sums, and [confirmed a guess](bugs/compressed_list_counts_confirm_guess.md). So only monitors and
+callers that may read everything get those counts. Whoever can also watch the network still sees the lengths.

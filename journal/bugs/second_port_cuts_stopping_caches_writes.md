@@ -14,4 +14,4 @@ Status: fixed.
 
 **Test.** The script, which `.ci/run` runs.
 
-**Cost.** A client without a balancer can still reach a stopping cache during that wait.
+**Cost.** New connections [get 429](busy_cache_stops_late.md) during that wait.

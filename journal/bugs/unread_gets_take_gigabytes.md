@@ -10,7 +10,7 @@ Status: fixed.
 
 **The same mistake elsewhere.** By reading, tiny lists (`at_once`, list.rs:123), discovery documents, /metrics, and the answers of HTTP writes (write/mod.rs:166, which keep their share of the writes' memory with no timeout). The etcd port was mended for this (`unread_answers_never_reset`, `small_responses`); the HTTP side was not.
 
-**Fix.** An HTTP/2 connection counts every chunk that it could not send at once, whatever produced it (`crates/net/src/http2/unsent.rs`). Beyond 64 MiB, streamed reads produce nothing more, and the answers whose own window has been closed for 2 s are reset, oldest first. A connection that then takes nothing for 10 s is reset whole. Beyond 128 MiB, which only answers that are already rendered can reach, further reads get 429. The port also times every answer that is whole or forwarded, by `--stall-timeout`.
+**Fix.** An HTTP/2 connection counts every chunk that it could not send at once, whatever produced it (`crates/net/src/http2/unsent.rs`). Streamed reads produce nothing more while they hold 64 MiB. When all answers together do, those whose own window has been closed for 2 s are reset, oldest first. A connection that then takes nothing for 10 s is reset whole. Beyond 128 MiB, which only answers that are already rendered can reach, further reads get 429. The port also times every answer that is whole or forwarded, by `--stall-timeout`.
 
 **Test.** `unread_whole_answers_are_refused_then_thinned_out_and_all_reset_in_the_end` in `crates/net/tests/http2.rs`, and the script. `streamed_answers_beyond_the_bound_wait_and_all_arrive_at_a_client_that_reads_slowly` checks that a slow reader loses nothing.
 

@@ -196,7 +196,19 @@ impl Account for Meter {
         let limit = self.limits(state)?.enforced.as_ref()?;
         let pause = limit.pay_in_turn(&self.user, bytes as u64);
         state.is_prepaid = true;
-        pause
+        let mut pause = pause?;
+        let (handle, user) = (self.handle.clone(), self.user.clone());
+        let activity = state.activity.clone();
+        Some(Box::pin(async move {
+            while !pause.await {
+                let mut matched = Matched::default();
+                handle.0.limits.rematch(&mut matched, &user, &activity);
+                match (matched.enforced).and_then(|it| it.pay_in_turn(&user, bytes as u64)) {
+                    Some(next) => pause = next,
+                    None => return,
+                }
+            }
+        }))
     }
 }
 

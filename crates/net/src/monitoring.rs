@@ -76,10 +76,16 @@ where
     registry.register("tidemark_build", "The `version` of this process", build);
     registry.register_collector(Box::new(Process));
     let registry = Arc::new(registry);
-    let metrics = move || async move {
+    let metrics = move |request: http::request::Parts| async move {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("a string takes any write");
+        if !request.extensions.get().is_none_or(may_see_traffic) {
+            let lines = text.split_inclusive('\n');
+            text = lines
+                .filter(|line| !line.contains("_bytes_total"))
+                .collect();
+        }
         ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
     };
     let readiness = move || async move {
@@ -96,6 +102,13 @@ where
         .route("/livez", get(async || "ok\n"))
         .route("/readyz", get(readiness.clone()))
         .route("/healthz", get(readiness))
+}
+
+/// Lists, copies and the log are compressed across objects, so their lengths would tell a caller how
+/// much its own values repeat those that it may not read. An open port's service judges callers itself.
+fn may_see_traffic(peer: &crate::Peer) -> bool {
+    let is_judged_here = peer.connection.shared.client.get().is_some();
+    !is_judged_here || peer.caller.may_monitor() || peer.caller.may_read_secrets()
 }
 
 #[derive(Debug)]

@@ -24,6 +24,11 @@ pub(crate) fn too_much_unsent() -> Response<Full<Bytes>> {
     retry_later("too many answers on this connection are still unread", 1)
 }
 
+/// For a new connection to a server that only finishes its last requests.
+pub(crate) fn stopping<B>(_: &Request<B>) -> Response<Full<Bytes>> {
+    retry_later("the server is stopping", 1)
+}
+
 fn retry_later(message: &str, retry_after_seconds: u16) -> Response<Full<Bytes>> {
     let fields = format!(
         r#""reason":"TooManyRequests","details":{{"retryAfterSeconds":{retry_after_seconds}}}"#

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, join};
 use http::{Request, Response};
+use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -25,7 +26,6 @@ use tower::ServiceExt;
 use crate::accept::{self, Accepted};
 use crate::dials::Dials;
 use crate::greeting::{Greeter, Speaking};
-use crate::handshake::Lack;
 use crate::http2::{self, Respond};
 use crate::monitoring::HEALTH_PATHS;
 use crate::over_limit::{self, OverLimit};
@@ -258,12 +258,18 @@ impl<S: Service> Port<S> {
             })
             .await;
         }
+        if self.steering.is_finishing() {
+            let service = while_trusted(service);
+            let checks = FromFn(move |it| health_checks_only(&service, it, refusal::stopping));
+            return Box::pin(speak(speaking, checks, peer, self.clock, &self.limits)).await;
+        }
         let Some(lack) = client.lack else {
             let service = while_trusted(service);
             return speak(speaking, service, peer, self.clock, &self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
-        let checks = FromFn(move |request| health_checks_only(&service, request, lack));
+        let refuse = move |request: &Request<Body>| refusal::unauthenticated(request, lack);
+        let checks = FromFn(move |request| health_checks_only(&service, request, refuse));
         Box::pin(timeout(
             self.limits.greeting,
             speak(speaking, checks, peer, self.clock, &self.limits),
@@ -272,16 +278,18 @@ impl<S: Service> Port<S> {
     }
 }
 
-/// Serves a client without credentials, such as a kubelet's probe or a balancer's check.
-fn health_checks_only(service: &impl Service, request: Request<Body>, lack: Lack) -> Responding {
+/// Serves a kubelet's probe or a balancer's check, and refuses all else.
+fn health_checks_only(
+    service: &impl Service,
+    request: Request<Body>,
+    refuse: impl FnOnce(&Request<Body>) -> Response<Full<Bytes>>,
+) -> Responding {
     let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
     peer.connection.close_gracefully();
     if HEALTH_PATHS.contains(&request.uri().path()) {
         service.respond(request)
     } else {
-        Box::pin(ready(Ok(
-            refusal::unauthenticated(&request, lack).map(Body::new)
-        )))
+        Box::pin(ready(Ok(refuse(&request).map(Body::new))))
     }
 }
 

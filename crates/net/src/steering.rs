@@ -190,15 +190,21 @@ impl Steering {
 
     /// Sends all clients away, and waits for the requests that a shutdown would wait for. A balancer cannot
     /// tell a closed port from a dead server, and may then cut the connections that still carry those.
+    /// New connections get only health checks from now on.
     pub async fn finish_with_port_open(&self) {
         if self
             .all()
             .iter()
             .any(|it| it.shared.is_awaited.load(Relaxed))
         {
+            self.unfinished.close();
             self.send_clients_away();
             self.await_unfinished().await;
         }
+    }
+
+    pub(crate) fn is_finishing(&self) -> bool {
+        self.unfinished.is_closed()
     }
 
     /// Whether there was anything to wait for. All calls share one deadline.

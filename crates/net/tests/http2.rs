@@ -627,3 +627,17 @@ async fn long_heads_that_wait_are_bounded_and_a_short_one_still_gets_in() {
     client.request(2001, "/next", END_STREAM, &[]).await;
     assert_eq!(client.body_of(2001).await, "/next");
 }
+
+#[tokio::test(start_paused = true)]
+async fn whole_answers_beyond_the_bound_hold_up_no_stream() {
+    let mut client = Client::connect().await;
+    client.get_many(400, "/whole", &[]).await;
+    (client.send(
+        HEADERS,
+        END_HEADERS | END_STREAM,
+        2001,
+        b"\x82\x86\x04\x06/chunk",
+    ))
+    .await;
+    assert_eq!(client.body_of(2001).await.len(), 65_535);
+}

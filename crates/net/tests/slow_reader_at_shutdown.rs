@@ -70,3 +70,28 @@ async fn over_http_2() {
     let body = channel.clone().oneshot(request).await.unwrap().into_body();
     assert_eq!(body.collect().await.unwrap().to_bytes().len(), ANSWER_BYTES);
 }
+
+#[tokio::test]
+async fn a_port_that_stays_open_for_its_last_requests_takes_only_health_checks() {
+    let listener = Security::default().bind("127.0.0.1:0").unwrap();
+    let (url, steering) = (
+        format!("http://{}", listener.local_addr()),
+        listener.steering.clone(),
+    );
+    tokio::spawn(serve(
+        listener,
+        Router::new().fallback(async || "ok"),
+        CancellationToken::new(),
+    ));
+    let connection = Peer::detached(tidemark_net::Caller::anonymous()).connection;
+    let _registered = steering.register(&connection);
+    let unfinished = steering.finish_before_shutdown(&connection);
+    let mut finishing = std::pin::pin!(steering.finish_with_port_open());
+    assert!(futures::poll!(&mut finishing).is_pending());
+    let dialer = Security::default().dialer();
+    assert_eq!(dialer.get(&url, "/readyz").await.unwrap(), "ok");
+    let refusal = dialer.get(&url, "/api").await.unwrap_err();
+    assert!(refusal.to_string().contains("429"), "{refusal}");
+    drop(unfinished);
+    finishing.await;
+}

@@ -269,7 +269,8 @@ fn run_logged(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
         .with_test_writer();
     // No client can tell that a leader holds reserves, so only its log shows that.
     let reserves = LineCount::default();
-    let of_rounds = Targets::new().with_target("tidemark_consensus::engine::rounds", LevelFilter::TRACE);
+    let of_rounds =
+        Targets::new().with_target("tidemark_consensus::engine::rounds", LevelFilter::TRACE);
     let subscriber = tracing_subscriber::registry()
         .with(lines.with_filter(Targets::new().with_target("tidemark", level)))
         .with(reserves.clone().with_filter(of_rounds));

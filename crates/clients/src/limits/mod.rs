@@ -25,7 +25,7 @@ use crate::usage::Activity;
 /// each answer never is, so it is only slowed.
 const MAX_DEBT: Duration = Duration::from_secs(1);
 
-/// The first of the paused answers looks this often whether their limit has been lifted.
+/// The first of the paused answers looks this often whether the file has changed.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// The number and the shares of a priority level.
@@ -49,15 +49,10 @@ pub struct Limit {
     line: usize,
     /// Its place among the file's rules.
     place: u16,
-    used: Arc<Used>,
-}
-
-/// It outlasts the changes of the file that leave its rule alone.
-#[derive(Default)]
-struct Used {
     /// By user, or all under zero. Those of idle users are dropped.
-    buckets: Mutex<HashMap<u64, Buckets>>,
-    is_lifted: AtomicBool,
+    buckets: Arc<Mutex<HashMap<u64, Buckets>>>,
+    /// Set by any change of the file, after which another rule may win.
+    is_replaced: AtomicBool,
 }
 
 struct Buckets {
@@ -101,7 +96,7 @@ impl Limits {
             tracing::warn!("{problem}");
         }
         for limit in self.current.load().iter() {
-            let mut buckets = limit.used.buckets.lock();
+            let mut buckets = limit.buckets.lock();
             buckets.retain(|_, it| {
                 !it.requests.is_full(now) || !it.bytes.is_full(now) || it.has_line()
             });
@@ -128,14 +123,11 @@ impl Limits {
             return Ok(());
         }
         tracing::info!(count = rules.len(), "read the limits");
-        for earlier in before.iter() {
-            let is_lifted = rules.iter().all(|(_, rule)| *rule != earlier.rule);
-            earlier.used.is_lifted.store(is_lifted, Ordering::Relaxed);
-        }
         let limits = rules.into_iter().enumerate().map(|(place, (line, rule))| {
             let unchanged = before.iter().rfind(|it| it.rule == rule);
             Arc::new(Limit {
-                used: unchanged.map(|it| it.used.clone()).unwrap_or_default(),
+                buckets: unchanged.map(|it| it.buckets.clone()).unwrap_or_default(),
+                is_replaced: false.into(),
                 place: place.try_into().unwrap_or(u16::MAX),
                 rule,
                 line,
@@ -143,6 +135,7 @@ impl Limits {
         });
         self.current.store(Arc::new(limits.collect()));
         self.version.fetch_add(1, Ordering::Release);
+        (before.iter()).for_each(|it| it.is_replaced.store(true, Ordering::Release));
         Ok(())
     }
 
@@ -209,11 +202,12 @@ impl Limit {
     }
 
     /// Charges `bytes` as soon as nothing is owed and the earlier answers have paid. `None` if that was now.
+    /// The wait ends with false, and nothing is charged, if the file changes first.
     pub fn pay_in_turn(
         self: &Arc<Self>,
         user: &User,
         bytes: u64,
-    ) -> Option<BoxFuture<'static, ()>> {
+    ) -> Option<BoxFuture<'static, bool>> {
         let (rate, user) = (self.rule.bytes_per_second?.0, user.key);
         let debt_unless_paid = move |bucket: &mut Bucket, now| {
             let debt = Some(bucket.debt(now)).filter(|it| !it.is_zero());
@@ -233,18 +227,25 @@ impl Limit {
             let _first = line.lock().await;
             let try_at =
                 |now| limit.with_buckets(user, now, |it| debt_unless_paid(&mut it.bytes, now));
-            while !limit.used.is_lifted.load(Ordering::Relaxed)
-                && let Some(debt) = try_at(Instant::now())
-            {
-                tokio::time::sleep(debt.min(LONGEST_PAUSE)).await;
+            while !limit.is_replaced.load(Ordering::Acquire) {
+                match try_at(Instant::now()) {
+                    Some(debt) => tokio::time::sleep(debt.min(LONGEST_PAUSE)).await,
+                    None => return true,
+                }
             }
+            false
         });
-        Some(AbortOnDropHandle::new(waiting).map(drop).boxed())
+        // It is cancelled only when the process stops.
+        Some(
+            AbortOnDropHandle::new(waiting)
+                .map(|it| it.unwrap_or(true))
+                .boxed(),
+        )
     }
 
     fn with_buckets<T>(&self, user: u64, now: Instant, act: impl FnOnce(&mut Buckets) -> T) -> T {
         let key = if self.rule.per_user { user } else { 0 };
-        let mut buckets = self.used.buckets.lock();
+        let mut buckets = self.buckets.lock();
         act(buckets.entry(key).or_insert_with(|| Buckets {
             requests: Bucket::full(now),
             bytes: Bucket::full(now),
@@ -261,7 +262,8 @@ async fn paused_answers_go_on_in_the_order_in_which_they_asked() {
         rule,
         line,
         place: 0,
-        used: Arc::default(),
+        buckets: Arc::default(),
+        is_replaced: false.into(),
     });
     let user = &User {
         key: 1,
@@ -269,7 +271,7 @@ async fn paused_answers_go_on_in_the_order_in_which_they_asked() {
     };
     let began = Instant::now();
     assert!(limit.pay_in_turn(user, 3_000_000).is_none());
-    let pauses = (0..100).map(|nth| limit.pay_in_turn(user, 1000).unwrap().map(move |()| nth));
+    let pauses = (0..100).map(|nth| limit.pay_in_turn(user, 1000).unwrap().map(move |_| nth));
     let pauses = futures::stream::FuturesUnordered::from_iter(pauses);
     let order: Vec<_> = futures::StreamExt::collect(pauses).await;
     assert!(order.is_sorted() && began.elapsed() > Duration::from_millis(2090));

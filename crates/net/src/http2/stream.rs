@@ -270,7 +270,8 @@ impl Stream {
                 None => self.held = None,
                 Some(Pause::Finished) => return Pause::Finished,
                 Some(pause) => {
-                    self.held.get_or_insert_with(|| sender.unsent.hold(bytes));
+                    self.held
+                        .get_or_insert_with(|| sender.unsent.hold(self.source, bytes));
                     return pause;
                 }
             }

@@ -1,7 +1,8 @@
 //! Bounds what a connection's answers hold while its client gives them no room.
 //!
-//! Beyond the bound, reads that can wait produce nothing more, and the answers that the client has
-//! stopped reading are reset. Beyond twice the bound, further reads are refused.
+//! Streamed reads produce nothing more while they alone hold more than the bound. When all answers
+//! together do, those that the client has stopped reading are reset. Beyond twice the bound, further
+//! reads are refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use tokio::time::Instant;
 
 use super::STUCK;
 use super::stream::Stream;
+use crate::body_source::BodySource;
 use crate::tally::{Charge, Tally};
 
 const MAX_BYTES: usize = 64 << 20;
@@ -19,7 +21,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Unsent {
-    chunks: Tally,
+    /// The chunks of streamed reads. Other answers never wait for these, so must not hold them up either.
+    on_demand: Tally,
+    others: Tally,
     /// What had piled up behind those chunks at the last review.
     bytes_behind: usize,
     /// The streams that wait to produce their next chunk. Some may be gone.
@@ -34,19 +38,26 @@ pub struct HeldChunk {
 }
 
 impl Unsent {
-    pub fn hold(&self, bytes: usize) -> Box<HeldChunk> {
+    pub fn hold(&self, source: BodySource, bytes: usize) -> Box<HeldChunk> {
         Box::new(HeldChunk {
-            charge: self.chunks.charge(bytes),
+            charge: match source {
+                BodySource::OnDemand => self.on_demand.charge(bytes),
+                _ => self.others.charge(bytes),
+            },
             since: Instant::now(),
         })
     }
 
     pub fn is_full(&self) -> bool {
-        self.chunks.bytes() > MAX_BYTES
+        self.on_demand.bytes() > MAX_BYTES
+    }
+
+    fn bytes(&self) -> usize {
+        self.on_demand.bytes() + self.others.bytes() + self.bytes_behind
     }
 
     pub fn is_overfull(&self) -> bool {
-        self.chunks.bytes() + self.bytes_behind > 2 * MAX_BYTES
+        self.bytes() > 2 * MAX_BYTES
     }
 
     pub fn can_resume(&self) -> bool {
@@ -55,7 +66,7 @@ impl Unsent {
 
     /// When [`Unsent::review`] is due, if anything is held.
     pub fn plan_review(&mut self) -> Option<Instant> {
-        if self.next_review.is_none() && self.chunks.bytes() + self.bytes_behind > 0 {
+        if self.next_review.is_none() && self.bytes() > 0 {
             self.next_review = Some(Instant::now() + REVIEW_INTERVAL);
         }
         self.next_review

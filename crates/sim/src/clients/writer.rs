@@ -214,7 +214,11 @@ impl Actor {
             let mut common = StdRng::seed_from_u64(now().as_secs() / COMMON_TEXT_SECONDS);
             let text = Alphanumeric.sample_string(&mut common, 1000);
             // Only a value that repeats itself is packed.
-            let repeated = if text.starts_with(char::is_uppercase) { 0 } else { 200 };
+            let repeated = if text.starts_with(char::is_uppercase) {
+                0
+            } else {
+                200
+            };
             object["notes"] = [&text, &text[..repeated]].concat().into();
         }
         if flaw.is_some() {

@@ -216,6 +216,16 @@ async fn a_limit_on_everybody_spares_a_cache_that_follows_this_one_and_no_client
 
 #[tokio::test]
 async fn a_limit_on_bytes_holds_a_watch_back_and_loses_no_event() {
+    hold_a_watch_back_until(|_| String::new()).await;
+}
+
+#[tokio::test]
+async fn a_later_rule_with_a_higher_rate_frees_a_watch_that_is_held_back() {
+    hold_a_watch_back_until(|rule| format!("{rule}\n{}", rule.replace("1KB", "1GB"))).await;
+}
+
+/// `relief` makes the file that ends the wait from the one that causes it.
+async fn hold_a_watch_back_until(relief: fn(&str) -> String) {
     let limits = "[[limit]]\nuser-agents = ['scan/*']\nbytes-per-second = '1KB'\nper-user = true";
     let (cluster, path) = limited_cluster(limits).await;
     let (ann, store) = (reader(&cluster, 0, "ann"), cluster.stores[0].etcd());
@@ -233,8 +243,25 @@ async fn a_limit_on_bytes_holds_a_watch_back_and_loses_no_event() {
     );
     let held = tokio::time::timeout(std::time::Duration::from_secs(2), watch.next_change());
     assert!(held.await.is_err());
-    std::fs::write(path, "").unwrap();
+    std::fs::write(path, relief(limits)).unwrap();
     assert_eq!(name_of(&watch.next_change().await["object"]), "b");
+}
+
+#[tokio::test]
+async fn counts_of_compressed_bytes_are_hidden_from_callers_that_may_not_read_everything() {
+    let (cluster, _) = limited_cluster("").await;
+    for (who, is_shown) in [
+        (Subject::node("n1"), false),
+        (Subject::client("wes", &[Role::Writer]), false),
+        (Subject::client("monitor", &[Role::Monitor]), true),
+    ] {
+        for server in cluster.nodes() {
+            let http = Http::new(&cluster.credentials(&who), &server.url);
+            let metrics = http.get("/metrics").await.text();
+            assert!(metrics.contains("tidemark_connections"));
+            assert_eq!(metrics.contains("sent_bytes_total"), is_shown);
+        }
+    }
 }
 
 #[tokio::test]
