@@ -203,6 +203,12 @@ impl Errand<'_> {
         *relayed.headers_mut() = head.headers;
         let Some(switch) = switch else {
             remove_hop_by_hop(relayed.headers_mut());
+            relayed
+                .extensions_mut()
+                .insert(tidemark_net::ForwardedBody {
+                    window_bytes: crate::apiservers::handshake::STREAM_WINDOW_BYTES,
+                    may_pause: crate::is_long_running(self.request),
+                });
             return relayed;
         };
         let is_websocket = relayed
