@@ -100,6 +100,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [split-revisions](split-revisions.md) | Why a watch from a revision of several events is too old |
 | **Store** | |
 | [sick-members](sick-members.md) | Finding a member that is only slow, and replacing it as leader |
+| [slow-members](slow-members.md) | When a cache leaves a member that is slow but not silent |
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
 | [recovery](recovery.md) | Starting from a disk that may be old |

@@ -1,6 +1,6 @@
 # Lagging member holds up slices
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/slices/streams/lanes.rs:51 deals lanes to all members, sick or not. Lines 107-116 leave one only when it is silent, and stream.rs:366 only when its position stands still. A member that trickles does neither, and its joins wait until it reaches the revision that was asked for.
 
-**Fix.** None has been tried.
+**Fix.** Lanes follow [the rule for slow members](../slow-members.md). One whose member stays short of the joins' revision for 1.5 s leaves it, and all lanes then avoid it. They also skip a member that is sick or fails its probes.
 
-**Test.** `bugs/scripts/lagging_member_holds_up_slices.py`, which is expected to fail.
+**Cost.** The first reads to meet such a member still wait for up to about 3 s.
+
+**Test.** `a_member_is_overdue_if_it_lags_or_ignores_joins_but_not_while_it_answers` in `crates/mirror/src/slices/streams/overdue.rs`, and `bugs/scripts/lagging_member_holds_up_slices.py`.

@@ -47,7 +47,12 @@ pub const GREETING_TIMEOUT: Duration = Duration::from_millis(200);
 pub const FEED_SILENCE: Duration = Duration::from_millis(300);
 /// A member that does deliver gets this many times as long to reach that revision.
 pub const TRICKLE_FACTOR: u32 = 5;
-/// If the next member is no quicker, the fault is probably the cache's own. That one gets this many.
+/// But while another member may be quicker, it gets no longer than this at first.
+pub const LONGEST_TRICKLE: Duration = Duration::from_millis(2_500);
+/// For so long a member that was left for being slow is used only for want of another. Its probes may
+/// be quick, so only a return shows whether it has recovered, and each return delays clients.
+pub const SLOWNESS_MEMORY: Duration = Duration::from_secs(300);
+/// If no other member is quicker, the fault is probably the cache's own. The last one gets this many.
 pub const SECOND_TRICKLE_FACTOR: u32 = 50;
 /// A timer that is later than this shows that the process was not running.
 pub const TIMER_SLACK: Duration = Duration::from_millis(10);
@@ -135,6 +140,7 @@ const _: () = {
     assert!(PROOF_TIMEOUT < CUT_OFF && PROOF_TIMEOUT < REFILL_TIMEOUT);
     // A read outlasts the move away from a member that only trickles.
     assert!(FEED_SILENCE.as_millis() * (TRICKLE_FACTOR as u128) < proof_timeout);
+    assert!(LONGEST_TRICKLE.as_millis() < proof_timeout);
     // A healthy etcd member is not left for its slow way of catching up.
     assert!(ETCD_CATCH_UP_INTERVAL.as_millis() * 2 < FEED_SILENCE.as_millis());
     // Even a suspect member is asked for progress again before it is left.

@@ -318,6 +318,7 @@ impl Feed<'_> {
                 && !std::ptr::eq(self.member, &**members.preferred());
             // Segments that crowd a thin link give way to one watch, and a hopeless watch to a refill.
             self.lag.has_better_way = matches!(link, Link::CatchUp(_)) || is_hopeless;
+            self.lag.has_alternative = members.alternative_to(self.member).is_some();
             let step = (self.lag).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
             let until = match step {
                 Step::WaitForProbe => None,
@@ -327,20 +328,23 @@ impl Feed<'_> {
                     continue;
                 }
                 // Every member would be as slow, and would spend a core on it.
-                Step::Leave(_)
+                Step::Leave { .. }
                     if self.lag.patience > 2 * ETCD_PAST_SILENCE
                         && matches!(link, Link::Watch(it) if it.is_etcd_fragmenting()) =>
                 {
                     return Ok(Err(Compacted));
                 }
-                Step::Leave(_)
+                Step::Leave { .. }
                     if let Link::Watch(watch) = link
                         && (watch.unfinished())
                             .is_some_and(|it| it.replaced_bytes > MAX_SLOWLY_REPLACED_BYTES) =>
                 {
                     return Ok(Err(Compacted));
                 }
-                Step::Leave(owed) => {
+                Step::Leave { owed, is_slow } => {
+                    if is_slow && self.lag.has_alternative {
+                        self.member.note_slowness();
+                    }
                     self.is_link_full |= matches!(link, Link::CatchUp(_))
                         && heard.elapsed() < FEED_SILENCE
                         && heard > began;
@@ -396,6 +400,11 @@ impl Feed<'_> {
             let mut sources = members.sources.lock();
             sources.note(self.member.position, Decline::of(failure), now);
             next = sources.choose(next, now).unwrap_or(next);
+        }
+        // After a second failure in a row, a slow member may be the only one that works.
+        if self.failures.count() == 1 && members.at(next).was_slow() {
+            let better = members.alternative_to(self.member);
+            next = better.map_or(next, |it| it.position);
         }
         self.member = members.at(next);
     }

@@ -1,8 +1,8 @@
 //! Decides when the feed asks its member for progress, and when it leaves for another member.
 //!
 //! A move loses whatever is on its way, so it makes a cache that is short of bandwidth or processor time
-//! fall further behind. So time in which the cache did not run counts against no member, and after one
-//! move that has not helped, the next waits long.
+//! fall further behind. So time in which the cache did not run counts against no member, and once no
+//! other member has helped, the next move waits long.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 use super::retry::doubled;
 use crate::timing::{
-    PROGRESS_RETRY, SECOND_TRICKLE_FACTOR, SUSPECT_DIVISOR, TIMER_SLACK, TRICKLE_FACTOR,
+    LONGEST_TRICKLE, PROGRESS_RETRY, SECOND_TRICKLE_FACTOR, SUSPECT_DIVISOR, TIMER_SLACK,
+    TRICKLE_FACTOR,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +38,11 @@ pub enum Step {
     WaitForProbe,
     WaitUntil(Instant),
     AskForProgress,
-    /// The member has taken too long to reach this revision.
-    Leave(Revision),
+    /// The member has taken too long to reach `owed`. A slow one kept delivering meanwhile.
+    Leave {
+        owed: Revision,
+        is_slow: bool,
+    },
 }
 
 /// How the feed's member is keeping up. It reads no clock.
@@ -54,6 +58,8 @@ pub struct Lag {
     /// Whether the feed would catch up in another way if it were opened again. It is then left
     /// whoever is to blame.
     pub has_better_way: bool,
+    /// Whether there is another member that is not known to be as slow.
+    pub has_alternative: bool,
     /// What the link adds to each wait.
     pub round_trip: Duration,
 }
@@ -68,6 +74,7 @@ impl Lag {
             first_patience: silence,
             has_left_slow_member: false,
             has_better_way: false,
+            has_alternative: false,
             round_trip: Duration::ZERO,
         }
     }
@@ -102,8 +109,9 @@ impl Lag {
                 let own_delay = (now - *ask_at).saturating_sub(TIMER_SLACK);
                 *since += own_delay;
                 *last_heard = now.min(*last_heard + own_delay);
+                let is_first_wait = self.patience == self.first_patience;
                 // On a bad link of our own, any member may lose a probe.
-                let is_suspect = is_suspect && self.patience == self.first_patience;
+                let is_suspect = is_suspect && is_first_wait && !self.has_left_slow_member;
                 let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
                 if now - *last_heard > PROGRESS_RETRY {
                     *idle += PROGRESS_RETRY;
@@ -111,15 +119,27 @@ impl Lag {
                 // A thin link is always busy. etcd sends a watch that is behind in bursts.
                 let is_busy = 2 * *idle < now - *since;
                 let since = if self.has_better_way { shown } else { since };
-                let factor = match self.has_left_slow_member && is_busy && !self.has_better_way {
-                    true => SECOND_TRICKLE_FACTOR,
-                    false => TRICKLE_FACTOR,
+                let is_link_full = is_busy && !self.has_better_way;
+                let factor =
+                    match is_link_full && self.has_left_slow_member && !self.has_alternative {
+                        true => SECOND_TRICKLE_FACTOR,
+                        false => TRICKLE_FACTOR,
+                    };
+                let allowed = match self.has_alternative && is_first_wait {
+                    true => LONGEST_TRICKLE.min(self.patience * factor),
+                    false => self.patience * factor,
                 };
                 let is_silent = now - *last_heard > self.patience / divisor + self.round_trip;
-                if is_silent || now - *since > (self.patience + self.round_trip) * factor {
+                if is_silent || now - *since > allowed + self.round_trip * factor {
                     self.has_left_slow_member |= !is_silent;
-                    self.patience = doubled(self.patience);
-                    return Step::Leave(*owed);
+                    // One member's thin link says nothing about the next one's.
+                    if is_silent || !is_link_full || !self.has_alternative {
+                        self.patience = doubled(self.patience);
+                    }
+                    return Step::Leave {
+                        owed: *owed,
+                        is_slow: !is_silent && !self.has_better_way,
+                    };
                 }
                 *ask_at = now + PROGRESS_RETRY;
                 Step::AskForProgress
@@ -152,7 +172,7 @@ impl Lag {
 
     /// Whether it has given up on a member since it last caught up.
     pub fn has_left_a_member(&self) -> bool {
-        self.patience > self.first_patience
+        self.patience > self.first_patience || self.has_left_slow_member
     }
 
     /// A new watch owes nothing yet.
@@ -164,7 +184,7 @@ impl Lag {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::FEED_SILENCE;
+    use crate::timing::{BULK_SILENCE, FEED_SILENCE};
 
     /// How long a member that owes revision 1000 is kept, if `trickle` says whether it delivers a little.
     fn time_until_left(lag: &mut Lag, is_suspect: bool, trickle: bool) -> Duration {
@@ -180,7 +200,7 @@ mod tests {
                     lag.listen(now);
                 }
                 Step::AskForProgress => {}
-                Step::Leave(_) => return now - began,
+                Step::Leave { .. } => return now - began,
             }
         }
     }
@@ -200,6 +220,16 @@ mod tests {
         assert_eq!(kept(false, true), 1520);
     }
 
+    #[test]
+    fn slow_members_are_left_before_reads_fail_for_as_long_as_another_may_be_quick() {
+        for (silence, expected) in [(FEED_SILENCE, 1520), (BULK_SILENCE, 2520)] {
+            let mut lag = Lag::new(Revision(1), silence);
+            lag.has_alternative = true;
+            let kept = [(); 4].map(|()| time_until_left(&mut lag, false, true).as_millis());
+            assert_eq!(kept, [expected; 4]);
+        }
+    }
+
     /// How often a feed moves in a minute, in which it gets half of the store's revisions. Each of its
     /// timers is `late`.
     fn moves_of_a_slow_cache(late: Duration) -> usize {
@@ -214,7 +244,7 @@ mod tests {
                     lag.deliver(Revision(written / 2), now);
                     lag.listen(now);
                 }
-                Step::Leave(_) => {
+                Step::Leave { .. } => {
                     moves += 1;
                     lag.reopen();
                 }

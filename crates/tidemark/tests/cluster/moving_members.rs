@@ -90,3 +90,20 @@ async fn a_cache_that_is_a_second_late_learns_of_a_move_and_ignores_its_former_a
     cluster.separate(cache, new, Link::Open);
     assert_eq!(names_once_served(cache).await, ["a", "b"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_whose_only_member_is_cut_off_moves_to_one_that_it_has_learned_of() {
+    let mut cluster = Cluster::start(3, 0).await;
+    let url = cluster.stores[0].proxied_url.clone();
+    cluster.add_cache(&url, &[]).start();
+    cluster.ready().await;
+    let (cache, own) = (&cluster.caches[0], &cluster.stores[0]);
+    until("the other members", async || {
+        cache.http().json("/tidemark/status").await["members"][2].is_string()
+    })
+    .await;
+    cluster.separate(own, &cluster.stores, Link::Cut);
+    let (key, value) = (pod_key("a"), pod("a", "n1").to_string());
+    cluster.stores[1].etcd().put_eventually(&key, value).await;
+    assert_eq!(names_once_served(cache).await, ["a"]);
+}

@@ -1,16 +1,18 @@
 //! A cache waits for a member that is far away, and not for one that is frozen.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
+use http_body_util::{BodyStream, StreamBody};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
+use tonic::body::Body;
 use tower::ServiceExt;
 
 use crate::harness::*;
@@ -148,4 +150,39 @@ async fn a_lane_that_has_been_answered_waits_no_longer_than_at_first() {
     let began = Instant::now();
     assert!(cache.http().names(&pods_on(2)).await.is_empty());
     assert!(began.elapsed() < Duration::from_secs(6));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_leaves_a_member_that_gets_none_of_its_joins_and_does_not_return() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    // Both addresses lead to the store. The first to get a stream passes on only its first request.
+    let (deaf, streams) = (Arc::new(OnceLock::new()), Arc::new(AtomicUsize::new(0)));
+    let mut urls = Vec::new();
+    for nth in 0..2 {
+        let (deaf, streams) = (deaf.clone(), streams.clone());
+        let url = go_between(&cluster, move |request| {
+            if !request.uri().path().ends_with("/Follow") || *deaf.get_or_init(|| nth) != nth {
+                return Continue(request);
+            }
+            streams.fetch_add(1, SeqCst);
+            Continue(request.map(|body| {
+                let first = BodyStream::new(body).take(1).chain(stream::pending());
+                Body::new(StreamBody::new(first))
+            }))
+        });
+        urls.push(url.await);
+    }
+    let edge = cluster.add_edge_of(&urls.join(","), &[]);
+    edge.start();
+    edge.ready().await;
+    assert_eq!(names_once_served(edge).await, ["a"]);
+    let before = streams.load(SeqCst);
+    // An edge considers its home member at least every 20 s.
+    for node in 0..22 {
+        edge.http().names(&pods_on(node)).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(streams.load(SeqCst), before);
 }

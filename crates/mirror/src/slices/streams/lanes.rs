@@ -48,7 +48,12 @@ async fn keep_lane(
         while !slices.with(|table| table.has_asks(route)) {
             slices.news(route).await;
         }
-        let chosen = upstream.members.sources.lock().choose(turn, Instant::now());
+        let first = upstream.members.well_from(turn);
+        let chosen = upstream
+            .members
+            .sources
+            .lock()
+            .choose(first, Instant::now());
         let member = match chosen {
             Ok(member) => member,
             Err(why) => {
@@ -102,7 +107,13 @@ async fn serve(
     let opening = SliceStream::open(upstream, slices, start, source, start.revision, route);
     let mut stream = patience.wait(opening).await?;
     let (mut heard, mut needed) = (Instant::now(), (0, Instant::now()));
+    let is_slow = || upstream.members.at(member).was_slow();
+    let is_last_resort = is_slow();
     loop {
+        // Another stream has found that out. This one would otherwise hold up readers until it has too.
+        if stream.asks() == 0 && !is_last_resort && is_slow() {
+            return Ok(());
+        }
         let was_owed = stream.asks() > 0;
         let next = timeout(RETRY_PAUSE, stream.next()).await.ok().transpose()?;
         let now = Instant::now();

@@ -6,6 +6,7 @@
 mod assembly;
 mod joins;
 mod lanes;
+mod overdue;
 mod rejoin;
 mod sources;
 mod stream;

@@ -21,6 +21,7 @@ use tonic::transport::Channel;
 
 use super::assembly::Assembly;
 use super::joins::Joins;
+use super::overdue::Overdue;
 use super::{Decline, rejoin};
 use crate::barrier::Probed;
 use crate::change::Change;
@@ -66,6 +67,7 @@ pub struct SliceStream {
     reach: Revision,
     /// The source's position, and how many heartbeats in a row have shown it there, short of `reach`.
     stuck: (Revision, usize),
+    overdue: Overdue,
     assembly: Assembly,
     /// It is inside `completing` while that runs.
     replaced: Option<ReplacedVersions>,
@@ -116,6 +118,7 @@ impl SliceStream {
             leaves: Vec::new(),
             reach: Revision(0),
             stuck: (Revision(0), 0),
+            overdue: Overdue::default(),
             assembly: Assembly::new(upstream.catalog(), max_revision_bytes(upstream), after),
             replaced: None,
             completing: None,
@@ -302,6 +305,9 @@ impl SliceStream {
             let mut request =
                 self.request(since.fold(latest.max(self.assembly.through), Revision::max));
             self.total_asks += asks.len();
+            if self.asks() == 0 {
+                self.overdue = Overdue::default();
+            }
             for ask in asks {
                 let max_bytes = max_bytes(&ask.slice, self.upstream.settings.slice_limit(0));
                 self.joins.begin(ask, max_bytes, &mut request);
@@ -370,10 +376,29 @@ impl SliceStream {
             "it does not reach revision {}",
             self.reach
         );
+        if self.asks() > 0 {
+            self.check_joins(!message.answers.is_empty(), position)?;
+        }
         let catalog = &self.blank.indexes.catalog;
         Ok(read_update(&message, |entry, value| {
             admit_as(catalog, entry, value)
         })?)
+    }
+
+    /// Fails if the member holds up the joins, and another may not.
+    fn check_joins(&mut self, has_answers: bool, position: Revision) -> anyhow::Result<()> {
+        (self.overdue).note(Instant::now(), has_answers, position, self.reach);
+        let members = &self.upstream.members;
+        let (member, round_trip) = (members.at(self.member), members.round_trip());
+        // The feed judges its member's position itself, whether or not joins are out.
+        let is_behind = self.route != Route::Feed && self.overdue.is_behind(round_trip);
+        if (is_behind || self.overdue.is_unanswered(round_trip))
+            && members.alternative_to(member).is_some()
+        {
+            member.note_slowness();
+            bail!("it does not answer the requests for slices");
+        }
+        Ok(())
     }
 
     fn apply(&mut self, update: Update<Arc<Record>>) -> anyhow::Result<()> {

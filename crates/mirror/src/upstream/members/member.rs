@@ -20,7 +20,7 @@ use super::learning::Place;
 use super::trust::Candidate;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT};
+use crate::timing::{PROBE_TIMEOUT, REPLAY_TIMEOUT, SLOWNESS_MEMORY};
 use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::{Unsuitable, check_identity, check_release};
 
@@ -97,6 +97,8 @@ pub struct Member {
     pub(super) is_failing: AtomicBool,
     /// Its latest answer said that it is far slower than the other members.
     pub(super) is_sick: AtomicBool,
+    /// When a stream last left it although it was not silent.
+    slow_at: Mutex<Option<Instant>>,
 }
 
 impl Member {
@@ -131,6 +133,7 @@ impl Member {
             refusal: Mutex::default(),
             is_failing: false.into(),
             is_sick: false.into(),
+            slow_at: Mutex::default(),
         })
     }
 
@@ -170,11 +173,24 @@ impl Member {
         self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
     }
 
-    pub(super) fn is_well(&self) -> bool {
-        !(self.is_failing.load(Relaxed) || self.is_sick.load(Relaxed) || self.is_stray())
+    /// Notes that a stream leaves it for being slow or behind. All that choose a member then avoid it.
+    pub fn note_slowness(&self) {
+        *self.slow_at.lock() = Some(Instant::now());
     }
 
-    /// Whether it is connected, and not known to be sick, failing or a stray.
+    /// Whether that has happened lately.
+    pub fn was_slow(&self) -> bool {
+        (self.slow_at.lock()).is_some_and(|at| at.elapsed() < SLOWNESS_MEMORY)
+    }
+
+    pub(super) fn is_well(&self) -> bool {
+        !(self.is_failing.load(Relaxed)
+            || self.is_sick.load(Relaxed)
+            || self.is_stray()
+            || self.was_slow())
+    }
+
+    /// Whether it is connected, and not known to be sick, slow, failing or a stray.
     pub(super) fn is_usable(&self) -> bool {
         self.is_well() && self.control.lock().is_some()
     }

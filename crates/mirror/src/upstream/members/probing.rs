@@ -53,8 +53,8 @@ impl Members {
     pub async fn probe(&self, probe: Probe) -> Result<Answer, Unsuitable> {
         let is_first = probe.era == Era::NONE;
         let mut order = Vec::from_iter(self.rotation().take(self.count()));
-        // Another member takes a sick one's place only by answering, since it may be frozen.
-        if order[0].is_sick.load(Relaxed) {
+        // Another member takes a sick or slow one's place only by answering, since it may be frozen.
+        if order[0].is_sick.load(Relaxed) || order[0].was_slow() {
             order.sort_by_cached_key(|member| !member.is_usable());
         }
         let mut replies = select_all((0..).zip(&order).map(|(turn, member)| {
@@ -130,6 +130,7 @@ impl Members {
             if member.is_sick.load(Relaxed) {
                 self.recall.notify_one();
             } else if member.position == self.home().position
+                && !member.was_slow()
                 && reply.vote.is_none()
                 && !reply.answer.is_cache
             {
@@ -200,7 +201,7 @@ impl Members {
         }
         if let Err(error) = &reply
             && (member.control.lock().is_none()
-                || is_out_of_service(error)
+                || is_out_of_service(error, was_failing)
                 || self.is_at_learner(member))
         {
             self.try_elsewhere(member);
@@ -324,8 +325,12 @@ impl Members {
     }
 }
 
-/// Such a member keeps its connections, but is of no more use than one that is down.
-fn is_out_of_service(error: &anyhow::Error) -> bool {
+/// Such a member keeps its connections, but is of no more use than one that is down. It says so, or
+/// it is unavailable twice in a row, as when it is cut off. A mere change of leader can fail one probe.
+fn is_out_of_service(error: &anyhow::Error, was_failing: bool) -> bool {
     let refusal = error.downcast_ref::<tonic::Status>();
-    refusal.is_some_and(|it| it.message().starts_with(tidemark_net::NOT_SERVING))
+    refusal.is_some_and(|it| {
+        it.message().starts_with(tidemark_net::NOT_SERVING)
+            || (was_failing && it.code() == tonic::Code::Unavailable)
+    })
 }

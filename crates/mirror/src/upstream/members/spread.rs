@@ -36,8 +36,8 @@ impl Members {
         {
             (self.home).store(self.by_url[number as usize % self.count()], Relaxed);
         }
-        let well =
-            (answers.iter()).filter(|(member, answer)| !member.is_stray() && !answer.is_sick);
+        let well = (answers.iter())
+            .filter(|(member, answer)| !member.is_stray() && !member.was_slow() && !answer.is_sick);
         (self.home_or_share(well.map(|(member, _)| *member))).unwrap_or(self.preferred())
     }
 
@@ -47,6 +47,19 @@ impl Members {
         let others = (self.in_url_order())
             .filter(|it| has_lost_home && it.position != failed.position && it.is_usable());
         (self.home_or_share(others)).unwrap_or(self.instead_of(failed))
+    }
+
+    /// The next member after `member` that nothing speaks against.
+    pub fn alternative_to(&self, member: &Member) -> Option<&Arc<Member>> {
+        let following = self.all.iter().cycle().skip(member.position + 1);
+        following.take(self.count() - 1).find(|it| it.is_usable())
+    }
+
+    /// The position of the member whose `turn` it is, or of a better one.
+    pub fn well_from(&self, turn: usize) -> usize {
+        let member = &self.all[turn % self.count()];
+        let better = self.alternative_to(member).filter(|_| !member.is_well());
+        better.unwrap_or(member).position
     }
 
     /// The edges whose home is not among `candidates` are spread evenly over those.
