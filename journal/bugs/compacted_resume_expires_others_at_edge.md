@@ -1,6 +1,6 @@
 # Compacted resume expires others at edge
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/slices/older.rs:90-92 (`fetched`). When the fetch for one join ends, all joins with a later start count as ready, also if it ended because that start is compacted and nothing was fetched. Their second try fails, and there is no third. crates/mirror/src/slices/table.rs:145 then repeats the refusal.
 
-**Fix.** None has been tried.
+**Fix.** A fetch releases only the joins that it was made for, and those that the window has reached. The others get a fetch of their own.
 
-**Test.** `bugs/scripts/compacted_resume_expires_others_at_edge.py`, which is expected to fail.
+**Cost.** None known.
+
+**Test.** `a_compacted_resume_at_an_edge_fails_none_that_came_during_its_fetch` in `crates/tidemark/tests/cluster/needless_relists.rs`, and `bugs/scripts/compacted_resume_expires_others_at_edge.py`.

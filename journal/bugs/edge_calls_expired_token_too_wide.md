@@ -1,6 +1,6 @@
 # Edge calls expired token too wide
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/mirror/src/source/only_slices.rs:59 turns every forgotten state into `TooWide`, although the member has just said that the slice is too old.
 
-**Fix.** None has been tried.
+**Fix.** With no full cache to ask, upstream's refusal stands, and the page gets 410 with a token for the rest.
 
-**Test.** `bugs/scripts/edge_calls_expired_token_too_wide.py`, which is expected to fail.
+**Cost.** None known.
+
+**Test.** `an_edge_without_full_caches_answers_a_compacted_token_with_one_for_the_rest` in `crates/tidemark/tests/cluster/needless_relists.rs`, and `bugs/scripts/edge_calls_expired_token_too_wide.py`.

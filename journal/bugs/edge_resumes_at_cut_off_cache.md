@@ -1,6 +1,6 @@
 # Edge resumes at cut off cache
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/http/full_caches.rs:162 takes the cache with the fewest reads, and a busier one declines. The cut-off cache always has the fewest, since it has just ended that very watch. Its empty watch (crates/cache/src/handoff/policy.rs:57) is a prompt 200, which line 300 takes for success. Line 175 checks readiness only if an answer takes 250 ms.
 
-**Fix.** None has been tried.
+**Fix.** A full cache that is cut off, or has just lost its window, tells edges a load above any real one. So it declines a read while the edge has another cache to ask. The headers are the same, so older edges obey too.
 
-**Test.** `bugs/scripts/edge_resumes_at_cut_off_cache.py`, which is expected to fail.
+**Cost.** None known.
+
+**Test.** `an_edge_passes_no_resume_to_a_cut_off_cache_while_another_is_well` in `crates/tidemark/tests/cluster/needless_relists.rs`, and `bugs/scripts/edge_resumes_at_cut_off_cache.py`.

@@ -1,6 +1,6 @@
 # Failed advance ends holding back
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of a record of clients under faults.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/cache/src/advance.rs:86 sets `is_failing`, and only the next attempt clears it. crates/cache/src/http/resume_point.rs:55 holds nothing back while it is set. An attempt is asked for only after 20 idle ms at such a revision, so by reading, on a busy store the flag stays for good.
 
-**Fix.** None has been tried.
+**Fix.** A failed attempt is repeated each second until it works, or until other writes have made it needless.
 
-**Test.** `bugs/scripts/failed_advance_ends_holding_back.py`, which is expected to fail.
+**Cost.** A cache that may never write tries once a second while the store rests at a revision of several events.
+
+**Test.** `a_cache_whose_own_write_has_failed_tries_again_unasked` in `crates/tidemark/tests/cluster/http_api/split_revisions.rs`, and `bugs/scripts/failed_advance_ends_holding_back.py`.

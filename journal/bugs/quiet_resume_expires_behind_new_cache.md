@@ -1,6 +1,6 @@
 # Quiet resume expires behind new cache
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's core.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause,** with the lines of e512f444. That of `edge_behind_cache_expires_resume`. crates/etcd/src/slices/older.rs:86 fetches only the past of all keys, and crates/etcd/src/refill/measure.rs:18 stops that at 100,000 events. The cache's own clients get a slice from the store (crates/mirror/src/source/full_copy.rs:73).
 
-**Fix.** None has been tried.
+**Fix.** That of [the resume behind a cache](edge_behind_cache_expires_resume.md).
 
-**Test.** `bugs/scripts/quiet_resume_expires_behind_new_cache.py`, which is expected to fail.
+**Cost.** The same.
+
+**Test.** `behind_a_cache_a_watch_resumes_for_as_long_as_the_store_has_its_events` in `crates/tidemark/tests/cluster/needless_relists.rs`, and `bugs/scripts/quiet_resume_expires_behind_new_cache.py`.

@@ -1,6 +1,6 @@
 # Unbuilt index expires resume
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **The same mistake elsewhere.** `FullCopy::slice` treats `Full`, a member that is still indexing pods, and an upstream cache that is filling in the same way (by reading).
 
-**Fix.** None has been tried.
+**Fix.** If the slice was not ready and the past of all keys does not reach the revision, the resume asks for the slice until it comes, and gets 429 after 15 s. A revision that is known to be compacted gets 410 at once. A cache whose `--slice-bytes` are all in use still answers 410, as one does whose window is full.
 
-**Test.** `bugs/scripts/unbuilt_index_expires_resume.py`, which is expected to fail.
+**Cost.** Such a resume waits for the index.
+
+**Test.** `a_resume_waits_for_a_slice_that_is_not_ready_if_the_past_of_all_keys_does_not_fit` in `crates/tidemark/tests/cluster/needless_relists.rs`, and `bugs/scripts/unbuilt_index_expires_resume.py`.

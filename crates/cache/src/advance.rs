@@ -72,18 +72,24 @@ impl Advancer {
         _ = timeout(ADVANCE_TIMEOUT, leaving).await;
     }
 
-    /// Makes the writes that readers ask for, one at a time and with a pause after each.
+    /// Makes the writes that readers ask for, one at a time and with a pause after each. One that
+    /// fails is tried again until it works.
     pub async fn run(self: Arc<Self>) {
-        let mut failures = 0_u64;
+        let (mut failures, mut failed) = (0_u64, None);
         loop {
-            self.asked.notified().await;
-            let Some((revision, mirror)) = self.wanted.lock().take().zip(self.mirror.as_ref())
-            else {
+            match failed {
+                // Watches hold nothing back after a failure, so no reader may ever ask again.
+                Some(_) => _ = timeout(ADVANCE_TIMEOUT, self.asked.notified()).await,
+                None => self.asked.notified().await,
+            }
+            let wanted = self.wanted.lock().take().max(failed);
+            let Some((revision, mirror)) = wanted.zip(self.mirror.as_ref()) else {
                 continue;
             };
             let attempt = timeout(ADVANCE_TIMEOUT, get_past(mirror, revision)).await;
             let outcome = attempt.unwrap_or_else(|elapsed| Err(elapsed.into()));
             self.is_failing.store(outcome.is_err(), Relaxed);
+            failed = outcome.is_err().then_some(revision);
             if let Err(error) = outcome {
                 failures += 1;
                 if failures.is_power_of_two() {

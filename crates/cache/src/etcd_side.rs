@@ -14,6 +14,7 @@ use tidemark_kube::Collection;
 use tidemark_kv::{StoreKind, Timelines};
 use tidemark_load::Board;
 use tidemark_mirror::restores::Verdict;
+use tidemark_mirror::source::{EarlierOutcome, Slice};
 use tidemark_mirror::{Index, Need};
 use tidemark_net::Policy;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -117,6 +118,10 @@ impl Backend for EtcdSide {
 
     fn reach(&self) -> Revision {
         self.mirror.oldest()
+    }
+
+    async fn earlier_past(&self, slice: Slice, after: Revision) -> EarlierOutcome {
+        self.mirror.earlier_past(slice, after).await
     }
 
     fn skipped_revision(&self, view: &tidemark_mirror::View) -> Option<Revision> {

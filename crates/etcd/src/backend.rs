@@ -13,7 +13,8 @@ use tidemark_kv::{Error, Protection, StoreKind, Timelines, TxnOutcome};
 use tidemark_load::Board;
 use tidemark_net::{FlowId, Policy};
 use tidemark_proto::etcdserverpb as pb;
-use tidemark_slices::source::Cataloged;
+use tidemark_slices::source::{Cataloged, EarlierPast};
+use tidemark_slices::{Refusal, Slice};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -76,6 +77,15 @@ pub trait Backend: Send + Sync + 'static {
     /// [`Backend::reach_back`] does nothing for a revision below this, as far as it has found out.
     fn reach(&self) -> Revision {
         Revision(0)
+    }
+
+    /// Asks upstream for the events of `slice` after a revision that the history does not reach.
+    async fn earlier_past(
+        &self,
+        _slice: Slice,
+        after: Revision,
+    ) -> Result<EarlierPast<Self::Indexes>, Refusal> {
+        Err(Refusal::TooOld(after + 1))
     }
 
     /// The revision just below the first of `view`'s history, if that is known. The window may reach

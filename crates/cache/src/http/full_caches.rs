@@ -2,7 +2,7 @@
 //!
 //! Twenty controllers may arrive at twenty edges at the same moment, so no edge can spread them by
 //! itself. Instead it tells a full cache how busy the next best one is, and a busier one declines
-//! at once and says how busy it is.
+//! at once and says how busy it is. One that is sending its watchers away counts as busier than any other.
 //!
 //! Only the full cache knows where a watch can end cleanly. So when the edge stops, it says so in the
 //! body of each watch's request, which [`relay`] keeps open. The full cache then ends the connection's watches.
@@ -23,6 +23,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tidemark_history::Revision;
 use tidemark_kube::{Read, Status, Verb};
 use tidemark_net::{Caller, Class, Dialer, FlowId, Peer, Permit, State, threads, write_flow};
 use tokio::runtime::Handle;
@@ -37,6 +38,7 @@ use super::encoding::{self, Piece};
 use super::rights::{Rights, authorize};
 use super::transfers::OpenTransfer;
 use super::{Call, HttpApi, relay};
+use crate::handoff::Resume;
 use crate::timing::{MIN_SILENT_LIFETIME, RETRY_AFTER};
 
 /// Names the edge's client, in base64. It can only narrow the rights that the edge's certificate gives. A
@@ -45,6 +47,9 @@ const ON_BEHALF_OF: HeaderName = HeaderName::from_static("tidemark-on-behalf-of"
 /// In an answer, how many reads of edges the cache is serving. In a request, the most that it may
 /// be serving already if it is to take this one.
 const LOAD: HeaderName = HeaderName::from_static("tidemark-load");
+/// What a cache adds to its [`LOAD`] while it is cut off or has lost its window. Having just ended its
+/// watches, it would otherwise be the least busy, and get them all back.
+const TROUBLED_LOAD: usize = 1 << 24;
 /// A number that the edge has drawn, by which it knows a read that it has passed on itself.
 const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
 /// A hash of the keys that the edge takes the read for, and has judged its client's rights by. A cache
@@ -144,6 +149,11 @@ impl FullCaches {
             name: name.into(),
             budget: relay::Budget::default(),
         })
+    }
+
+    /// Whether there is none to ask.
+    pub fn is_empty(&self) -> bool {
+        self.caches.is_empty()
     }
 
     /// Asks the caches, the least busy first, until one takes the read. `share` breaks ties.
@@ -382,7 +392,7 @@ pub struct PassedOn {
     /// The edge's client, with no rights but those of a node.
     pub caller: Caller,
     api: Arc<HttpApi>,
-    /// How many others there were when it came.
+    /// The cache's [`LOAD`] when it came.
     others: usize,
     limit: Option<usize>,
     /// Whether this very edge has passed it on.
@@ -402,10 +412,11 @@ impl PassedOn {
         let name = STANDARD
             .decode(name.filter(|_| peer.caller.may_read())?)
             .ok()?;
+        let is_troubled = api.hand_off.resume(Revision(0)) != Resume::Serve;
         Some(Self {
             caller: Caller::new(&String::from_utf8_lossy(&name), []),
             api: api.clone(),
-            others: api.passed_on.fetch_add(1, Relaxed),
+            others: api.passed_on.fetch_add(1, Relaxed) + usize::from(is_troubled) * TROUBLED_LOAD,
             limit: load_in(&request.headers),
             keys: request.headers.get(KEYS).cloned(),
             wants_delimited: request.headers.contains_key(DELIMITED),
@@ -496,7 +507,7 @@ impl HttpApi {
         too_wide: Status,
     ) -> Result<Response<Body>, Status> {
         // An edge that was taken for a full cache must not send the read round in circles.
-        if self.full_caches.caches.is_empty() || read.request.headers.contains_key(ON_BEHALF_OF) {
+        if self.full_caches.is_empty() || read.request.headers.contains_key(ON_BEHALF_OF) {
             return Err(too_wide);
         }
         let retry_later =

@@ -24,8 +24,18 @@ impl Call {
         {
             let found = match self.state(Freshness::Exact(revision)).await {
                 Err(too_old) if too_old.code == 410 => {
-                    self.ask(self.source.forgotten_state(&self.read, revision))
-                        .await?
+                    match self
+                        .ask(self.source.forgotten_state(&self.read, revision))
+                        .await
+                    {
+                        // An edge leaves that to a full cache. Without one, upstream's refusal stands.
+                        Err(too_wide)
+                            if too_wide.code == 421 && self.api.full_caches.is_empty() =>
+                        {
+                            None
+                        }
+                        outcome => outcome?,
+                    }
                 }
                 outcome => Some(outcome?),
             };

@@ -1,26 +1,37 @@
-//! The joins of one stream whose past begins before a cache's window. The cache fetches older events
-//! for them, as it does for its own clients, and the stream's other slices go on meanwhile.
+//! The joins of one stream whose past begins before a cache's window. As for its own clients, the cache
+//! first fetches the older events of all keys, and then asks its upstream for those of the slice.
+//! The stream's other slices go on meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_history::Revision;
-use tidemark_slices::{Join, SliceId};
+use tidemark_slices::source::EarlierPast;
+use tidemark_slices::{Join, Refusal, SliceId};
 
 use crate::backend::Backend;
 
-pub struct OlderPasts<B> {
+type Outcome<B> = Result<EarlierPast<<B as Backend>::Indexes>, Refusal>;
+type Asking<B> = Abortable<BoxFuture<'static, (SliceId, Outcome<B>)>>;
+
+pub struct OlderPasts<B: Backend> {
     backend: Arc<B>,
-    /// Those at their first try, which succeeds if their slices have been quiet.
+    /// Those that are being cut, and have another try left.
     considered: HashMap<SliceId, Join>,
     /// Those that wait for their second try or are at it, each with where its past begins.
     deferred: HashMap<SliceId, Revision>,
-    /// Those that wait, by where their past begins.
+    /// Those that wait for it, by where their past begins.
     waiting: BTreeMap<Revision, BTreeSet<SliceId>>,
-    /// Behind a lock only because a future is not `Sync`.
+    /// Those that upstream has yet to answer.
+    asked: HashMap<SliceId, AbortHandle>,
+    answered: HashMap<SliceId, Outcome<B>>,
+    /// These two are behind locks only because a future is not `Sync`.
     fetch: Mutex<Option<(Revision, BoxFuture<'static, ()>)>>,
+    asking: Mutex<FuturesUnordered<Asking<B>>>,
 }
 
 impl<B: Backend> OlderPasts<B> {
@@ -30,40 +41,52 @@ impl<B: Backend> OlderPasts<B> {
             considered: HashMap::new(),
             deferred: HashMap::new(),
             waiting: BTreeMap::new(),
+            asked: HashMap::new(),
+            answered: HashMap::new(),
             fetch: Mutex::default(),
+            asking: Mutex::default(),
         }
     }
 
     /// Notes a join that is about to be cut, in case it turns out too old.
     pub fn consider(&mut self, join: &Join) {
-        if !self.deferred.contains_key(&join.id) {
-            self.considered.insert(join.id, join.clone());
-        }
+        self.considered.insert(join.id, join.clone());
     }
 
-    /// The join `id`, which was too old, if fetching may help it. If it cannot, `from` is lowered to
-    /// where it could help a later one.
-    pub fn second_try(&mut self, id: SliceId, from: &mut Revision) -> Option<Join> {
-        let (join, reach) = (self.considered.remove(&id), self.backend.reach());
-        let after = join
-            .as_ref()
-            .map_or(self.deferred.get(&id).copied(), |it| it.after)?;
-        if after < reach {
-            *from = reach.min(*from);
+    /// What upstream has said to the join `id`, if it was asked.
+    pub fn take_answer(&mut self, id: SliceId) -> Option<Outcome<B>> {
+        self.answered.remove(&id)
+    }
+
+    /// The join `id`, which was too old, if it now waits for another try. If not, `from` is lowered to
+    /// where fetching could help a later one.
+    pub fn try_again(&mut self, id: SliceId, from: &mut Revision) -> Option<Join> {
+        let join = self.considered.remove(&id)?;
+        let (after, reach) = (join.after?, self.backend.reach());
+        if self.deferred.remove(&id).is_none() && reach <= after {
+            self.deferred.insert(id, after);
+            self.waiting.entry(after).or_default().insert(id);
+        } else if self.backend.store_kind().is_etcd() {
+            // etcd cuts no slices.
+            if after < reach {
+                *from = reach.min(*from);
+            }
             return None;
+        } else {
+            let (backend, slice) = (self.backend.clone(), join.slice.clone());
+            let asking = async move { (id, backend.earlier_past(slice, after).await) };
+            let (asking, handle) = abortable(asking.boxed());
+            self.asking.get_mut().push(asking);
+            self.asked.insert(id, handle);
         }
-        join
-    }
-
-    pub fn wait(&mut self, join: &Join) {
-        let after = join.after.expect("it was too old");
-        self.deferred.insert(join.id, after);
-        self.waiting.entry(after).or_default().insert(join.id);
+        Some(join)
     }
 
     /// Call once a join has been answered or left.
     pub fn forget(&mut self, id: SliceId) {
         self.considered.remove(&id);
+        self.answered.remove(&id);
+        self.asked.remove(&id).inspect(AbortHandle::abort);
         if let Some(after) = self.deferred.remove(&id)
             && let Some(ids) = self.waiting.get_mut(&after)
             && ids.remove(&id)
@@ -73,23 +96,41 @@ impl<B: Backend> OlderPasts<B> {
         }
     }
 
-    /// Completes with some joins that are ready for their second try, the shortest pasts first.
+    /// Completes with some joins that are ready for their next try, the shortest pasts first.
     /// Cancelling it loses nothing.
     pub async fn fetched(&mut self) -> Vec<SliceId> {
-        let Some((&latest, _)) = self.waiting.last_key_value() else {
-            return std::future::pending().await;
+        let (asking, fetch) = (self.asking.get_mut(), self.fetch.get_mut());
+        let fetching = async {
+            let (&latest, _) = self.waiting.last_key_value()?;
+            let (after, fetch) = fetch.get_or_insert_with(|| {
+                let backend = self.backend.clone();
+                (
+                    latest,
+                    Box::pin(async move { backend.reach_back(latest).await }),
+                )
+            });
+            fetch.await;
+            Some(*after)
         };
-        let (after, fetch) = self.fetch.get_mut().get_or_insert_with(|| {
-            let backend = self.backend.clone();
-            (
-                latest,
-                Box::pin(async move { backend.reach_back(latest).await }),
-            )
-        });
-        fetch.await;
-        let tried = self.backend.history().view().floor.min(*after);
-        *self.fetch.get_mut() = None;
-        let ready = self.waiting.split_off(&tried);
-        ready.into_values().flatten().collect()
+        tokio::select! {
+            biased;
+            Some(first) = asking.next() => {
+                let more = std::iter::from_fn(|| asking.next().now_or_never()?);
+                let note = |(id, outcome)| {
+                    self.asked.remove(&id);
+                    self.answered.insert(id, outcome);
+                    id
+                };
+                [first].into_iter().chain(more).flatten().map(note).collect()
+            }
+            Some(after) = fetching => {
+                *self.fetch.get_mut() = None;
+                let mut ready = self.waiting.split_off(&self.backend.history().view().floor);
+                // A fetch that fell short says nothing about the shorter pasts that were asked for meanwhile.
+                ready.extend(self.waiting.remove_entry(&after));
+                ready.into_values().flatten().collect()
+            }
+            else => std::future::pending().await,
+        }
     }
 }

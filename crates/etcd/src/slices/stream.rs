@@ -252,6 +252,10 @@ impl<B: Backend> Stream<B> {
 
     fn leave(&mut self, id: SliceId) {
         self.older.forget(id);
+        self.undo_join(id);
+    }
+
+    fn undo_join(&mut self, id: SliceId) {
         if let Some((join, _)) = self.waiting.remove(&id) {
             self.waiting_bytes -= bytes_of(&join.slice);
         }
@@ -299,10 +303,17 @@ impl<B: Backend> Stream<B> {
             let (id, charge) = (join.id, bytes_of(&join.slice));
             self.waiting_bytes -= charge;
             let cut = self.admit(source, &join.slice, charge).and_then(|()| {
-                if slices.front.is_cache() && join.after.is_some_and(|it| it < source.floor()) {
-                    self.older.consider(&join);
-                }
-                let (subscriber, cut) = source.join(self.id, join)?;
+                let (subscriber, cut) = match self.older.take_answer(id) {
+                    Some(earlier) => source.join_after(self.id, join, earlier?)?,
+                    None => {
+                        if slices.front.is_cache()
+                            && join.after.is_some_and(|it| it < source.floor())
+                        {
+                            self.older.consider(&join);
+                        }
+                        source.join(self.id, join)?
+                    }
+                };
                 self.joined.insert(id, subscriber);
                 self.joined_bytes += charge;
                 slices.front.metrics.slices.inc();
@@ -445,11 +456,10 @@ impl<B: Backend> Stream<B> {
 
     /// Has a join whose past begins at `from` wait for older events, if there is hope of them.
     fn defer(&mut self, id: SliceId, from: &mut Revision) -> bool {
-        let Some(join) = self.older.second_try(id, from) else {
+        let Some(join) = self.older.try_again(id, from) else {
             return false;
         };
-        self.leave(id);
-        self.older.wait(&join);
+        self.undo_join(id);
         self.waiting_bytes += bytes_of(&join.slice);
         self.waiting.insert(id, (join, Revision(0)));
         true

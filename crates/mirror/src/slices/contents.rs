@@ -40,6 +40,8 @@ pub struct SliceHistory {
     spares_previous: bool,
     /// See [`Delivered::resume_point`].
     pub resume_point: Option<Revision>,
+    /// Its events up to here are as the source sent them. In later ones, an object that leaves is deleted.
+    pub cut_at: Revision,
     /// How much less its state took as it arrived, packed, than [`Record::bytes`] says.
     packed_away: usize,
     /// A state that has grown past this serves no further reader, so that a source judges its size again.
@@ -97,6 +99,7 @@ impl SliceHistory {
             history: Mutex::new(history),
             spares_previous: delivered.spares_previous,
             resume_point: delivered.resume_point,
+            cut_at: at,
             packed_away,
             bytes: 0.into(),
             total,
@@ -113,6 +116,11 @@ impl SliceHistory {
             && !self.is_outgrown(own)
             && (want.spares_previous || !self.spares_previous)
             && want.after.is_none_or(|after| own.floor <= after)
+    }
+
+    /// Its view as far as it has caught up.
+    pub fn view(&self) -> View {
+        self.history.lock().draft().clone()
     }
 
     /// Drops its events up to `floor`.

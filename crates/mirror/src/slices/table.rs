@@ -241,7 +241,13 @@ impl Table {
         let defers_state = follows && is_narrow && slice.filter.is_some();
         let state = wants().next().expect("somebody waits").state && !defers_state;
         let mut alike = wants().filter(|want| want.state == state);
-        let after = alike.clone().filter_map(|want| want.after).min();
+        let mut starts = Vec::from_iter(alike.clone().filter_map(|want| want.after));
+        starts.sort_unstable();
+        // Once a past was too large, the middle one is tried: either answer settles half the readers.
+        let after = match entry.too_large[usize::from(state)] {
+            Some(_) => starts.get(starts.len().saturating_sub(1) / 2).copied(),
+            None => starts.first().copied(),
+        };
         let spares_previous = !state && after.is_some() && alike.all(|want| want.spares_previous);
         Some(Ask {
             id,
@@ -292,12 +298,9 @@ impl Table {
 
     /// The source found `ask` too large.
     pub fn too_large(&mut self, ask: &Ask) {
-        let head = self.window.view().revision();
         let from = match ask.want.after {
-            // The backfill that this leads to serves the later readers as well.
-            Some(_) if !self.is_edge && !ask.want.state => head,
-            // A shorter past may fit. Giving up on the older half of this one soon finds out.
-            Some(after) => after + (head.0 - after.0).max(0) / 2,
+            // Any shorter past may fit.
+            Some(after) => after,
             None if ask.with_latest => return self.learn(ask, |entry| entry.spares_latest = true),
             // If the feed cannot follow it, its state is of no use either.
             None if ask.follows => return self.not_cut(ask),
@@ -368,6 +371,14 @@ impl Table {
     /// Has every state and past fetched again when it is next read. The feed goes on with its slices.
     pub fn drop_contents(&mut self) {
         self.for_each(|entry| entry.contents = Default::default());
+    }
+
+    /// Has the past of `slice` fetched again, unless the window goes on from where its source cut it.
+    pub fn drop_past_cut_before_window(&mut self, slice: &Slice) {
+        if let Some(entry) = self.entries.get_mut(slice) {
+            let floor = self.window.view().floor;
+            entry.contents[0].take_if(|it| it.cut_at < floor);
+        }
     }
 
     /// Forgets the followed slices that the feed no longer brings every event of. Whoever waits for

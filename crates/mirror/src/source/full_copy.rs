@@ -12,7 +12,7 @@ use super::{Abilities, Age, Past, Refusal, Source, State};
 use crate::barrier::Wants;
 use crate::timing::{BACKFILL_TIMEOUT, SHARED_PAST_PATIENCE};
 use crate::views::IfNotYet;
-use crate::{Hold, Index, Mirror, View, Watch};
+use crate::{Hold, Index, Mirror, View, Watch, slices};
 
 pub struct FullCopy(pub Arc<Mirror>);
 
@@ -21,21 +21,19 @@ impl FullCopy {
         self.0.checked(self.0.own_view(wants, age).await?)
     }
 
-    /// `None` if the read has to fall back to the copy, whatever the reason.
+    /// The inner error says why the read has to fall back to the copy.
     async fn slice(
         &self,
         read: &Read,
         wants: Wants,
         after: Option<Revision>,
         age: Age,
-    ) -> Result<Option<Arc<View>>, Refusal> {
-        // Only a past can be had at once in another way.
-        let if_not_yet = match wants {
-            Wants::State => IfNotYet::AskAgain,
-            Wants::Window => IfNotYet::GiveUp,
-        };
-        let slice = (self.0.slice_view(read, wants, after, age, if_not_yet)).await?;
-        slice.ok().map(|view| self.0.checked(view)).transpose()
+        if_not_yet: IfNotYet,
+    ) -> Result<Result<Arc<View>, slices::Refusal>, Refusal> {
+        match (self.0.slice_view(read, wants, after, age, if_not_yet)).await? {
+            Ok(view) => self.0.checked(view).map(Ok),
+            refused => Ok(refused),
+        }
     }
 
     /// A view with a floor at or below `past`, unless upstream has no events from that far back.
@@ -80,20 +78,37 @@ impl FullCopy {
             true => is_late && !wants_state && revision < mirror.reach.extent().began,
             false => is_late || wants_state,
         };
-        if tries_slice
-            && past.may_use_slice
-            && let Some(view) = self.slice(read, wants, Some(revision), Age::Any).await?
-        {
-            return Ok(view);
+        let slice = |if_not_yet| self.slice(read, wants, Some(revision), Age::Any, if_not_yet);
+        // Only a past can be had at once in another way.
+        let if_not_yet = match wants {
+            Wants::State => IfNotYet::AskAgain,
+            Wants::Window => IfNotYet::GiveUp,
+        };
+        let mut is_slice_coming = false;
+        if tries_slice && past.may_use_slice {
+            match slice(if_not_yet).await? {
+                Ok(view) => return Ok(view),
+                Err(why) => is_slice_coming = why == slices::Refusal::NotYet,
+            }
         }
         // The widest slice is everything, whose past goes into the mirror's own window.
         if wants_state {
             mirror.own_view(Wants::State, Age::Any).await?;
         }
-        mirror.checked(match is_late {
+        let view = mirror.checked(match is_late {
             true => Box::pin(mirror.while_in_touch(mirror.reach_back(revision).map(Ok))).await?,
             false => mirror.history().view(),
-        })
+        })?;
+        // Upstream has not refused these events, so the reader must not be told that they are gone.
+        if is_slice_coming
+            && view.floor > revision
+            && mirror.why_too_old(revision) != Expiry::Compacted
+        {
+            drop(view);
+            let outcome = slice(IfNotYet::AskAgain).await?;
+            return outcome.or_else(|_| mirror.checked(mirror.history().view()));
+        }
+        Ok(view)
     }
 }
 
@@ -105,7 +120,9 @@ impl Source for FullCopy {
 
     async fn state(&self, read: &Read, age: Age) -> Result<State, Refusal> {
         if !self.history().view().has_state
-            && let Some(view) = self.slice(read, Wants::State, None, age).await?
+            && let Ok(view) = self
+                .slice(read, Wants::State, None, age, IfNotYet::AskAgain)
+                .await?
         {
             return State::latest(view);
         }

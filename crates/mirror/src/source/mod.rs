@@ -1,6 +1,7 @@
 //! Where the objects and changes of a read come from. A reader holds one [`Source`], and need not
 //! know which: a full copy, slices, or a history that somebody else supplies.
 
+mod earlier_past;
 mod full_copy;
 mod namespaces;
 mod only_slices;
@@ -9,7 +10,9 @@ use std::sync::Arc;
 
 use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Expiry, Read};
+pub use tidemark_slices::Slice;
 
+pub use self::earlier_past::EarlierOutcome;
 use self::full_copy::FullCopy;
 pub(crate) use self::namespaces::ListedNamespaces;
 use self::only_slices::OnlySlices;

@@ -24,7 +24,7 @@ use super::source::Source;
 use super::unsuitable::check_live;
 use crate::Era;
 use crate::barrier::Probed;
-use crate::index::{Index, IndexPart, Snapshot, View, admit};
+use crate::index::{Index, Snapshot, View, admit};
 use crate::timing::{OLD_STATE_LIFETIME, OLD_STATE_REST_FACTOR, RETRY_PAUSE};
 use crate::upstream::Upstream;
 
@@ -33,6 +33,8 @@ use crate::upstream::Upstream;
 const PAGE_KEYS: usize = 500;
 const PAGE_BYTES: usize = 4 << 20;
 const MAX_KEPT: usize = 64;
+/// What a state's own tree takes for each version, also for one that it shares.
+const TREE_BYTES_PER_KEY: usize = 16;
 
 /// The outcomes of recent fetches, oldest first, and the turn to make the next one.
 pub struct OldStates {
@@ -46,7 +48,7 @@ struct Kept {
     keys: KeyRange,
     revision: Revision,
     view: Result<Arc<View>, Missing>,
-    /// The memory of the versions that it does not share with the present state.
+    /// The memory that it does not share with the present state.
     own_bytes: usize,
     expires: Instant,
 }
@@ -189,7 +191,8 @@ async fn fetch(
         return Err(Unanswered);
     }
     drop(latest);
-    let (mut records, mut postings) = (Vec::new(), IndexPart::default());
+    // An index of labels and fields would be many times as large as all else that a state adds.
+    let (mut records, mut index) = (Vec::new(), Index::of_slices(catalog.clone(), Era::NONE));
     let (mut own_bytes, mut failures) = (0, 0);
     let mut replaced = ReplacedVersions::new(&source.upstream, source.start);
     loop {
@@ -217,7 +220,7 @@ async fn fetch(
                     record
                 }
             };
-            postings.push(&catalog, &record);
+            index.change(None, &record);
             records.push(record);
         }
         if own_bytes > room {
@@ -229,8 +232,9 @@ async fn fetch(
             _ => break,
         };
     }
+    // The tree may push out all other states, but it costs no list its token.
+    let own_bytes = room.min(own_bytes + records.len() * TREE_BYTES_PER_KEY);
     let state = Snapshot::from_sorted(revision, records);
-    let index = Index::assemble(catalog, vec![postings]);
     let history = History::new(source.start.identity, state, index);
     Ok(Ok((history.reader().view(), own_bytes)))
 }

@@ -4,7 +4,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use crate::{Change, Piece, Refusal, Slice, SliceId};
-use tidemark_history::{Event, Indexes, KeyRange, Record, Revision, Snapshot, Topic, Tree, View};
+use tidemark_history::{
+    Event, Indexes, KeyRange, Origin, Record, Revision, Snapshot, Topic, Tree, View,
+};
 use tidemark_kube::Collection;
 use tidemark_kv::block::Entry;
 
@@ -27,6 +29,21 @@ pub struct Cut<I: Indexes> {
     /// Forgotten revisions that are known to have held at most one event of the slice.
     pub(super) unsplit: RangeInclusive<Revision>,
     pub(super) found: Found<I>,
+    pub(super) earlier: Option<EarlierPast<I>>,
+}
+
+/// The start of a slice's past, which a cache has fetched from its upstream.
+pub struct EarlierPast<I: Indexes> {
+    /// It holds the slice alone, and its floor is at or below `after`.
+    pub view: Arc<View<I>>,
+    /// The join's.
+    pub after: Revision,
+    /// The events up to here are upstream's own, and the cache's window has the later ones.
+    pub through: Revision,
+    /// That of the window which continues it.
+    pub origin: Origin<I::Note>,
+    /// Whether the view's floor is known to hold at most one event of the slice.
+    pub is_floor_resume_point: bool,
 }
 
 /// Where a slice's state and past are. A past comes with the revision after which it is complete.
@@ -86,7 +103,7 @@ impl<I: Indexes> Cut<I> {
         let (keys, is_range) = (&self.slice.keys, self.slice.filter.is_none());
         let mut room = Room(self.max_bytes);
         let everything = |records: Tree<_>| (0..records.len(), records);
-        let ((positions, records), past, quiet_from) = match self.found {
+        let ((positions, records), mut past, mut quiet_from) = match self.found {
             Found::Range {
                 view,
                 floor,
@@ -128,13 +145,22 @@ impl<I: Indexes> Cut<I> {
         if quiet_from > self.after {
             return Err(Refusal::TooOld(quiet_from));
         }
+        let mut is_resume_point = self.unsplit.contains(&quiet_from);
+        if let Some(earlier) = &self.earlier {
+            let (view, after) = (&earlier.view, earlier.after);
+            past.splice(..0, view.events(after, earlier.through).cloned());
+            (quiet_from, is_resume_point) = match view.events(view.floor, after).len() {
+                0 => (view.floor, earlier.is_floor_resume_point),
+                _ => (after, false),
+            };
+        }
         let positions = if self.wants_state { positions } else { 0..0 };
         let versions = past.iter().flat_map(Event::versions);
         (records.slice(positions.clone()).chain(versions)).try_for_each(|it| room.take(it))?;
         Ok(Outgoing {
             id: self.id,
             quiet_from,
-            is_resume_point: self.unsplit.contains(&quiet_from),
+            is_resume_point,
             is_range,
             unsent: Extent {
                 records: positions,

@@ -18,7 +18,7 @@ use tokio::task::coop::consume_budget;
 use self::audience::Audience;
 pub use self::audience::{StreamId, Subscriber};
 use self::cut::Found;
-pub use self::cut::{Cut, Extent, Outgoing, change};
+pub use self::cut::{Cut, EarlierPast, Extent, Outgoing, change};
 use self::index::{Index, Noted};
 pub use self::mailbox::{Delivery, Ended, Mailbox};
 
@@ -320,7 +320,24 @@ impl<I: Cataloged> Source<I> {
             searched,
             unsplit: last_split + 1..=self.floor,
             found,
+            earlier: None,
         };
+        Ok((subscriber, cut))
+    }
+
+    /// The same, for a join whose past begins with `earlier`.
+    pub fn join_after(
+        &mut self,
+        stream: StreamId,
+        mut join: Join,
+        earlier: EarlierPast<I>,
+    ) -> Result<(Subscriber, Cut<I>), Refusal> {
+        if earlier.through > self.view.revision() || earlier.origin != self.view.origin() {
+            return Err(Refusal::NotYet);
+        }
+        join.after = Some(earlier.through);
+        let (subscriber, mut cut) = self.join(stream, join)?;
+        cut.earlier = Some(earlier);
         Ok((subscriber, cut))
     }
 

@@ -1,9 +1,9 @@
 //! A client is told "too old" only if its own events cannot be had, whatever others have asked for.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use serde_json::Value;
@@ -11,6 +11,7 @@ use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchRequest};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::Notify;
 use tonic::Status;
 use tonic::codec::CompressionEncoding;
 use tower::ServiceExt;
@@ -639,4 +640,186 @@ async fn a_late_page_that_waited_through_an_outage_does_not_hold_up_the_next() {
     });
     let next = tokio::time::timeout(2 * OUTAGE, fetch(&pages[1].0)).await;
     next.expect("the cache rests for the outage too");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_waits_for_a_slice_that_is_not_ready_if_the_past_of_all_keys_does_not_fit() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put_pod("busy", "n2").await;
+    store.put_pod("own", "n1").await;
+    for _ in 0..12 {
+        store.put_all([padded("busy", "n2", 200_000)]).await;
+    }
+    let first_asked = Arc::new(OnceLock::new());
+    start_cache_behind(&mut cluster, &["--window-bytes=1MiB"], move |request| {
+        let is_early = || first_asked.get_or_init(Instant::now).elapsed().as_secs() < 5;
+        match request.uri().path().ends_with("/Follow") && is_early() {
+            true => refuse(Status::failed_precondition("")),
+            false => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    assert_resumes(&cluster.caches[0], ON_N1, held, "own").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_compacted_resume_at_an_edge_fails_none_that_came_during_its_fetch() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let compacted = store.put_pod("old", "n2").await;
+    store.put_pod("old", "n2").await;
+    store.compact(store.put_pod("old", "n2").await).await;
+    store.put_pod("other", "n3").await;
+    let held = store.put_pod("other", "n3").await;
+    store.put_pod("own", "n1").await;
+    let (is_slow, fetching) = (Arc::new(AtomicBool::new(false)), Arc::new(Notify::new()));
+    let shared = (is_slow.clone(), fetching.clone(), store.channel.clone());
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let (is_slow, fetching, channel) = shared.clone();
+        match request.uri().path().rsplit('/').next() {
+            // Only the past of all keys can serve them then.
+            Some("Follow") => refuse(Status::unimplemented("")),
+            // The events come only after the check of the compacted revision, which is a watch.
+            Some("Changes") => {
+                let pause = tokio::time::sleep(Duration::from_millis(1500));
+                Break(
+                    pause
+                        .then(|()| channel.oneshot(request))
+                        .map(Result::unwrap)
+                        .boxed(),
+                )
+            }
+            Some("Watch") if is_slow.swap(false, SeqCst) => {
+                fetching.notify_one();
+                let pause = tokio::time::sleep(Duration::from_millis(500));
+                Break(
+                    pause
+                        .then(|()| channel.oneshot(request))
+                        .map(Result::unwrap)
+                        .boxed(),
+                )
+            }
+            _ => Continue(request),
+        }
+    })
+    .await;
+    let url = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_edge_of(&url, &[]).start();
+    cluster.ready().await;
+    let edge = &cluster.caches[1];
+    let named =
+        |name| format!("/api/v1/namespaces/default/pods?fieldSelector=metadata.name={name}&");
+    let (old, own) = (named("old"), named("own"));
+    is_slow.store(true, SeqCst);
+    tokio::join!(assert_too_old(edge, &old, compacted), async {
+        patiently("the fetch", fetching.notified()).await;
+        assert_resumes(edge, &own, held, "own").await;
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_without_full_caches_answers_a_compacted_token_with_one_for_the_rest() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    store.put_pod("b", "n1").await;
+    cluster.add_edge(0, &[]).start();
+    cluster.ready().await;
+    let edge = &cluster.caches[0];
+    let (page, _) = second_page(edge, ON_N1).await;
+    store.put_pod("b", "n1").await;
+    store.compact(store.put_pod("b", "n1").await).await;
+    edge.restart().await;
+    let expired = edge.http().get(&page).await.json();
+    assert_eq!(expired["code"], 410, "{expired}");
+    let token = expired["metadata"]["continue"].as_str().unwrap();
+    assert_eq!(
+        edge.http().names(&format!("{ON_N1}continue={token}")).await,
+        ["b"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_passes_no_resume_to_a_cut_off_cache_while_another_is_well() {
+    let mut cluster = Cluster::start(1, 2).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put_all([padded("large", "n1", 200_000)]).await;
+    cluster.add_edge(2, &["--slice-bytes=1MiB"]).start();
+    cluster.ready().await;
+    let (cut_off, edge) = (&cluster.caches[0], &cluster.caches[2]);
+    let path = format!("{PODS}watch=true&resourceVersion={held}");
+    let mut direct = cut_off.http().watch(&path).await;
+    cluster.link(cut_off, &cluster.stores[0], Link::Cut);
+    while direct.try_next().await.unwrap().is_some() {}
+    store.put_pod("new", "n1").await;
+    // Each one that stays open makes the cache that is well the busier one.
+    let mut watches = Vec::new();
+    for _ in 0..4 {
+        let watch = watches.push_mut(edge.http().watch(&path).await);
+        assert_eq!(name_of(&watch.next_change().await["object"]), "new");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_states_of_late_pages_take_no_memory_for_each_label() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let labels = Value::from_iter((0..32).map(|nth| (format!("l{nth}"), "a")));
+    for batch in 0..100 {
+        let labelled = |nth| {
+            let name = format!("p{batch}-{nth}");
+            let mut pod = pod(&name, "n1");
+            pod["metadata"]["labels"] = labels.clone();
+            (pod_key(&name), pod.to_string())
+        };
+        store.put_all((0..100).map(labelled)).await;
+    }
+    start_cache(&mut cluster, None, &["--window-age=1s"]).await;
+    let (cache, mut pages) = (&cluster.caches[0], Vec::new());
+    for _ in 0..20 {
+        store.put_pod("busy", "n2").await;
+        pages.push(second_page(cache, ON_N1).await.0);
+    }
+    outlast(&store, cache, store.revision().await).await;
+    let before = cache.peak_memory_bytes();
+    for page in pages {
+        until("the page", async || {
+            cache.http().get(&page).await.status != 429
+        })
+        .await;
+        assert_eq!(cache.http().names(&page).await, ["p0-1"]);
+    }
+    let grown = cache.peak_memory_bytes().saturating_sub(before);
+    assert!(grown < 80 << 20, "{grown} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn behind_a_cache_a_watch_resumes_for_as_long_as_the_store_has_its_events() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let compacted = store.put_pod("a", "n1").await;
+    store.put_pod("a", "n1").await;
+    store.compact(store.put_pod("a", "n1").await).await;
+    start_cache(&mut cluster, None, &["--window-age=3s"]).await;
+    let held = store.put_pod("a", "n1").await;
+    store.put_pod("missed", "n1").await;
+    let moved = store.put_pod("a", "n2").await;
+    outlast(&store, &cluster.caches[0], moved).await;
+    store.put_pod("recent", "n1").await;
+    let url = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_edge_of(&url, &[]).start();
+    start_cache(&mut cluster, Some(0), &[]).await;
+    store.put_pod("last", "n1").await;
+    for cache in &cluster.caches[1..] {
+        assert_too_old(cache, ON_N1, compacted).await;
+        assert_resumes(cache, ON_N1, held, "missed").await;
+        assert_resumes(cache, PODS, held, "missed").await;
+        let path = format!("{ON_N1}watch=true&resourceVersion={held}");
+        let mut watch = cache.http().watch(&path).await;
+        for name in ["missed", "a", "recent", "last"] {
+            assert_eq!(name_of(&watch.next_change().await["object"]), name);
+        }
+    }
 }

@@ -249,3 +249,25 @@ fn a_resume_goes_before_a_state_and_neither_waits_behind_a_wide_slice() {
     let slice = |nth: usize| Some(reads[nth].0.clone());
     assert_eq!(taken, [slice(2), slice(1), None, slice(0)]);
 }
+
+#[test]
+fn a_few_asks_find_exactly_the_readers_whose_pasts_are_too_large() {
+    for is_edge in [false, true] {
+        let (mut rig, slice, mut asks) = (Rig::new(is_edge), key("a"), 0);
+        let mut readers = Vec::from_iter((1..=64).map(|after| rig.read(&slice, past(after))));
+        while let Some(ask) = rig.ask() {
+            asks += 1;
+            if ask.want.after <= Some(Revision(10)) {
+                rig.table.too_large(&ask);
+            } else {
+                rig.table.put_back(&ask);
+                rig.answer();
+            }
+        }
+        for (after, reader) in (1..).zip(&mut readers) {
+            let expected = (after <= 10).then_some(Refusal::NeedsCopy);
+            assert_eq!(refusal(reader), Some(expected), "after {after}");
+        }
+        assert!(asks <= 8, "{asks} asks");
+    }
+}

@@ -172,3 +172,22 @@ async fn a_cache_that_is_killed_right_after_such_a_revision_has_sent_a_resume_po
     let next = store.put_pod("c", "n1").await;
     expect_change(&mut watch, "ADDED", "c", next).await;
 }
+
+#[tokio::test]
+async fn a_cache_whose_own_write_has_failed_tries_again_unasked() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let split = put_together(&store, &[("a", "n1"), ("b", "n1")]).await;
+    cache.reached(split).await;
+    cluster.link(cache, &cluster.stores[0], Link::Frozen);
+    cache
+        .http()
+        .json(&format!("{PODS}?resourceVersion=0"))
+        .await;
+    until("the failure", async || {
+        cache.log().contains("cannot write the key")
+    })
+    .await;
+    cluster.heal();
+    until("the write", async || store.revision().await > split).await;
+}
