@@ -163,23 +163,26 @@ impl<B: Backend> Call<B> {
 
     /// The call's one request.
     pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
-        let request = grpc::decode(self.receive().await?)?;
-        self.deliver_head().await?;
+        let encoded = self.receive().await?;
+        let (bytes, request) = (encoded.len(), grpc::decode(encoded)?);
+        self.deliver_head(bytes).await?;
         Ok(request)
     }
 
     /// The same, as it came.
     pub async fn encoded_request(&mut self) -> Result<bytes::Bytes, Status> {
         let encoded = self.receive().await?;
-        self.deliver_head().await?;
+        self.deliver_head(encoded.len()).await?;
         Ok(encoded)
     }
 
-    async fn deliver_head(&mut self) -> Result<(), Status> {
-        match self.early_head.take() {
-            Some(head) => head.deliver(&self.peer.connection).await,
-            None => Ok(()),
-        }
+    /// The client decides how long this takes, so its request counts against its connection meanwhile.
+    async fn deliver_head(&mut self, request_bytes: usize) -> Result<(), Status> {
+        let Some(head) = self.early_head.take() else {
+            return Ok(());
+        };
+        let _held = grpc::hold_message(&self.peer.connection, request_bytes)?;
+        head.deliver(&self.peer.connection).await
     }
 
     async fn receive(&mut self) -> Result<bytes::Bytes, Status> {

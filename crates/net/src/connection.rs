@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -90,6 +91,8 @@ pub(crate) struct Shared {
     pub client: OnceLock<Credentials>,
     /// See [`Connection::hold_input`].
     pub input: Tally,
+    /// See [`Connection::count_unread_answers_in`].
+    pub unread_answers: OnceLock<Counter>,
 }
 
 /// How far a connection has got on its way to closing.
@@ -135,6 +138,7 @@ impl Connection {
             destination: OnceLock::new(),
             client: OnceLock::new(),
             input: Tally::default(),
+            unread_answers: OnceLock::new(),
         });
         Self { shared, stream: 0 }
     }
@@ -198,6 +202,11 @@ impl Connection {
     /// Whether the kernel holds bytes that it has not been able to send yet, or more than a few packets.
     pub fn has_backlog(&self) -> bool {
         self.shared.wire.lock().is_some_and(wire::has_backlog)
+    }
+
+    /// Has `counter` count the unread answers that the connection resets by itself.
+    pub fn count_unread_answers_in(&self, counter: &Counter) {
+        self.shared.unread_answers.get_or_init(|| counter.clone());
     }
 
     /// Keeps the kernel from dropping a live peer that takes no bytes for `pause`.

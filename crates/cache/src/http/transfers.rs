@@ -221,6 +221,7 @@ impl Transfers {
         let evict_after = Class::ALL.map(|class| self.evict_after(class, scheduler, now));
         for (_, transfer) in &*self.open.lock() {
             let (standing, connection) = (*transfer.standing.lock(), &transfer.connection);
+            connection.count_unread_answers_in(dropped);
             let blocked = now.saturating_sub(standing.blocked_since);
             let must_give_way = !standing.only_follows
                 && (blocked >= evict_after[standing.class as usize]

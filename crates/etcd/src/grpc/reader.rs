@@ -8,7 +8,7 @@ use futures::FutureExt;
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
-use tidemark_net::{Charge, FlowId, Peer, Permit, Queue, threads};
+use tidemark_net::{Charge, Connection, FlowId, Peer, Permit, Queue, threads};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
@@ -150,9 +150,7 @@ impl RequestReader {
         let deadline = match &self.incomplete {
             Some(incomplete) => incomplete.0,
             None => {
-                let unclaimed = if self.claim.is_some() { 0 } else { length };
-                let charge = self.peer.connection.hold_input(unclaimed);
-                let charge = charge.ok_or(Error::TooManyRequests)?;
+                let charge = hold_message(&self.peer.connection, length)?;
                 let deadline = Instant::now() + REQUEST_TIMEOUT;
                 self.incomplete = Some(Box::new((deadline, charge)));
                 deadline
@@ -197,6 +195,12 @@ impl RequestReader {
             }
         }
     }
+}
+
+/// Counts a message that waits for its client, unless the budget for large ones has it.
+pub fn hold_message(connection: &Connection, length: usize) -> Result<Charge, Error> {
+    let unmetered = if length > UNMETERED_BYTES { 0 } else { length };
+    (connection.hold_input(unmetered)).ok_or(Error::TooManyRequests)
 }
 
 /// Decodes a request.

@@ -87,6 +87,7 @@ impl ResponseWriter {
         stalls: Arc<Stalls>,
         tally: Arc<Tally>,
     ) -> (Self, http::Response<Body>) {
+        connection.count_unread_answers_in(&stalls.dropped);
         let (frames, mut receiver) = mpsc::unbounded_channel();
         let response =
             framing::response(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx)));

@@ -155,6 +155,28 @@ impl<B: Backend> WatchStream<B> {
         }
     }
 
+    /// The same at a member, where a stream outlasts the lack of a leader unless it has asked for one.
+    async fn await_barrier(&mut self) -> Result<(), Status> {
+        const RETRY_PAUSE: Duration = Duration::from_millis(250);
+        let (backend, needs_leader) = (&self.call.front.backend, self.call.route.needs_leader);
+        let is_leaderless = |why: &Status| Error::NoLeader.is(why) || Error::Timeout.is(why);
+        let trying = async {
+            loop {
+                match backend.barrier_for_watches().await {
+                    Err(why) if is_leaderless(&why) && !needs_leader => {
+                        tokio::time::sleep(RETRY_PAUSE).await
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.writer.unless_abandoned(trying) => outcome?,
+            status = self.call.end_of_watching() => Err(status),
+        }
+    }
+
     async fn handle(&mut self, requests: Vec<WatchRequest>) -> Result<(), Status> {
         // All of these have arrived, so one barrier serves them all.
         let mut passed_barrier = false;
@@ -162,7 +184,10 @@ impl<B: Backend> WatchStream<B> {
             match request.request_union {
                 Some(RequestUnion::CreateRequest(request)) => {
                     if !passed_barrier && self.needs_barrier(&request) {
-                        self.pass_barrier().await?;
+                        match request.start_revision == 0 && !self.call.front.is_cache() {
+                            true => self.await_barrier().await?,
+                            false => self.pass_barrier().await?,
+                        }
                         passed_barrier = true;
                     }
                     self.create(request).await?;

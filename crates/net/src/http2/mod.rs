@@ -199,6 +199,11 @@ impl Driver {
         }
         let unread =
             (session.sender.unsent).review(&session.streams, self.stuck_since, self.stall_limit);
+        if let Some(counter) = session.peer.connection.shared.unread_answers.get()
+            && !unread.is_empty()
+        {
+            counter.inc_by(unread.len() as u64);
+        }
         for id in news.aborted.into_iter().chain(unread) {
             if self
                 .stuck_since

@@ -274,3 +274,19 @@ async fn a_watch_from_now_at_a_member_that_lags_brings_no_earlier_write() {
     let after = etcd.put("/key", "after").await;
     assert_eq!(revisions(&stream.events(1).await), [after]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_watch_at_a_member_without_a_leader_ends_no_other() {
+    let cluster = Cluster::start(3, 0).await;
+    let leader = cluster.leader().await;
+    let (follower, etcd) = (cluster.stores_except(leader)[0], leader.etcd());
+    let mut stream = follower.etcd().watch("/key", 0).await;
+    cluster.separate(follower, cluster.stores_except(follower), Link::Frozen);
+    stream.create(watch_of("/other", 0));
+    // This barrier began later than the watch's, which has therefore failed too.
+    follower.etcd().try_get("/key").await.unwrap_err();
+    cluster.heal();
+    assert!(stream.next().await.created);
+    let after = etcd.put("/key", "after").await;
+    assert_eq!(revisions(&stream.events(1).await), [after]);
+}
