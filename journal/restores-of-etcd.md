@@ -104,14 +104,32 @@ Even under a good verdict, such a chance leaves single revisions in doubt:
 
 | In the note | Which revisions | Who obeys it | What it does |
 | --- | --- | --- | --- |
-| The **unwitnessed** spans | Those after the note's own write, and after the last that the finding cache had applied, up to etcd's present one | Every cache, but for what it has seen itself | Reads from them are "too old". A version that has one [gets a new revision](bugs/revision_below_floor_passes_precondition.md) before a precondition can match it |
+| The **unwitnessed** spans | Those after the note's own write, and after the last that the finding cache had applied, up to etcd's present one | Every cache, but for what it has seen itself | Reads from them are "too old". A version that has one [gets a new revision](bugs/revision_below_floor_passes_precondition.md) before a precondition that the cache applies can match it |
 | The **floor** | All below etcd's present one, if the finding cache is starting. It cannot rule out a history that had branched off before the note | Caches that start later | Reads from them are "too old" |
 
 A starting cache also sets the floor after a proper restore, since the backup knows nothing of later restores. Accepting a restored etcd that has no note sets the floor too. An acceptance clears the spans.
 The note keeps eight, and joins the oldest. A cache behind another sees no processes, and only obeys the note.
 
 **What is left.** The cases of the next section [still get through](bugs/prompt_cache_resumes_across_rollback.md) if etcd issues the client's revision again only after a cache has looked.
-They also do if no cache can read etcd's metrics, or if machines are set back with their memory. A running cache vouches by comparing its own prefix, so lost writes of other keys escape it.
+They also do if no cache can read etcd's metrics, if the disks are [from before the caches' upgrade](bugs/rollback_to_before_upgrade_is_missed.md), or if machines are set back with their memory. A running cache vouches by comparing its own prefix, so lost writes of other keys escape it.
+
+## Preconditions after a restart
+
+A mere restart of all of etcd may cost a relist or one conflict, and never needs an operator. Only evidence of a restore makes a cache refuse writes.
+A cache judges only the preconditions that it applies itself: those of a standalone cache's writes over HTTP, after authorization, and never in a dry run.
+
+At first a cache also put an unwitnessed version again before a transaction compared it, and before a write went on to kube-apiserver. Where it could not, it refused.
+But it knew neither what such a request meant nor whether it was allowed. Model testers needed only a plain restart to show that:
+
+| It did not know that | So |
+| --- | --- |
+| Its user may not write the keys of Kubernetes | [Leader election stopped](bugs/restart_stops_leader_election.md) |
+| The write is forbidden, or a dry run | [The object was rewritten](bugs/forbidden_update_rewrites_object.md) |
+| The client will never read the compared key again | [A fence broke for good](bugs/restart_breaks_fence_for_good.md) |
+| etcd takes only deletions | [A full etcd stayed full](bugs/full_etcd_refuses_deletes_after_restart.md) |
+
+It also missed [other API versions](bugs/other_version_passes_lost_precondition.md), [evictions](bugs/eviction_passes_lost_precondition.md) and [bounds](bugs/lost_bound_passes_compare.md).
+Each needed another exception, so that part was withdrawn, and those three bugs are open. After an unseen rollback, such requests fare as they do without a cache.
 
 ## What no server can tell
 

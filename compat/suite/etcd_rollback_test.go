@@ -45,56 +45,36 @@ func assertResumeGets(t *testing.T, cache *harness.Server, revision int64, text 
 	assert.Contains(t, resume(t, cache, revision), text)
 }
 
-func TestNoPreconditionMatchesAVersionThatHasTheRevisionOfALostOne(t *testing.T) {
+func TestNoPreconditionOverHTTPMatchesAVersionThatHasTheRevisionOfALostOne(t *testing.T) {
 	t.Parallel()
 	etcd := harness.StartEtcd(t, 1)[0]
 	direct, cache := harness.PlainEtcdClient(t, etcd.Endpoint), harness.NewCache(t, etcd.Endpoint)
 	cache.Argv = append(cache.Argv, "--anonymous-writes=local")
-	store, ctx := podWriter{t, direct}, harness.Context(t)
+	store := podWriter{t, direct}
 	old := store.put("default/old", "node-1", "one")
 	listed(t, cache.Launch().Await())
 	cache.Crash()
 	copyDisks(t, etcd)()
 	// Clients may hold these revisions from the history in between.
-	overHTTP, compared := store.put("default/a", "node-1", "confirmed"), store.put("default/b", "node-1", "confirmed")
-	lease, err := direct.Grant(ctx, 3600)
-	require.NoError(t, err)
-	lock := fmt.Sprintf("/lock/%x", lease.ID)
-	locked, err := direct.Put(ctx, lock, "", clientv3.WithLease(lease.ID))
-	require.NoError(t, err)
+	doubted := store.put("default/a", "node-1", "confirmed")
 	listed(t, cache.Launch().Await())
 
-	patch := func(revision int64) int {
+	patch := func(name string, revision int64) int {
 		body := fmt.Sprintf(`{"metadata":{"resourceVersion":"%d","labels":{"late":"yes"}}}`, revision)
-		code, _ := fetch(t, http.DefaultClient, "PATCH", cache.HTTP+"/api/v1/namespaces/default/pods/a", body, "Content-Type", "application/merge-patch+json")
+		code, _ := fetch(t, http.DefaultClient, "PATCH", cache.HTTP+"/api/v1/namespaces/default/pods/"+name, body, "Content-Type", "application/merge-patch+json")
 		return code
 	}
-	client := harness.PlainEtcdClient(t, cache.Etcd)
-	holds := func(target clientv3.Cmp, revision int64) bool {
-		outcome, err := client.Txn(harness.Context(t)).If(clientv3.Compare(target, "=", revision)).Then(clientv3.OpPut("/other", "")).Commit()
-		require.NoError(t, err)
-		return outcome.Succeeded
-	}
-	readAgain := func(id string) int64 {
-		found, err := direct.Get(harness.Context(t), podPrefix+id)
+	readAgain := func() int64 {
+		found, err := direct.Get(harness.Context(t), podPrefix+"default/a")
 		require.NoError(t, err)
 		assert.Contains(t, string(found.Kvs[0].Value), "confirmed")
 		return found.Kvs[0].ModRevision
 	}
-	assert.Equal(t, http.StatusConflict, patch(overHTTP))
-	assert.Equal(t, http.StatusOK, patch(readAgain("default/a")))
-	assert.False(t, holds(clientv3.ModRevision(podPrefix+"default/b"), compared))
-	assert.True(t, holds(clientv3.ModRevision(podPrefix+"default/b"), readAgain("default/b")))
-	assert.True(t, holds(clientv3.ModRevision(podPrefix+"default/old"), old), "a version from before the note is in both histories")
-	assert.True(t, holds(clientv3.CreateRevision(lock), locked.Header.Revision), "a lock's holder keeps it")
-
-	_, err = client.Txn(harness.Context(t)).If(clientv3.Compare(clientv3.CreateRevision(podPrefix+"default/b"), "=", compared)).Commit()
-	require.ErrorContains(t, err, "accept-restore")
-	acceptRestore(t, etcd)
-	harness.Eventually(t, func() error {
-		_, err := client.Txn(harness.Context(t)).If(clientv3.Compare(clientv3.CreateRevision(podPrefix+"default/b"), "=", compared)).Commit()
-		return err
-	})
+	patch("a?dryRun=All", doubted)
+	assert.Equal(t, doubted, readAgain())
+	assert.Equal(t, http.StatusConflict, patch("a", doubted))
+	assert.Equal(t, http.StatusOK, patch("a", readAgain()))
+	assert.Equal(t, http.StatusOK, patch("old", old), "a version from before the note is in both histories")
 }
 
 func TestACacheWithOneMembersAddressNoticesARollback(t *testing.T) {
@@ -138,7 +118,7 @@ func TestACacheVouchesForJustTheRevisionsThatItSawBeforeEtcdRestarted(t *testing
 	}
 }
 
-func TestGatewayPassesOnNothingThatGoesOnFromARevisionOfARolledBackEtcd(t *testing.T) {
+func TestGatewayPassesOnNoReadThatGoesOnFromARevisionOfARolledBackEtcd(t *testing.T) {
 	t.Parallel()
 	members, store := harness.StartEtcdWithTLS(t, 1)
 	plane := harness.Newest.StartControlPlane(t, store, 1)
@@ -180,11 +160,9 @@ func TestGatewayPassesOnNothingThatGoesOnFromARevisionOfARolledBackEtcd(t *testi
 		code, _ := send(cache.HTTP, "GET", query, "")
 		assert.Equal(t, http.StatusGone, code, query)
 	}
-	for _, expected := range []int{http.StatusConflict, http.StatusOK} {
-		code, _ := send(cache.HTTP, "PATCH", "/a", fmt.Sprintf(`{"metadata":{"resourceVersion":%q},"data":{"state":"late"}}`, version.ResourceVersion))
-		assert.Equal(t, expected, code)
-		_, version = send(cache.HTTP, "GET", "/a", "")
-	}
+	send(cache.HTTP, "PATCH", "/a?dryRun=All", `{"data":{"state":"imagined"}}`)
+	_, afterwards := send(api.HTTP, "GET", "/a", "")
+	assert.Equal(t, version.ResourceVersion, afterwards.ResourceVersion, "the cache writes no key of Kubernetes")
 }
 
 func TestARunningCacheReadsNothingAtTheRevisionThatARestoreOfEtcdHasSkipped(t *testing.T) {
@@ -204,11 +182,11 @@ func TestARunningCacheReadsNothingAtTheRevisionThatARestoreOfEtcdHasSkipped(t *t
 func TestAWatchFromTheFutureWaitsAtACacheThatACompactionHasOvertaken(t *testing.T) {
 	t.Parallel()
 	etcd := harness.StartEtcd(t, 1)[0]
-	store, cache := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.StartCache(t, etcd.Endpoint)
+	relay, reset := startResettingRelay(t, strings.TrimPrefix(etcd.Endpoint, "http://"))
+	store, cache := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.StartCache(t, "http://"+relay)
 	awaitResume(t, cache, store, `"next"`)
 	cache.Signal(syscall.SIGSTOP)
-	etcd.Crash()
-	etcd.Launch().Await()
+	reset()
 	store.put("default/a", "node-1", "one")
 	_, err := store.Compact(harness.Context(t), store.put("default/a", "node-1", "two"))
 	require.NoError(t, err)

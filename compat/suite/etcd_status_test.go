@@ -8,6 +8,19 @@ import (
 	"tidemark/compat/internal/harness"
 )
 
+func TestStatusJudgesEtcdThroughACachesEtcdPort(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	status := []string{harness.TidemarkProgram(), "status", "--endpoints", harness.StartCache(t, etcd.Endpoint).Etcd}
+	harness.Eventually(t, func() error {
+		_, err := harness.Run(t, "", status...)
+		return err
+	})
+	etcd.Crash()
+	_, err := harness.Run(t, "", status...)
+	assert.Error(t, err)
+}
+
 func TestStatusFindsAllOfEtcdFromOneMemberAndFailsOnlyIfOneIsDown(t *testing.T) {
 	t.Parallel()
 	members := harness.StartEtcd(t, 3)

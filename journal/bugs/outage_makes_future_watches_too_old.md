@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/watch/create.rs:69 takes `era() > 1` for a restore, but a comparison that ends in "compacted" begins a new era too (crates/mirror/src/upstream/members/trust.rs:244-255).
 
-**Fix.** Such a watch is cancelled only if a reading has also shown a restore.
+**Fix.** Such a watch is cancelled only if a reading has also shown a restore, or [a chance to go back](watch_ahead_waits_after_rollback.md).
 
 **Test.** `TestAWatchFromTheFutureWaitsAtACacheThatACompactionHasOvertaken`, and `bugs/scripts/outage_makes_future_watches_too_old.py`.
 

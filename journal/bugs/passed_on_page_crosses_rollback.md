@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The revision is also read from a continue token, ours or kube-apiserver's. It has to pass `Mirror::verdict_on` and the check of the prefix, unless its kind is known to lie in another etcd. If nobody has located the kind, the refusal stands unless the kind's current revision would be refused too.
 
-**Test.** `TestGatewayPassesOnNothingThatGoesOnFromARevisionOfARolledBackEtcd`, and `bugs/scripts/passed_on_page_crosses_rollback.py`.
+**Test.** `TestGatewayPassesOnNoReadThatGoesOnFromARevisionOfARolledBackEtcd`, and `bugs/scripts/passed_on_page_crosses_rollback.py`.
 
 **Cost.** One empty list at kube-apiserver for each too old request of a kind that has not been located.

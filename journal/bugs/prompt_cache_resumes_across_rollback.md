@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** `crates/mirror/src/restores/judge.rs:255` sets the floor to etcd's present revision. Every lost revision is above that of the old disk, so a floor that is set before the first write covers none of them.
 
-**What is left.** A request that names a revision which etcd has issued again *at or after* the moment when a cache found the restart. That goes for a resume, a page and a precondition alike. It takes a rollback that no running cache can notice, and a client that stays away until etcd has passed its revision.
+**What is left.** A request that names a revision which etcd has issued again *at or after* the moment when a cache found the restart. That goes for a resume, a page and a precondition alike. It takes a rollback that no running cache can notice, and a client that stays away until etcd has passed its revision. A watch of the etcd API need not stay away from a cache that was cut off and finds etcd at just its own revision, since that leaves nothing in doubt.
 
 Two set-ups leave earlier revisions unguarded too, and the proof below does not cover them:
 

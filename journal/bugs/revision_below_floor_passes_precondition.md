@@ -8,12 +8,12 @@ Status: fixed.
 
 **Cause.** `crates/cache/src/http/write/swap.rs:70` asks for the verdict on `i64::MAX`, so the floor never applies to a write. By reading, `crates/etcd/src/old_revisions.rs:76` does the same for transactions, and `crates/gateway/src/named_revision.rs:21` ignores the floor too. Refusing every precondition below the floor would not do, since each unchanged object has such a version.
 
-**Fix.** The note now holds the [unwitnessed revisions](../restores-of-etcd.md#the-floor), which are the only ones that two histories can both have given to a stored version. Before a write that may have a precondition reaches such a version, the cache puts the key again as it is (`crates/etcd/src/doubted_versions.rs`). The precondition then fails by itself, and whoever reads again has a revision beyond doubt. That holds for writes over HTTP, for transactions, and for writes that are passed on to kube-apiserver. A transaction is refused if no such put can help: it compares a range or a creation, or its caller may not write the key. The keys of locks are exempt, since their names say whose they are.
+**Fix.** The note now holds the [unwitnessed revisions](../restores-of-etcd.md#the-floor), which are the only ones that two histories can both have given to a stored version. Before a cache applies a write over HTTP that has such a version as its precondition, it puts the key again as it is (`crates/cache/src/http/write/swap.rs`). The precondition then fails by itself, and whoever reads again has a revision beyond doubt. For [transactions](lost_bound_passes_compare.md) and [forwarded writes](other_version_passes_lost_precondition.md), the same was [withdrawn](../restores-of-etcd.md#preconditions-after-a-restart).
 
-A version that is written after a cache has found the restart is [another bug](prompt_cache_resumes_across_rollback.md). In front of kube-apiserver, nothing is put for an anonymous caller, a node's lease, or the deletion of a whole collection.
+A version that is written after a cache has found the restart is [another bug](prompt_cache_resumes_across_rollback.md).
 
-**Test.** `TestNoPreconditionMatchesAVersionThatHasTheRevisionOfALostOne`, `TestGatewayPassesOnNothingThatGoesOnFromARevisionOfARolledBackEtcd`, and `bugs/scripts/revision_below_floor_passes_precondition.py`.
+**Test.** `TestNoPreconditionOverHTTPMatchesAVersionThatHasTheRevisionOfALostOne`, and `bugs/scripts/revision_below_floor_passes_precondition.py`.
 
-**Cost.** After a restart of all of etcd, each such object gets one event without a change, and its first update one conflict. A cache in front of kube-apiserver whose user may not write the key refuses that update. `tidemark accept-restore` ends all these refusals.
+**Cost.** After a restart of all of etcd, the first such update of an object gets a conflict, and makes one event without a change.
 
 **What lost.** Putting all such keys at once would also guard direct writers, but takes up to 100,000 writes just when etcd has come back.

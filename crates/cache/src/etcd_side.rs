@@ -140,8 +140,8 @@ impl Backend for EtcdSide {
         }
     }
 
-    fn may_be_reissued(&self, revision: Revision) -> bool {
-        self.mirror.unwitnessed().contains(revision.0)
+    fn may_have_gone_back(&self) -> bool {
+        self.mirror.doubts().are_any()
     }
 
     /// An outage that a compaction has overtaken begins an era too.

@@ -107,8 +107,8 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Whether a key's version at `revision` may have the number of one that etcd has lost.
-    fn may_be_reissued(&self, _revision: Revision) -> bool {
+    /// Whether etcd has had the chance to go back unseen, so that clients may hold revisions above its own.
+    fn may_have_gone_back(&self) -> bool {
         false
     }
 

@@ -164,16 +164,6 @@ pub trait Memory: Send + Sync + 'static {
         false
     }
 
-    /// Whether any stored version may have the revision of one that etcd has lost.
-    fn doubts_versions(&self) -> bool {
-        false
-    }
-
-    /// If `key`, below the root of all keys, has such a version, gives it a new revision.
-    async fn replace_doubted_version(&self, _key: &str) -> anyhow::Result<()> {
-        Ok(())
-    }
-
     /// The store's revision before which a client may hold the objects of another prefix. It fails,
     /// with the reason, while the prefix is refused.
     fn prefix_since(&self) -> Result<i64, String> {

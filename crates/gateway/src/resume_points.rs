@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::apiservers::{ApiServers, JSON, Query};
 use crate::attributes::{Attributes, Verb, continue_token, option};
+use crate::fallback::without_revision;
 use crate::kinds::Routes;
 use crate::memory::{SharedMemory, group_path};
 use crate::passed_watch::{MAX_CHECKED_OBJECTS, METADATA, Resume, list_of};
@@ -44,6 +45,11 @@ pub struct ResumePoints {
     /// By the path of a kind's list: the last revision at which its store stood still, and whether that
     /// is known to have changed at most one of its objects.
     compared: Mutex<HashMap<String, (i64, bool)>>,
+    /// By the path of a kind's list: a refused revision that kube-apiserver's watch cache has not passed.
+    /// On Kubernetes 1.29, only a write of that kind moves it on.
+    stuck_at: Mutex<HashMap<String, i64>>,
+    /// By the same path: where that watch cache stands.
+    watch_cache_probes: Rounds<String, Option<i64>>,
     /// The revision whose event kube-apiserver has forbidden, until it takes one.
     forbidden: Mutex<Option<i64>>,
 }
@@ -56,6 +62,8 @@ impl ResumePoints {
             routes,
             attempts: Rounds::default(),
             compared: Mutex::default(),
+            stuck_at: Mutex::default(),
+            watch_cache_probes: Rounds::default(),
             forbidden: Mutex::default(),
         }
     }
@@ -69,6 +77,43 @@ impl ResumePoints {
         if lists && kind_of(request).is_some_and(may_be_in_store) {
             self.memory.leave_split_revision().await;
         }
+    }
+
+    /// Call it before a client is told that `revision` is too old.
+    pub async fn note_refusal(&self, kind: &Attributes, revision: i64) {
+        let list = list_path(kind);
+        // Events have no watch cache.
+        if !is_events(kind) && self.watch_cache_revision(&list).await == Some(revision) {
+            self.stuck_at.lock().insert(list, revision);
+        }
+    }
+
+    /// The consistent list to pass on, if `request` would get a refused revision again. It must not
+    /// ask for an exact one.
+    pub async fn avoid_refused_revision(&self, request: &Parts) -> Option<Parts> {
+        let least: i64 = option(request, "resourceVersion")?.parse().ok()?;
+        let list = list_path(&kind_of(request).filter(|_| request.method == Method::GET)?);
+        let refused = *self.stuck_at.lock().get(&list)?;
+        if self.watch_cache_revision(&list).await != Some(refused) {
+            // This list stays consistent, since it may go to another kube-apiserver.
+            self.stuck_at.lock().remove(&list);
+        }
+        without_revision(request)
+            .filter(|_| (0..=refused).contains(&least) && !self.memory.has_lost_touch())
+    }
+
+    async fn watch_cache_revision(&self, list: &str) -> Option<i64> {
+        // A watch cache ignores the limit, so a selector keeps the answer small.
+        let path = format!("{list}?resourceVersion=0&fieldSelector=metadata.name%3D{MARKER}");
+        let probe = |()| async {
+            let answer = self.servers.ask(Query::get(&path, JSON)).await.ok()?;
+            let page: Value = answer.json().ok()?;
+            page["metadata"]["resourceVersion"].as_str()?.parse().ok()
+        };
+        let probing = self
+            .watch_cache_probes
+            .share(list.to_owned(), async {}, probe);
+        timeout(PATIENCE, probing).await.ok()?
     }
 
     /// For a watch that resumes from a revision which may hold several of its events.
@@ -105,14 +150,13 @@ impl ResumePoints {
         content_type: &str,
         was_refused: bool,
     ) -> Bytes {
-        let list = list_path(kind);
         let attempt = |()| async {
-            if let Err(why) = self.get_past(&list, is_events(kind), revision).await {
+            if let Err(why) = self.get_past(kind, revision).await {
                 let resource = kind.resource();
                 tracing::warn!(%why, resource, revision, "cannot get past a revision that watches cannot resume from, so their clients list again until the next write");
             }
         };
-        let question = (list.clone(), revision);
+        let question = (list_path(kind), revision);
         _ = timeout(PATIENCE, self.attempts.share(question, async {}, attempt)).await;
         let why = format!(
             "too old resource version: {revision} changed several of the watched objects at once, and the client may have only some of them"
@@ -128,15 +172,17 @@ impl ResumePoints {
         self.memory.expiry_event(content_type, why)
     }
 
-    async fn get_past(&self, list: &str, is_events: bool, revision: i64) -> anyhow::Result<()> {
+    async fn get_past(&self, kind: &Attributes, revision: i64) -> anyhow::Result<()> {
+        let list = &list_path(kind);
         self.memory.leave_split_revision().await;
-        // A consistent list also brings kube-apiserver's watch cache up to etcd's revision.
+        // A consistent list may also bring kube-apiserver's watch cache up to etcd's revision.
         let first = format!("{list}?limit=1");
         let page: Value = self.servers.ask(Query::get(&first, JSON)).await?.json()?;
         let current = page["metadata"]["resourceVersion"].as_str();
         if current != Some(&revision.to_string()) {
+            self.note_refusal(kind, revision).await;
             Ok(())
-        } else if is_events {
+        } else if is_events(kind) {
             // Events have an etcd of their own, in which only an event makes a revision.
             self.write_marker(revision).await
         } else {

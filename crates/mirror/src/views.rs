@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
 use crate::proof::Prefix;
-use crate::restores::{Unwitnessed, Verdict};
+use crate::restores::{Doubts, Verdict};
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::source::Age;
@@ -113,10 +113,9 @@ impl Mirror {
         }
     }
 
-    /// The revisions that etcd may have issued twice even under a good verdict. No precondition may
-    /// match a version that has one: see [`tidemark_etcd::rewrite_unchanged`]. Ask after the verdict.
-    pub fn unwitnessed(&self) -> Unwitnessed {
-        self.upstream.restores.doubts().unwitnessed
+    /// The revisions that etcd may have issued twice even under a good verdict. Ask after the verdict.
+    pub fn doubts(&self) -> Doubts {
+        self.upstream.restores.doubts()
     }
 
     /// Whether this process has found etcd restored.

@@ -13,11 +13,13 @@ use tidemark_net::{Security, parse_endpoint};
 use tidemark_proto::etcdserverpb::cluster_client::ClusterClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::{Member, MemberListRequest, StatusRequest, StatusResponse};
-use tidemark_proto::tidemark::v1::ListWarningsRequest;
+use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
+use tidemark_proto::tidemark::v1::{ListWarningsRequest, ProbeRequest};
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
+use crate::collections::DEFAULT_PREFIX;
 use crate::endpoints::{ANSWER_TIMEOUT, DEFAULT_ENDPOINT, Endpoints, explain, fetch};
 use crate::gateway_status;
 
@@ -283,18 +285,36 @@ async fn ask(security: &Security, url: &str) -> anyhow::Result<Answer> {
             .await?;
         Ok((status.into_inner(), listed.into_inner().members))
     };
-    let (answer, warnings, health) = tokio::join!(
+    let (answer, warnings, mut health) = tokio::join!(
         timeout(ANSWER_TIMEOUT, asking),
         list_warnings(channel.clone()),
         health(security, url)
     );
-    let (status, members) = answer.ok().context("no answer")?.map_err(explain)?;
+    let (status, mut members) = answer.ok().context("no answer")?.map_err(explain)?;
+    // A cache hides where etcd's members answer clients, so its own row has to stand for them.
+    if health.lacks_metrics && leads_to_serving_etcd(channel).await {
+        members.clear();
+        health.state = match status.errors.is_empty() {
+            true => State::Ready,
+            false => State::NotReady(status.errors.join("; ")),
+        };
+    }
     Ok(Answer {
         status,
         members,
         warnings,
         health,
     })
+}
+
+/// A cache answers a probe only once a quorum of its store has.
+async fn leads_to_serving_etcd(cache: Channel) -> bool {
+    let probe = ProbeRequest {
+        key: DEFAULT_PREFIX.into(),
+        ..ProbeRequest::default()
+    };
+    let answer = timeout(ANSWER_TIMEOUT, BarrierClient::new(cache).probe(probe)).await;
+    matches!(answer, Ok(Ok(it)) if !it.get_ref().names_history)
 }
 
 /// Only an administrator gets any, and none from etcd or 0.5.0.

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
-use tidemark_etcd::rewrite_unchanged;
 use tidemark_gateway::{
     Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State,
     Supply, early_prefixes, is_long_running,
@@ -24,7 +23,7 @@ use tidemark_mirror::source::Age;
 use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, Unproven, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_proto::etcdserverpb::PutRequest;
 use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
@@ -324,36 +323,6 @@ impl Memory for GatewayMemory {
 
     fn is_store_unchecked(&self) -> bool {
         self.mirror.store_kind().is_etcd() && !self.mirror.has_checked_upstream()
-    }
-
-    fn doubts_versions(&self) -> bool {
-        self.mirror.unwitnessed().last() > 0
-    }
-
-    async fn replace_doubted_version(&self, key: &str) -> anyhow::Result<()> {
-        let unwitnessed = self.mirror.unwitnessed();
-        let absolute = Bytes::from([&self.root, key].concat());
-        // Whatever such a state lacks was written after the last revision in doubt.
-        let remembered = (self.last_state())
-            .filter(|it| it.is_whole() && it.position().revision >= unwitnessed.last())
-            .map(|it| it.revision_of(key));
-        let revision = match remembered {
-            Some(revision) => revision,
-            None => {
-                let read = RangeRequest {
-                    key: absolute.clone(),
-                    keys_only: true,
-                    ..RangeRequest::default()
-                };
-                let found = self.mirror.range(read).await?;
-                found.kvs.first().map(|it| it.mod_revision)
-            }
-        };
-        if let Some(doubted) = revision.filter(|it| unwitnessed.contains(*it)) {
-            let rewrite = rewrite_unchanged(absolute, Revision(doubted));
-            self.mirror.txn(rewrite).await?;
-        }
-        Ok(())
     }
 
     fn prefix_since(&self) -> Result<i64, String> {

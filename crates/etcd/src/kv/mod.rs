@@ -12,7 +12,6 @@ use tidemark_proto::etcdserverpb::TxnRequest;
 use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
-use crate::doubted_versions::{doubted_compares, prevent_false_match};
 use crate::grpc::{self, Reply};
 use crate::old_revisions::{Origin, names_revision};
 
@@ -33,14 +32,6 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
         Origin::of(&call)
             .check_compares(&*call.front.backend)
             .await?;
-    }
-    if call.route.names_revision
-        && let Some(etcd) = call.front.upstream_if_etcd()
-    {
-        for compare in doubted_compares(&*call.front.backend, &request) {
-            call.authorize_all(&footprint)?;
-            Box::pin(prevent_false_match(&call, &*etcd, compare)).await?;
-        }
     }
     if footprint.writes {
         write::write(

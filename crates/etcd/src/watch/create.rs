@@ -19,6 +19,7 @@ use super::stream::{NO_WATCH, Watch, WatchStream};
 use crate::backend::{Authority, Backend};
 use crate::call::Call;
 use crate::delivery::no_server;
+use crate::lock_waiters::awaits_holder;
 use crate::old_revisions::Origin;
 use crate::upstream::{Lane, Upstream};
 
@@ -70,22 +71,26 @@ impl<B: Backend> WatchStream<B> {
     }
 
     /// It fails if that cannot be told yet. A cache that follows this one has a history of its own to go by.
-    fn may_be_of_replaced(
-        &self,
+    async fn may_be_of_replaced(
+        call: &Call<B>,
         request: &WatchCreateRequest,
         after: Revision,
         head: Revision,
     ) -> Result<bool, Error> {
-        let front = &self.call.front;
-        if request.start_revision == 0 || self.call.route.from_cache {
+        let front = &call.front;
+        if request.start_revision == 0 || call.route.from_cache {
             return Ok(false);
         }
-        // A lone store cannot know that it has never issued the revisions above its own.
+        // A lone store cannot know that it has never issued the revisions above its own. Nor can etcd.
         let timeline = || front.backend.timelines(front.view().identity)?.newest();
-        if after > head && timeline().is_some_and(|it| it.is_unwitnessed) {
+        if after > head
+            && (front.backend.may_have_gone_back()
+                || timeline().is_some_and(|it| it.is_unwitnessed))
+        {
             return Ok(true);
         }
         match front.backend.check_restores(after) {
+            Err(Error::Compacted) if Box::pin(awaits_holder(call, request, after)).await? => {}
             Err(Error::Compacted) => return Ok(true),
             outcome => outcome?,
         }
@@ -243,7 +248,7 @@ impl<B: Backend> WatchStream<B> {
         if request.start_revision != 0 && Revision(request.start_revision) < compacted {
             self.cancel_as_too_old(id, compacted).await?;
         } else if self.seems_replaced(after, head)
-            || self.may_be_of_replaced(&request, after, head)?
+            || Self::may_be_of_replaced(&self.call, &request, after, head).await?
         {
             self.cancel_as_too_old(id, head + 1).await?;
         }

@@ -13,6 +13,7 @@ use tidemark_net::{Account, Peer, Permit, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::named_revision::names_revision;
 use super::old_forms::{await_new_floor, fence, leave_old_form};
 use super::{Gateway, Withdrawn};
 use crate::apiservers::OUR_MARK;
@@ -145,7 +146,7 @@ impl Gateway {
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
         if !why.is_denial() {
-            (self.require_trusted_revision(visit, caller)).await?;
+            self.require_trusted_revision(visit).await?;
         }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
@@ -172,6 +173,9 @@ impl Gateway {
         // A read that memory is too slow for must not wait for the store after all.
         if turn.is_none() {
             self.resume_points.prepare_list(visit).await;
+            if rewritten.is_none() && watch.is_none() && !names_revision(visit) {
+                rewritten = Box::pin(self.resume_points.avoid_refused_revision(request)).await;
+            }
         }
         let errand = Errand {
             peer,

@@ -3,12 +3,10 @@
 
 use http::Method;
 use http::request::Parts;
-use percent_encoding::percent_decode_str;
 
 use super::Gateway;
 use crate::Kind;
-use crate::attributes::{Attributes, continue_token, option};
-use crate::caller::Credential;
+use crate::attributes::{continue_token, option};
 use crate::fallback::store_revision;
 use crate::kinds::current_revision;
 use crate::pages::revision_in_their_token;
@@ -18,13 +16,9 @@ use crate::visit::Visit;
 
 impl Gateway {
     /// Fails if the request goes on from a revision while that may name two states.
-    pub(super) async fn require_trusted_revision(
-        &self,
-        visit: &Visit<'_>,
-        caller: &Credential,
-    ) -> Result<(), Refusal> {
+    pub(super) async fn require_trusted_revision(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
         if may_have_precondition(visit.request) {
-            Box::pin(self.guard_precondition(visit.request, caller)).await
+            Box::pin(self.guard_precondition()).await
         } else if names_revision(visit) {
             Box::pin(self.guard_read(visit.request)).await
         } else {
@@ -49,10 +43,10 @@ impl Gateway {
                 (memory.may_be_lost(revision)).then_some("etcd may have been restored since then")
             }
         };
-        let (Some(why), Some(read)) = (
-            self.named_revision(request).and_then(objection),
-            kind_of(request),
-        ) else {
+        let (Some(revision), Some(read)) = (self.named_revision(request), kind_of(request)) else {
+            return Ok(());
+        };
+        let Some(why) = objection(revision) else {
             return Ok(());
         };
         // The revisions of another etcd do not compare. If it is not known where the kind lies, the
@@ -61,19 +55,20 @@ impl Gateway {
             Some(is_in_store) => is_in_store,
             None => {
                 let kind = Kind {
-                    group: read.group,
-                    version: read.version,
-                    plural: read.plural,
+                    group: read.group.clone(),
+                    version: read.version.clone(),
+                    plural: read.plural.clone(),
                     ..Kind::default()
                 };
                 let current = current_revision(&self.servers, &kind).await;
                 current.ok().and_then(objection).is_none()
             }
         };
-        match applies {
-            true => Err(Refusal::Expired(why)),
-            false => Ok(()),
+        if !applies {
+            return Ok(());
         }
+        self.resume_points.note_refusal(&read, revision).await;
+        Err(Refusal::Expired(why))
     }
 
     /// A token without a positive one asks for the rest of a list from the latest state.
@@ -87,11 +82,7 @@ impl Gateway {
     }
 
     /// The body is not read, so every write that could have a precondition counts as having one.
-    async fn guard_precondition(
-        &self,
-        request: &Parts,
-        caller: &Credential,
-    ) -> Result<(), Refusal> {
+    async fn guard_precondition(&self) -> Result<(), Refusal> {
         let memory = &*self.memory;
         if memory.is_store_unchecked() && !memory.has_lost_touch() {
             store_revision(memory).await;
@@ -99,33 +90,8 @@ impl Gateway {
         if let Some(doubt) = memory.doubt_about_revisions().await {
             return Err(Refusal::RetryLater(doubt.why.into()));
         }
-        if !memory.doubts_versions() {
-            return Ok(());
-        }
-        let Some(key) = written_object(request).and_then(|it| self.routes.key_of(&it)) else {
-            return self.routes.check_started().map_err(Refusal::RetryLater);
-        };
-        // A stranger must not make the cache write.
-        let is_known = match caller {
-            Credential::Certified(_) => true,
-            Credential::Bearer(_) => self.rights.reviews.is_accepted(caller).await,
-            Credential::Anonymous => false,
-        };
-        if is_known && let Err(why) = memory.replace_doubted_version(&key).await {
-            return Err(Refusal::RetryLater(format!(
-                "etcd has restarted and may have used this object's resourceVersion twice, and the cache cannot give it a new one; \
-                 if etcd kept all its data, run `tidemark accept-restore`: {why}"
-            )));
-        }
         Ok(())
     }
-}
-
-/// The object that a path names, with or without a subresource.
-fn written_object(request: &Parts) -> Option<Attributes> {
-    let path = percent_decode_str(request.uri.path()).decode_utf8().ok()?;
-    let path = path.trim_end_matches('/');
-    Attributes::from_path(path).or_else(|| Attributes::from_path(path.rsplit_once('/')?.0))
 }
 
 /// A node's lease is left out. It has one writer, and without it the node's pods would be evicted.
@@ -136,7 +102,7 @@ fn may_have_precondition(request: &Parts) -> bool {
 }
 
 /// Whether its answer has to fit a state that the client holds. "Not older than" asks for no such thing.
-fn names_revision(&Visit { request, watch, .. }: &Visit) -> bool {
+pub(super) fn names_revision(&Visit { request, watch, .. }: &Visit) -> bool {
     let is_set =
         |name| option(request, name).is_some_and(|it| it.bytes().any(|digit| digit != b'0'));
     if let Some(watch) = watch {

@@ -358,21 +358,6 @@ impl Routes {
         found.or_else(|| definition().flatten().map(|_| true))
     }
 
-    /// Where kube-apiserver keeps `object`, below the root of all keys, if its kind is known.
-    pub fn key_of(&self, object: &Attributes) -> Option<String> {
-        let entry = self.entry(&object.kind())?;
-        let entry = entry.borrow();
-        let prefix = match &*entry.prefix {
-            // Only discovery names it. This is kube-apiserver's default.
-            "" => format!("{}/", object.plural),
-            prefix => prefix.to_owned(),
-        };
-        Some(match entry.namespaced {
-            true => format!("{prefix}{}/{}", object.namespace, object.name),
-            false => prefix + &object.name,
-        })
-    }
-
     /// The store's revision when a read's kind was found to lie elsewhere, if that is the latest finding.
     pub fn found_elsewhere_at(&self, read: &Attributes) -> Option<i64> {
         let entry = self.entry(&read.kind())?;

@@ -304,6 +304,7 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         "things" if query.ends_with(&format!("={}", REVISION - 1)) => {
             (200, script.things[0].clone())
         }
+        "things" if query.starts_with("resourceVersion=0&") => (200, script.things[0].clone()),
         "things" => (200, script.things[1].clone()),
         "tidemark-resume-point" if script.forbids_the_marker => (403, json!({})),
         "tidemark-resume-point" => (201, json!({})),

@@ -108,6 +108,39 @@ async fn a_second_resume_at_a_restarted_server_is_served_if_exact_lists_differ_i
 }
 
 #[tokio::test]
+async fn a_list_is_made_consistent_while_the_watch_cache_stands_at_a_refused_revision() {
+    const OLD: i64 = REVISION - 1;
+    let world = World::new(1);
+    let list = |at: i64| json!({"metadata": {"resourceVersion": at.to_string()}});
+    world.script.lock().things = [list(OLD), list(REVISION)];
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let is_made_consistent = async |options: &str| {
+        let consistent = format!("{THINGS}?labelSelector=a");
+        let before = world.seen(&consistent).len();
+        get(
+            &gateway,
+            &ann,
+            &format!("{consistent}&resourceVersion={options}"),
+            &AS_BOB,
+        )
+        .await;
+        world.seen(&consistent).len() > before
+    };
+    assert!(!is_made_consistent("0").await);
+    let resume = format!("{THINGS}?watch=1&resourceVersion={OLD}");
+    let refusal = get(&gateway, &ann, &resume, &AS_BOB).await;
+    refusal.into_body().collect().await.unwrap();
+    assert!(is_made_consistent("0").await);
+    assert!(is_made_consistent(&OLD.to_string()).await);
+    assert!(!is_made_consistent(&format!("{OLD}&resourceVersionMatch=Exact")).await);
+    assert!(!is_made_consistent(&REVISION.to_string()).await);
+
+    world.script.lock().things[0] = list(REVISION);
+    is_made_consistent("0").await;
+    assert!(!is_made_consistent("0").await);
+}
+
+#[tokio::test]
 async fn a_forbidden_event_is_reported_until_the_right_is_granted() {
     let world = World::new(1);
     world.script.lock().events_expired_at = Some(REVISION);

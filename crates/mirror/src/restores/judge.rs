@@ -66,6 +66,11 @@ pub struct Doubts {
 }
 
 impl Doubts {
+    /// Whether any revision is in doubt.
+    pub fn are_any(&self) -> bool {
+        self.floor > 0 || self.unwitnessed != Unwitnessed::default()
+    }
+
     /// Whether a client's state at `revision` may be that of a lost history.
     pub fn may_be_lost(&self, revision: i64) -> bool {
         // The last of a span may be the head, and a new list must lead to a revision that is served.
@@ -212,6 +217,8 @@ pub struct Judge {
     term: u64,
     /// The next reading's server is known to have the cache's own history up to this revision.
     witnessed: i64,
+    /// What that was when it last read from a new server.
+    witnessed_on_connecting: i64,
 }
 
 impl Judge {
@@ -327,8 +334,12 @@ impl Judge {
         if is_starting || is_restored {
             *floor = noted.floor.max(reading.oldest_readable);
         }
+        if !reading.is_from_known_server {
+            self.witnessed_on_connecting = self.witnessed;
+        }
         if reading.is_from_cache {
-            *unwitnessed = unwitnessed.union(noted.unwitnessed);
+            // Whatever has come on this connection may have come after a restart behind it.
+            *unwitnessed = unwitnessed.union(noted.unwitnessed.above(self.witnessed_on_connecting));
         } else if !is_own_witness {
             *unwitnessed = unwitnessed.union(noted.unwitnessed.above(self.witnessed));
         }

@@ -48,11 +48,6 @@ impl Unwitnessed {
     pub fn contains(&self, revision: i64) -> bool {
         (self.0.iter()).any(|&(after, through)| after < revision && revision <= through)
     }
-
-    /// Zero if there is none.
-    pub fn last(&self) -> i64 {
-        self.0[0].1
-    }
 }
 
 #[test]

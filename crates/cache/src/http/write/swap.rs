@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, WARNING};
 use http::{HeaderValue, Response, StatusCode};
-use tidemark_etcd::{WriteError, rewrite_unchanged};
+use tidemark_etcd::WriteError;
 use tidemark_history::Revision;
 use tidemark_kube::Status;
 use tidemark_kube::write::{
@@ -155,6 +155,11 @@ async fn run_within_budget(
                 if !has_large_budget && outcome.spent > memory_for(bytes) {
                     memory.resize(outcome.spent);
                 }
+                if let Some(doubted) = swap.doubted_version()
+                    && Box::pin(swap.renew_if_required(doubted, is_small(bytes))).await?
+                {
+                    continue;
+                }
                 match swap.send(&mut outcome).await? {
                     Some(revision) => (outcome, Some(revision)),
                     None => continue,
@@ -217,6 +222,44 @@ impl Swap<'_> {
         self.learn(answer.map_err(|why| self.refusal(&why))?).await
     }
 
+    /// The version, if etcd may have given its revision to a lost one too.
+    fn doubted_version(&self) -> Option<Version> {
+        let is_doubted = |it: &&Version| self.store.doubts().unwitnessed.contains(it.revision.0);
+        self.version.as_ref().filter(is_doubted).cloned()
+    }
+
+    /// If the write has `doubted` as its precondition, gives that a new revision, and says so.
+    ///
+    /// A writer that has read the lost version sends the same number as one that has read this one.
+    /// Both then get a conflict, and whoever reads again has a revision that is beyond doubt.
+    async fn renew_if_required(
+        &mut self,
+        doubted: Version,
+        is_small: bool,
+    ) -> Result<bool, Status> {
+        let renewal = self.keys.renewal(doubted.revision);
+        let (change, rights) = (self.change.clone(), self.rights.clone());
+        let renewed = Version {
+            revision: doubted.revision + 1,
+            ..doubted
+        };
+        // A trial finds a precondition in every form, such as a test in a JSON patch.
+        let takes_any_revision = move || decide(&change, &rights, Some(&renewed)).is_ok();
+        if work(self.call, is_small, takes_any_revision).await {
+            return Ok(false);
+        }
+        match self
+            .store
+            .txn_for(self.call.transfer.meter.flow, renewal)
+            .await
+        {
+            Ok(_) => self.read().await.map(|()| true),
+            // A full etcd takes only deletions, and only they make room.
+            Err(why) if Error::NoSpace.is(why.status()) => Ok(false),
+            Err(why) => Err(self.refusal(&why)),
+        }
+    }
+
     /// Puts the outcome's value, or deletes the key. Returns the revision of that, or `None` if it must be decided again.
     async fn send(&mut self, outcome: &mut Outcome) -> Result<Option<Revision>, Status> {
         let value = outcome.value.take().map(Bytes::from);
@@ -235,14 +278,6 @@ impl Swap<'_> {
                 self.turn = Some(line.lock_owned().await);
                 return self.read().await.map(|()| None);
             }
-        }
-        // The client may have this version's number from one that etcd has lost.
-        let revision = self.version.as_ref().map(|it| it.revision);
-        if let Some(doubted) = revision.filter(|it| self.store.unwitnessed().contains(it.0)) {
-            let rewrite = rewrite_unchanged(self.keys.object.clone(), doubted);
-            let rewriting = self.store.txn_for(self.call.transfer.meter.flow, rewrite);
-            rewriting.await.map_err(|why| self.refusal(&why))?;
-            return self.read().await.map(|()| None);
         }
         // A restored etcd uses its revisions again, and the cache may not have noticed yet.
         let compares_value =

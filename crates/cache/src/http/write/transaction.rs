@@ -106,6 +106,28 @@ impl Keys {
         }
     }
 
+    /// Gives the object a new revision if it still has `revision`, and changes nothing else.
+    pub fn renewal(&self, revision: Revision) -> TxnRequest {
+        let is_that_version = Compare {
+            key: self.object.clone(),
+            target: CompareTarget::Mod.into(),
+            result: CompareResult::Equal.into(),
+            target_union: Some(TargetUnion::ModRevision(revision.0)),
+            ..Compare::default()
+        };
+        let request = Some(Request::RequestPut(PutRequest {
+            key: self.object.clone(),
+            ignore_value: true,
+            ignore_lease: true,
+            ..PutRequest::default()
+        }));
+        TxnRequest {
+            compare: vec![is_that_version],
+            success: vec![RequestOp { request }],
+            failure: Vec::new(),
+        }
+    }
+
     /// A condition that always holds, and makes a request longer by at least `bytes`.
     pub fn padding(&self, bytes: usize) -> Compare {
         Compare {
