@@ -72,7 +72,7 @@ Here a short watch only names empty ranges, and is dropped after 32 events.
 Ten bugs of 0.6.0 came from letting one connection vouch for another. No process has a name in this mode, so three rules replace that trust. The figures below are from before them.
 
 1. **Objects come from a connection that has itself been checked:** its release, its store's revision, and a changed CRD's schema.
-2. **Objects are trusted while the process that listed them and the one that watches them both run.** The watch never waits for a list. A list has its own connection, which stays open afterwards. When either connection is lost, or all those for proofs are, the kind is listed exactly at the position. No newer state is served until that list has equalled the cache's in names, revisions and bytes. Watchers get changes meanwhile, and 410 if it differs.
+2. **Objects are trusted while the process that listed them and the one that watches them both run.** The watch is read during a list. A list has its own connection, which stays open afterwards. When either connection is lost, or all those for proofs are, the kind is listed exactly at the position. No newer state is served until that list has equalled the cache's in names, revisions and bytes. A new watch is compared where it began, and its changes and bookmarks are held back until then. Watchers get 410 if the list differs.
 3. **A custom kind's revision is published only after its CRD and APIService have been read** at or past it.
 
 | Option | Verdict |
@@ -81,6 +81,7 @@ Ten bugs of 0.6.0 came from letting one connection vouch for another. No process
 | List and watch at once on one HTTP/2 connection | A watch there was over three times slower in the prototype |
 | Serve new states during a comparison | Consistent reads would show a lost history meanwhile |
 | List and then watch on one connection | Built first. Whatever delayed the list silenced watchers: [a freeze](bugs/freeze_during_comparison_silences_watchers.md), [its size](bugs/slow_list_of_changing_kind_never_ends.md) or [a compaction](bugs/compaction_expires_moved_watch.md) |
+| Publish a new watch's changes at once, and compare at the head | Built second. [A change hid a restore](bugs/later_write_hides_etcd_restore.md), or [let its watcher resume elsewhere](bugs/unchecked_event_hides_restore_from_watcher.md) |
 | Hand the watch over to the connection that has listed | It saves a connection, but nothing would vouch for the changes that came during the list |
 | Skip the comparison if the watch's connection is still open | Built first. [A balancer can lead one connection to several processes](bugs/http_balancer_hides_other_defaults.md) |
 

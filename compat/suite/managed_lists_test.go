@@ -67,7 +67,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 		"names":{"plural":"NAMEs","kind":"XNAME"},"versions":[{"name":"v1","served":true,"storage":true,"schema":{"openAPIV3Schema":{"type":"object"}}}]}}`
 	eachRelease(t, func(t *testing.T, release harness.Release) {
 		store := harness.OnEtcd.Start(t, 1)
-		cluster := release.StartControlPlane(t, store, 1, "--watch-cache-sizes=limitranges#0").Install()
+		cluster := release.StartControlPlane(t, store, 1, "--watch-cache-sizes=limitranges#0,persistentvolumeclaims#0").Install()
 		client, forwarder := sure(rest.HTTPClientFor(cluster.TokenConfig("", cluster.NewReader()))), forwarderTo(cluster)
 		cluster.Kubectl("create clusterrolebinding writer --clusterrole=cluster-admin --serviceaccount=default:reader")
 		cluster.Kubectl("create clusterrole more --verb=list,watch --resource=*.example.com")
@@ -131,10 +131,38 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			path, create := define(t, "bolt", "a")
 			_, revision := reader.fromMemory(path)
 			next := reader.watch(path+"?", revision)
-			proxy.answer(isExactList, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+			var hasFrozen atomic.Bool
+			process := proxy.leadTo(oddProcess{}).Load()
+			proxy.answer(func(request *http.Request) bool {
+				return isExactList(request) && processOf(request) == process && !hasFrozen.Swap(true)
+			}, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
 			proxy.breakLongWatches()
 			create("b")
+			require.Eventually(t, hasFrozen.Load, harness.Patience, time.Millisecond)
 			assert.Contains(t, next(), "ADDED")
+		})
+
+		run("a change of another history neither hides it nor reaches watchers", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "tack", "lost-one")
+			// After this write of another kind, the first list needs no second look.
+			define(t, "stud")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			proxy.leadTo(oddProcess{refusesConnections: true})
+			proxy.breakLongWatches()
+			write(t, "DELETE", path+"/lost-one", "")
+			proxy.leadTo(oddProcess{from: `"generation":1`, to: `"generation":2`})
+			assert.Contains(t, next(), `"code":410`)
+		})
+
+		run("lists of a kind with no watch cache get its latest change", func(t *testing.T, reader managedReader, _ *processProxy) {
+			const path = "/api/v1/namespaces/default/persistentvolumeclaims"
+			reader.fromMemory(path + "?resourceVersion=0")
+			write(t, "POST", path, `{"metadata":{"name":"latest"},"spec":{"accessModes":["ReadWriteOnce"],"resources":{"requests":{"storage":"1"}}}}`)
+			assert.Eventually(t, func() bool {
+				items, _ := reader.fromMemory(path + "?resourceVersion=0")
+				return strings.Contains(items, `"latest"`)
+			}, harness.Patience, 100*time.Millisecond)
 		})
 
 		run("a compacted list expires no watcher", func(t *testing.T, reader managedReader, proxy *processProxy) {
@@ -314,22 +342,24 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			assert.NotRegexp(t, `"name":"[ac]"`, body)
 		})
 
-		run("a list that waits for its proof has no seat", func(t *testing.T, reader managedReader, proxy *processProxy) {
-			const path = "/api/v1/pods"
-			limited := managedReader{t, sure(rest.HTTPClientFor(cluster.TokenConfig("", cluster.Kubectl("create token limited")))), reader.url}
-			limited.fromMemory(path)
-			proxy.answer(func(request *http.Request) bool {
-				return strings.HasSuffix(request.URL.RawQuery, "tidemark.probe")
-			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
-			harness.Eventually(t, func() error {
-				go statusOf(limited.client, reader.url+path)
-				_, metrics := fetch(t, sure(cluster.Certificates.HTTPClient()), "GET", reader.url+"/metrics", "")
-				if !regexp.MustCompile(`\ntidemark_cache_waiting_reads ([2-9]|\d\d)`).MatchString(metrics) {
-					return errors.New("at most one list waits")
-				}
-				return nil
+		for name, query := range map[string]string{"a list": "", "a list from a revision": "?resourceVersion=1000000"} {
+			run(name+" that waits for its proof has no seat", func(t *testing.T, reader managedReader, proxy *processProxy) {
+				const path = "/api/v1/pods"
+				limited := managedReader{t, sure(rest.HTTPClientFor(cluster.TokenConfig("", cluster.Kubectl("create token limited")))), reader.url}
+				limited.fromMemory(path)
+				proxy.answer(func(request *http.Request) bool {
+					return strings.HasSuffix(request.URL.RawQuery, "tidemark.probe")
+				}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+				harness.Eventually(t, func() error {
+					go statusOf(limited.client, reader.url+path+query)
+					_, metrics := fetch(t, sure(cluster.Certificates.HTTPClient()), "GET", reader.url+"/metrics", "")
+					if !regexp.MustCompile(`\ntidemark_cache_waiting_reads ([2-9]|\d\d)`).MatchString(metrics) {
+						return errors.New("at most one list waits")
+					}
+					return nil
+				})
 			})
-		})
+		}
 
 		run("no review counts from a process that has just lost etcd", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			const path = "/api/v1/pods?resourceVersion=0"

@@ -11,7 +11,7 @@ and etcd was compacted at that revision. kube-apiserver still resumed the watche
 **Cause.** The comparison lists exactly at the position, which etcd has compacted. `crates/gateway/src/kinds/reflector/feed.rs:146` counts that as a process
 that cannot resume, and twelve of them end the run.
 
-**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. A comparison that fails ends nothing. After a 410 it is made again
+**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. After a 410 the changes are published, and the comparison is made again
 at a newer position. See [the rule for connections](../api-only.md#each-connection-stands-alone).
 
 **Cost.** One more connection for each kind in use, with one empty watch every 10 s.

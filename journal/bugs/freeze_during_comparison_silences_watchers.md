@@ -11,10 +11,11 @@ connection, and the next one stopped after 1 MB, while all others worked. Its wa
 **Cause.** The list of `crates/gateway/src/kinds/reflector/feed.rs:145` has only the 70 s of `crates/gateway/src/kinds/listing.rs:25`, and no limit on silence.
 After that `PATIENCE` has passed, so no other connection is tried.
 
-**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. See [the rule for
+**Fix.** Lists have a connection of their own, and a comparison that is silent for 10 s is made again on another. See [the rule for
 connections](../api-only.md#each-connection-stands-alone).
 
-**Cost.** One more connection for each kind in use, with one empty watch every 10 s. While a list is frozen, for up to 70 s, consistent reads are forwarded.
+**Cost.** One more connection for each kind in use, with one empty watch every 10 s. While a list is frozen, watchers wait and consistent reads are forwarded.
+The second attempt has 70 s for each page, so that a slow server is not refused for good. If that freezes too, watchers get 410.
 
 **Test.** `TestManagedClusterListsBesideItsWatch` ("watchers do not wait for a frozen list"), which fails without the fix, and
 `bugs/scripts/freeze_during_comparison_silences_watchers.py`.

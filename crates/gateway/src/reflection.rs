@@ -27,17 +27,18 @@ pub enum News {
     Listed(List),
     /// A [`Replayed::Through`] may repeat an earlier revision. More changes of the latest may follow.
     Watched(Replayed),
+    /// Another watch has taken over. What it brings is held back.
+    Moved,
+    /// What the earliest such watch has brought may be published.
+    Compared,
     /// The objects up to this revision may be served: it is whole, and they are not in doubt.
     Listable(i64),
-    /// The cache answers once it has taken all earlier news, unless it has no list yet.
-    Asked(oneshot::Sender<Held>),
+    /// Asks for the objects at a revision. The cache answers once it has its list and all earlier news.
+    Asked(i64, oneshot::Sender<Held>),
 }
 
-/// The cache's revision, and a test of whether a list has exactly its objects there.
-pub type Held = (
-    i64,
-    Box<dyn FnOnce(List) -> BoxFuture<'static, bool> + Send>,
-);
+/// A test of whether a list has exactly the objects that the cache was asked for.
+pub type Held = Box<dyn FnOnce(List) -> BoxFuture<'static, bool> + Send>;
 
 /// kube-apiserver's answers about one kind.
 #[async_trait::async_trait]
@@ -58,6 +59,9 @@ pub trait Upstream: WatchCache {
 
     /// Returns once the cache has taken all the news so far.
     async fn flush(&self);
+
+    /// Has the kind listed if nothing else makes `revision` listable, as when it has no bookmarks.
+    fn list_if_stuck_in(&self, revision: i64);
 }
 
 /// In the extensions of a refusal by [`crate::Memory::read`]: the cache could not prove an answer in time.

@@ -63,7 +63,15 @@ impl Call {
     }
 
     pub async fn latest_state(&self, age: Age) -> Result<State, Status> {
-        let state = self.ask(self.source.state(&self.read, age)).await?;
+        self.seated(self.unseated_state(age).await?).await
+    }
+
+    async fn unseated_state(&self, age: Age) -> Result<State, Status> {
+        self.ask(self.source.state(&self.read, age)).await
+    }
+
+    /// Seats are taken after the last wait, or an idle cache would fill its priority levels.
+    async fn seated(&self, state: State) -> Result<State, Status> {
         if let Some(seat) = &self.seat {
             self.hold(seat.take()).await?;
         }
@@ -72,13 +80,15 @@ impl Call {
 
     /// The latest state, once that has reached `revision`.
     pub async fn state_from(&self, age: Age, revision: Revision) -> Result<State, Status> {
-        let state = self.latest_state(age).await?;
-        if state.snapshot.revision >= revision {
-            return Ok(state);
-        }
-        drop(state);
+        let mut current = Revision(0);
         // The barrier tells a cache that lags from a revision that does not exist yet.
-        let current = self.position(Age::Fresh).await?.revision();
+        for age in [age, Age::Fresh] {
+            let state = self.unseated_state(age).await?;
+            if state.snapshot.revision >= revision {
+                return self.seated(state).await;
+            }
+            current = state.view.revision();
+        }
         let reached = (self.source.history()).wait_until(|view| view.revision() >= revision);
         timeout(FUTURE_REVISION_TIMEOUT, reached)
             .await

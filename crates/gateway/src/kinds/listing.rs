@@ -9,7 +9,9 @@ use anyhow::{Context, anyhow};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use http::StatusCode;
-use tokio::time::{Instant, timeout_at};
+use http_body_util::BodyExt;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::location::Failure;
@@ -59,28 +61,43 @@ pub async fn list(kind: &Kind, source: &Pinned, at: Option<i64>) -> Result<List,
 
 /// The objects exactly at `revision`. All pages come over `connection`, one after the other.
 /// `None` if etcd has compacted that revision.
+/// It fails early if no byte comes for as long as `silence`.
 pub async fn list_on(
     connection: &mut Dedicated<'_>,
     kind: &Kind,
     revision: i64,
+    silence: Option<Duration>,
 ) -> Result<Option<List>, Failure> {
     let (mut next, mut items) = (Some(first_path(kind, Some(revision))), Vec::new());
-    while let Some(path) = next {
+    let silence = silence.unwrap_or(PAGE_TIMEOUT);
+    while let Some(path) = next.take() {
         let deadline = Instant::now() + PAGE_TIMEOUT;
         let opening = connection.open(Query::get(&path, kind.accept()));
-        let response = timeout_at(deadline, opening).await.context(LATE)??;
+        let response = timeout(silence, opening).await.context(LATE)??;
         if response.status() == StatusCode::GONE {
             return Ok(None);
         }
         Failure::unless_ok(response.status(), "list", connection.server)?;
-        let page = timeout_at(deadline, Wire::new(response).page())
-            .await
-            .context(LATE)??;
-        if page.revision != revision {
-            return Err(Failure::Refused(anyhow!("a list has another revision")));
+        let new_bytes = Notify::new();
+        let wire = Wire::new(response.map(|body| {
+            body.map_frame(|frame| {
+                new_bytes.notify_one();
+                frame
+            })
+        }));
+        let flowing = async { while timeout(silence, new_bytes.notified()).await.is_ok() {} };
+        let reading = async {
+            let page = wire.page().await?;
+            if page.revision != revision {
+                return Err(Failure::Refused(anyhow!("a list has another revision")));
+            }
+            next = next_path(kind, &page.token);
+            Ok(page.items().await?)
+        };
+        tokio::select! {
+            read = timeout_at(deadline, reading) => items.extend(read.context(LATE)??),
+            () = flowing => return Err(anyhow!(LATE).into()),
         }
-        next = next_path(kind, &page.token);
-        items.extend(timeout_at(deadline, page.items()).await.context(LATE)??);
     }
     Ok(Some(List { revision, items }))
 }

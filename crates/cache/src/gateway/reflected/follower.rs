@@ -1,5 +1,6 @@
 //! Keeps a reflected kind's history: its list, its changes, the past that readers want, and its window.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -60,7 +61,9 @@ async fn write(
     let mut looking_back = Fuse::<AbortOnDropHandle<Past>>::terminated();
     let (mut batch, mut ages, mut ticks) = (Vec::new(), Ages::default(), interval(TICK));
     // These pile up until the list has come.
-    let (mut watched, mut listable) = (Vec::new(), Revision(0));
+    let (mut watched, mut asked, mut listable) = (Vec::new(), Vec::new(), Revision(0));
+    // The news of each watch whose start has yet to be compared.
+    let mut held_back = VecDeque::<Vec<Replayed>>::new();
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let give_up_below = |revision: Revision| kind.lowest.send_modify(|it| *it = revision.max(*it));
     loop {
@@ -91,10 +94,11 @@ async fn write(
         }
         tokio::select! {
             1.. = news.recv_many(&mut batch, NEWS_AT_ONCE) => {
-                let mut asked = Vec::new();
                 for news in batch.drain(..) {
                     match news {
-                        News::Watched(news) => watched.push(news),
+                        News::Watched(news) => held_back.back_mut().unwrap_or(&mut watched).push(news),
+                        News::Moved => held_back.push_back(Vec::new()),
+                        News::Compared => watched.extend(held_back.pop_front().into_iter().flatten()),
                         News::Listed(list) => {
                             listable = Revision(list.revision);
                             begin(kind, &mut writer, list, began).await;
@@ -103,16 +107,17 @@ async fn write(
                             watched.push(Replayed::Through(revision));
                             listable = listable.max(Revision(revision));
                         }
-                        News::Asked(answer) => asked.push(answer),
+                        News::Asked(revision, answer) => asked.push((Revision(revision), answer)),
                     }
                 }
                 if writer.history.draft().has_state {
                     apply(kind, &mut writer, std::mem::take(&mut watched))?;
                     kind.listable.send_replace(listable);
-                    for answer in asked {
-                        let (state, admitter) = (kind.history.view().head.clone(), admitter.clone());
-                        let revision = state.revision.0;
-                        _ = answer.send((revision, Box::new(|list| equals(state, admitter, list).boxed())));
+                    for (revision, answer) in asked.drain(..) {
+                        let (view, admitter) = (kind.history.view(), admitter.clone());
+                        // The head does not pass over quiet revisions that are in doubt.
+                        let state = view.snapshot_at(revision.min(view.revision())).or(Err(Ending::Broken))?;
+                        _ = answer.send(Box::new(|list| equals(state, admitter, list).boxed()));
                     }
                 }
             }
@@ -183,9 +188,14 @@ async fn beat(kind: &Reflected) -> Infallible {
     let mut last_moved = (Revision(0), Instant::now());
     loop {
         sleep(TICK).await;
-        let is_listable = *kind.listable.borrow() >= kind.history.view().revision();
-        if kind.has_listed_behind.swap(false, Relaxed) && !is_listable {
-            _ = kind.view(Age::Fresh).await;
+        let head = kind.history.view().revision();
+        let is_listable = *kind.listable.borrow() >= head;
+        if kind.has_listed_behind.swap(false, Relaxed)
+            && !is_listable
+            && kind.view(Age::Fresh).await.is_err()
+            && let Some(upstream) = &kind.upstream
+        {
+            upstream.list_if_stuck_in(head.0);
         }
         let patience = match kind.history.cursors() {
             0 if is_listable => HEARTBEAT_WITHOUT_WATCHERS,

@@ -91,6 +91,8 @@ impl Upstream for Model {
     }
 
     async fn flush(&self) {}
+
+    fn list_if_stuck_in(&self, _: i64) {}
 }
 
 struct Followed {

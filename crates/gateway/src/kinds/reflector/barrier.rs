@@ -150,8 +150,10 @@ impl Barrier {
         (self.wanted, self.reached, trust)
     }
 
-    pub fn open_watch(&mut self) {
+    /// Returns the doubts that a list at the position clears.
+    pub fn open_watch(&mut self) -> Doubt {
         self.is_watching = true;
+        self.doubts
     }
 
     pub fn lose_watch(&mut self) {
@@ -165,6 +167,14 @@ impl Barrier {
             self.trusted_until = Some(self.position());
         }
         self.doubts.0 += 1;
+    }
+
+    /// Calls for a list if probes are answered, and yet no watch has shown that `revision` is whole.
+    pub fn list_if_stuck_in(&mut self, revision: i64) {
+        let is_stuck = self.position() == revision && self.last_whole() < revision;
+        if is_stuck && self.is_trusted() && !self.answers.is_empty() {
+            self.raise_doubt();
+        }
     }
 
     pub fn has_moved_in_doubt(&self) -> bool {

@@ -122,7 +122,8 @@ impl Definition {
                 News::Listed(list) => list.revision,
                 News::Watched(Replayed::Change(change)) => change.version.revision,
                 News::Watched(Replayed::Through(revision)) | News::Listable(revision) => *revision,
-                News::Watched(Replayed::TooOld) | News::Asked(_) => 0,
+                News::Watched(Replayed::TooOld) | News::Asked(..) => 0,
+                News::Moved | News::Compared => 0,
             };
             while self.publishable.load(Relaxed) < revision {
                 let (pause, server) = (sleep(PROBE_GAP), servers.next());

@@ -11,8 +11,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::barrier::Barrier;
 use super::mark::Mark;
+use super::seams::Seam;
 use super::upstream::KindUpstream;
-use super::{MAX_MISSES, RETRY};
+use super::{MAX_MISSES, PATIENCE, RETRY};
 use crate::News;
 use crate::apiservers::{Dedicated, Query};
 use crate::kinds::location::Failure;
@@ -27,8 +28,6 @@ const FIRST_STALL: Duration = Duration::from_millis(500);
 const LONGEST_STALL: Duration = Duration::from_secs(4);
 /// A new watch starts behind, so it moves for its lag only after this many of those times.
 const STALLS_TO_CATCH_UP: u32 = 20;
-/// How long watchers are left without news while kube-apiserver is ready, and yet opens no watch.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The long watch, and the revision after which it begins.
 type Opened = (Response<Incoming>, i64);
@@ -52,11 +51,16 @@ impl KindUpstream {
         }
         let (mut misses, mut last_well, mut stall) = (0, Instant::now(), FIRST_STALL);
         let position = || self.prover.with_barrier(|it| it.position());
+        let mut has_watched = false;
         loop {
             let (began, before) = (Instant::now(), position());
             let is_miss = match opened {
                 Ok(Some(watch)) => {
-                    self.prover.with_barrier(Barrier::open_watch);
+                    if std::mem::replace(&mut has_watched, true) {
+                        self.open_seam().await;
+                    } else {
+                        self.prover.open_watch();
+                    }
                     let end = self.relay(watch, stall).await;
                     self.prover.with_barrier(Barrier::lose_watch);
                     if position() > before || began.elapsed() > 2 * OPEN_TIMEOUT {
@@ -81,6 +85,8 @@ impl KindUpstream {
                 return "no kube-apiserver of the same release resumes its watch";
             } else if last_well.elapsed() > PATIENCE {
                 return "kube-apiserver keeps failing to list or watch it";
+            } else if self.seams.is_full() {
+                return "its watch keeps moving faster than it can be listed";
             } else if !is_miss {
                 sleep_until(began + RETRY).await;
             }
@@ -88,6 +94,21 @@ impl KindUpstream {
                 Ok(Some(connection)) => self.open(connection).await.map(Some),
                 failure => failure.map(|_| None),
             };
+        }
+    }
+
+    /// Has the cache hold back what the new watch brings.
+    async fn open_seam(&self) {
+        let Ok(permit) = self.news.reserve().await else {
+            return;
+        };
+        let seam = Seam {
+            doubt: self.prover.open_watch(),
+            revision: self.prover.with_barrier(|it| it.position()),
+        };
+        if !self.seams.renew(seam) {
+            permit.send(News::Moved);
+            self.seams.add(seam);
         }
     }
 

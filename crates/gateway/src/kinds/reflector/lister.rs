@@ -1,4 +1,4 @@
-//! Lists a kind beside its long watch, which never waits for that.
+//! Lists a kind beside its long watch, which is read meanwhile.
 //!
 //! Nothing names a process, its feature gates or its etcd's history. So the cache's objects are trusted
 //! only while the process that listed them and the one that watches them both run. When either is lost,
@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::barrier::Barrier;
 use super::prover::{STANDSTILL, STANDSTILL_GAP};
 use super::requests::{probe, probe_path, revision_of};
+use super::seams::Seam;
 use super::upstream::KindUpstream;
-use super::{CHECK_TIMEOUT, MAX_MISSES, RETRY};
+use super::{CHECK_TIMEOUT, MAX_MISSES, PATIENCE, RETRY};
 use crate::apiservers::{Dedicated, JSON, Query};
 use crate::kinds::listing::list_on;
 use crate::kinds::location::Failure;
@@ -25,6 +26,9 @@ use crate::{List, News};
 const LIST_GAP: Duration = Duration::from_secs(1);
 /// How long each watch of no object lasts. Balancers close a connection that is silent for long.
 const EMPTY_WATCH: Duration = Duration::from_secs(10);
+/// Watchers may be waiting, so a comparison that is silent for this long gives way to one on another
+/// connection. That one has as long as a first list.
+const SILENCE: Duration = Duration::from_secs(10);
 
 /// Why the run cannot go on.
 pub enum Unlisted {
@@ -33,9 +37,14 @@ pub enum Unlisted {
     Failed,
 }
 
+#[derive(Clone, Copy)]
+enum Purpose {
+    Begin,
+    Compare { silence: Option<Duration> },
+}
+
 enum Outcome {
     Equal {
-        revision: i64,
         /// Otherwise kube-apiserver may have been stuck in the middle of that revision.
         is_surely_whole: bool,
     },
@@ -47,16 +56,26 @@ impl KindUpstream {
     /// Gives the cache the objects at `start`, and compares them again whenever they are in doubt.
     pub async fn keep_listing(&self, start: i64) -> Unlisted {
         let (prover, mut first) = (&self.prover, Some(start));
+        let position = || prover.with_barrier(|it| it.position());
         let (mut misses, mut next_list) = (0, Instant::now());
+        let mut failing_since = None::<Instant>;
         while misses < MAX_MISSES {
+            if self.seams.oldest().is_some()
+                && failing_since.is_some_and(|it| it.elapsed() > PATIENCE)
+            {
+                break;
+            }
             sleep_until(next_list).await;
             let doubt = prover.next_doubt().await;
             let mut connection = match self.connect().await {
                 Ok(Some(connection)) => connection,
                 failure => {
-                    // While no list can be had, it would not help watchers to start over.
+                    // Starting over would not help watchers who still get their changes.
                     let is_miss = matches!(failure, Ok(_) | Err(Failure::Found(_)));
                     misses += usize::from(is_miss || first.is_some());
+                    if self.seams.oldest().is_some() {
+                        failing_since.get_or_insert_with(Instant::now);
+                    }
                     sleep(RETRY).await;
                     continue;
                 }
@@ -66,18 +85,41 @@ impl KindUpstream {
                 continue;
             }
             misses = 0;
-            let outcome = self.list(&mut connection, &mut first, STANDSTILL).await;
+            let seam = self.seams.oldest().filter(|_| first.is_none());
+            let Seam { revision, doubt } = seam.unwrap_or(Seam {
+                revision: first.unwrap_or_else(position),
+                doubt,
+            });
+            let silence = failing_since.is_none().then_some(SILENCE);
+            let purpose = first.map_or(Purpose::Compare { silence }, |_| Purpose::Begin);
+            let outcome = self
+                .list(&mut connection, revision, purpose, STANDSTILL)
+                .await;
             next_list = Instant::now() + LIST_GAP;
+            failing_since = outcome
+                .is_err()
+                .then(|| failing_since.unwrap_or_else(Instant::now));
+            // Nothing can be compared at a compacted seam, and kube-apiserver itself has resumed there.
+            if matches!(outcome, Ok(Outcome::Equal { .. } | Outcome::Compacted))
+                && seam.is_some_and(|it| self.seams.close(it))
+            {
+                _ = self.news.send(News::Compared).await;
+            }
             match outcome {
-                Ok(Outcome::Equal {
-                    revision,
-                    is_surely_whole,
-                }) => {
+                Ok(Outcome::Equal { is_surely_whole }) => {
+                    first = None;
+                    if self.seams.oldest().is_some() {
+                        continue;
+                    }
                     prover.with_barrier(|it| it.clear(doubt, revision));
                     self.announce().await;
                     let differs_later = async {
                         if !is_surely_whole {
-                            match self.list(&mut connection, &mut None, Duration::MAX).await {
+                            let purpose = Purpose::Compare { silence: None };
+                            match self
+                                .list(&mut connection, position(), purpose, Duration::MAX)
+                                .await
+                            {
                                 Ok(Outcome::Equal { .. }) => {}
                                 outcome => return matches!(outcome, Ok(Outcome::Differs)),
                             }
@@ -103,21 +145,20 @@ impl KindUpstream {
         Unlisted::Failed
     }
 
-    /// Lists at `first`, which it then takes, or else compares. It waits at most `patience` for the
-    /// process to pass the list's revision.
+    /// Lists at `revision`. It waits at most `patience` for the process to pass that.
     async fn list(
         &self,
         connection: &mut Dedicated<'_>,
-        first: &mut Option<i64>,
+        revision: i64,
+        purpose: Purpose,
         patience: Duration,
     ) -> Result<Outcome, Failure> {
         let kind = &self.archive.kind;
-        let (revision, equals_held) = match *first {
-            Some(start) => (start, None),
-            None => {
-                let (revision, equals) =
-                    self.held().await.context("the cache has ended the run")?;
-                (revision, Some(equals))
+        let (equals_held, silence) = match purpose {
+            Purpose::Begin => (None, None),
+            Purpose::Compare { silence } => {
+                let held = self.held(revision).await;
+                (Some(held.context("the cache has ended the run")?), silence)
             }
         };
         let began = Instant::now();
@@ -128,7 +169,7 @@ impl KindUpstream {
             }
             sleep(STANDSTILL_GAP).await;
         };
-        let Some(list) = list_on(connection, kind, revision).await? else {
+        let Some(list) = list_on(connection, kind, revision, silence).await? else {
             return Ok(Outcome::Compacted);
         };
         let is_surely_whole = has_passed || self.has_no_change(connection, &list).await;
@@ -137,13 +178,9 @@ impl KindUpstream {
                 return Ok(Outcome::Differs);
             }
         } else {
-            *first = None;
             _ = self.news.send(News::Listed(list)).await;
         }
-        Ok(Outcome::Equal {
-            revision,
-            is_surely_whole,
-        })
+        Ok(Outcome::Equal { is_surely_whole })
     }
 
     /// Whether the list's revision is known to have changed none of the kind's objects. A process that

@@ -11,6 +11,7 @@ mod lister;
 mod mark;
 mod prover;
 mod requests;
+mod seams;
 mod survey;
 mod upstream;
 
@@ -49,6 +50,8 @@ const WARMING_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A balancer that picks among three at random misses one this often in a row in 1% of cases.
 const MAX_MISSES: usize = 12;
+/// How long watchers are left without news while kube-apiserver is ready, and yet fails to watch or list.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// The news that may wait for the cache. The long watch is not read beyond it.
 const MAX_UNREAD_NEWS: usize = 200_000;
 
@@ -252,6 +255,7 @@ impl Reflector {
                 revision,
             )),
             news: sender,
+            seams: Arc::default(),
             lacks_bookmarks: Arc::default(),
             unanswered_replays: Arc::default(),
             oldest_accepted: Arc::default(),

@@ -133,6 +133,14 @@ impl Prover {
         None
     }
 
+    /// See [`Barrier::open_watch`]. One list then does for a new epoch too.
+    pub fn open_watch(&self) -> Doubt {
+        self.with_barrier(|it| {
+            it.enter(self.spread.epoch());
+            it.open_watch()
+        })
+    }
+
     /// Waits until a list is due.
     pub async fn next_doubt(&self) -> Doubt {
         loop {

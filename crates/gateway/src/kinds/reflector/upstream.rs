@@ -14,6 +14,7 @@ use super::requests::{
     SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, revision_of,
     short_watch_path,
 };
+use super::seams::Seams;
 use crate::apiservers::{Dedicated, Pinned, Query, SPREAD};
 use crate::kinds::archive::KindArchive;
 use crate::kinds::listing::list_on;
@@ -38,6 +39,7 @@ pub struct KindUpstream {
     pub oldest_accepted: Arc<AtomicI64>,
     pub unanswered_replays: Arc<AtomicU64>,
     pub lacks_bookmarks: Arc<AtomicBool>,
+    pub seams: Arc<Seams>,
     pub news: mpsc::Sender<News>,
 }
 
@@ -65,12 +67,10 @@ impl KindUpstream {
         }
     }
 
-    /// The cache's objects, once it has taken all the news so far.
-    pub async fn held(&self) -> Option<Held> {
-        let position = Replayed::Through(self.prover.with_barrier(|it| it.position()));
-        _ = self.news.send(News::Watched(position)).await;
+    /// The cache's objects at `revision`, which lies at or before the position and every seam.
+    pub async fn held(&self, revision: i64) -> Option<Held> {
         let (answer, answered) = oneshot::channel();
-        _ = self.news.send(News::Asked(answer)).await;
+        _ = self.news.send(News::Asked(revision, answer)).await;
         answered.await.ok()
     }
 }
@@ -80,7 +80,7 @@ impl Upstream for KindUpstream {
     async fn list_at(&self, revision: i64) -> Result<List, Unfetched> {
         for _ in 0..ATTEMPTS {
             if let Ok(Some(mut connection)) = self.connect().await
-                && let Ok(list) = list_on(&mut connection, &self.archive.kind, revision).await
+                && let Ok(list) = list_on(&mut connection, &self.archive.kind, revision, None).await
             {
                 return list.ok_or(Unfetched::Compacted);
             }
@@ -104,7 +104,12 @@ impl Upstream for KindUpstream {
     }
 
     async fn flush(&self) {
-        self.held().await;
+        self.held(self.prover.with_barrier(|it| it.position()))
+            .await;
+    }
+
+    fn list_if_stuck_in(&self, revision: i64) {
+        self.prover.with_barrier(|it| it.list_if_stuck_in(revision));
     }
 }
 
