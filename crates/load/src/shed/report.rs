@@ -198,7 +198,7 @@ impl Capacity {
             false => self.link_limit.unwrap_or(f64::INFINITY),
         };
         let growth = (HIGHEST_UTILIZATION / self.utilization).min(MOST_GROWTH);
-        let allowed = connections * (HIGHEST_FULLNESS / load.fullness).max(1.0);
+        let allowed = connections.max(1.0) * (HIGHEST_FULLNESS / load.fullness).max(1.0);
         limit.min(allowed).min(self.connections * growth) as usize
     }
 
