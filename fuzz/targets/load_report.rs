@@ -46,6 +46,7 @@ libfuzzer_sys::fuzz_target!(|periods: Vec<Period>| {
             ..
         } = report(own);
         let load = Load {
+            fullness: 0.5,
             pressure,
             utilization,
             speed,

@@ -83,9 +83,9 @@ pub trait Backend: Send + Sync + 'static {
     async fn earlier_past(
         &self,
         _slice: Slice,
-        after: Revision,
+        _after: Revision,
     ) -> Result<EarlierPast<Self::Indexes>, Refusal> {
-        Err(Refusal::TooOld(after + 1))
+        Err(Refusal::NotHere)
     }
 
     /// The revision just below the first of `view`'s history, if that is known. The window may reach

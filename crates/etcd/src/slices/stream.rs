@@ -304,6 +304,8 @@ impl<B: Backend> Stream<B> {
             self.waiting_bytes -= charge;
             let cut = self.admit(source, &join.slice, charge).and_then(|()| {
                 let (subscriber, cut) = match self.older.take_answer(id) {
+                    // There is nobody to ask, so its own refusal stands.
+                    Some(Err(Refusal::NotHere)) => source.join(self.id, join)?,
                     Some(earlier) => source.join_after(self.id, join, earlier?)?,
                     None => {
                         if slices.front.is_cache()
