@@ -22,7 +22,7 @@ brings the outlines of packed values only.
 ## What 0.6.0 left
 
 No format changes, since 0.6.0 already knew the empty base. A code that names another is unpacked and packed anew as it is read, from a
-log, a snapshot, a block or a feed. Members still keep the replicated table of bases, because they must take or refuse an old member's
+block or a feed. A member [keeps such codes in its history](bugs/upgrade_inflates_history.md), and shows them to nobody. Members still keep the replicated table of bases, because they must take or refuse an old member's
 writes as it does. The leader empties those bases, up to ten a second, with the command that 0.6.0 used to replace them. Old segments and
 snapshots keep their text until they are replaced.
 
