@@ -4,6 +4,7 @@ package harness
 
 import (
 	"cmp"
+	"errors"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -65,22 +66,24 @@ const firstPort, endPort, blockSize = 8100, 16000, 50
 
 // reservePorts returns the first of a block of ports that are the test's until it ends.
 // Holding the block's last port keeps out other tests, in any process.
-func reservePorts(t T) int {
-	for _, block := range rand.Perm((endPort - firstPort) / blockSize) {
-		first := firstPort + block*blockSize
-		last := first + blockSize - 1
-		claim, err := net.Listen("tcp", loopback(last))
-		if err != nil {
-			continue
+func reservePorts(t T) (first int) {
+	Within(t, 5*time.Minute, func() error {
+		for _, block := range rand.Perm((endPort - firstPort) / blockSize) {
+			first = firstPort + block*blockSize
+			last := first + blockSize - 1
+			claim, err := net.Listen("tcp", loopback(last))
+			if err != nil {
+				continue
+			}
+			if nobodyListens(first, last) {
+				t.Cleanup(func() { claim.Close() })
+				return nil
+			}
+			claim.Close()
 		}
-		if nobodyListens(first, last) {
-			t.Cleanup(func() { claim.Close() })
-			return first
-		}
-		claim.Close()
-	}
-	t.Fatal("no block of ports is free")
-	return 0
+		return errors.New("no block of ports is free")
+	})
+	return first
 }
 
 // nobodyListens dials, because another test's fork would hold a trial listener open until its exec.
