@@ -48,9 +48,6 @@ pub struct Config {
     /// Makes a command of a random number that is never zero. In each term in which this member leads,
     /// it logs one before any that is proposed.
     pub term_command: Option<fn(u64) -> Bytes>,
-    /// Takes the place of that in a store of one member, which cannot know whether its disk is an old
-    /// copy. It is applied before the member serves.
-    pub lone_term_command: Option<fn(u64) -> Bytes>,
     /// The protocol number that this member gives as its own. See
     /// [`Status::lowest_version`](crate::Status::lowest_version).
     pub version: u32,
@@ -74,7 +71,6 @@ impl Config {
             snapshot_log_bytes: 256 << 20,
             first_command: None,
             term_command: None,
-            lone_term_command: None,
             version: tidemark_proto::PROTOCOL,
             resizes_freely: false,
         }

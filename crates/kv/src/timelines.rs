@@ -46,20 +46,7 @@ impl Timelines {
     /// Begins timeline `id` at `revision`. The one before ends where it has got to.
     pub fn begin(&mut self, id: u64, revision: Revision) {
         let (first, last) = (revision.0, revision.0);
-        let begun = Timeline {
-            id,
-            first,
-            last,
-            is_unwitnessed: false,
-        };
-        *self = self.iter().chain([begun]).collect();
-    }
-
-    /// Notes that a lone store has begun the newest timeline from its disk.
-    pub fn mark_unwitnessed(&mut self) {
-        if let Some(newest) = &mut self.newest {
-            newest.is_unwitnessed = true;
-        }
+        *self = (self.iter().chain([Timeline { id, first, last }])).collect();
     }
 
     /// Notes that the newest timeline has reached `revision`.
@@ -209,12 +196,7 @@ mod tests {
     type Listed<'a> = &'a [(u64, i64, i64)];
 
     fn list(timelines: Listed) -> Timelines {
-        let timeline = |&(id, first, last)| Timeline {
-            id,
-            first,
-            last,
-            is_unwitnessed: false,
-        };
+        let timeline = |&(id, first, last)| Timeline { id, first, last };
         timelines.iter().map(timeline).collect()
     }
 

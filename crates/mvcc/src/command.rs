@@ -72,8 +72,6 @@ pub enum Command {
     ReadOnly(bool),
     /// Begins the timeline with this id. It lasts until the next, or until a command of another term.
     BeginTimeline(u64),
-    /// The same for a lone store that starts from its disk, which may be an old copy.
-    BeginUnwitnessedTimeline(u64),
 }
 
 /// The message of [`Command::Trim`] and of [`Command::BeginTimeline`]. To 0.5.0 the second is a trim
@@ -84,8 +82,6 @@ struct TrimOrTimeline {
     through: i64,
     #[prost(fixed64, tag = "2")]
     timeline: u64,
-    #[prost(bool, tag = "3")]
-    is_unwitnessed: bool,
 }
 
 /// The puts of a transaction for which its proposer has found that no reader needs to know what they
@@ -197,12 +193,11 @@ impl Command {
             Self::Expire(expiry) => frame(EXPIRE, expiry),
             Self::Raise(revision) => frame(RAISE, &revision.0),
             Self::ReadOnly(is_read_only) => frame(READ_ONLY, is_read_only),
-            &Self::BeginTimeline(timeline) | &Self::BeginUnwitnessedTimeline(timeline) => frame(
+            &Self::BeginTimeline(timeline) => frame(
                 TRIM,
                 &TrimOrTimeline {
                     through: 0,
                     timeline,
-                    is_unwitnessed: matches!(self, Self::BeginUnwitnessedTimeline(_)),
                 },
             ),
         }
@@ -225,8 +220,7 @@ impl Command {
             | Self::Trim(_)
             | Self::Raise(_)
             | Self::ReadOnly(_)
-            | Self::BeginTimeline(_)
-            | Self::BeginUnwitnessedTimeline(_) => false,
+            | Self::BeginTimeline(_) => false,
         }
     }
 
@@ -266,13 +260,7 @@ impl Command {
                 TrimOrTimeline {
                     through,
                     timeline: 0,
-                    ..
                 } => Self::Trim(Revision(through)),
-                TrimOrTimeline {
-                    timeline,
-                    is_unwitnessed: true,
-                    ..
-                } => Self::BeginUnwitnessedTimeline(timeline),
                 TrimOrTimeline { timeline, .. } => Self::BeginTimeline(timeline),
             },
             GRANT => Self::Grant(Message::decode(message)?),

@@ -199,10 +199,9 @@ impl Machine {
             }
             Command::Raise(to) => self.raise(to.max(revision + 1))?,
             Command::ReadOnly(is_read_only) => self.is_read_only = is_read_only,
-            Command::BeginTimeline(id) => self.begin_timeline(id, term),
-            Command::BeginUnwitnessedTimeline(id) => {
-                self.begin_timeline(id, term);
-                self.timelines.mark_unwitnessed();
+            Command::BeginTimeline(id) => {
+                (self.timelines, self.timeline_term) = (self.timelines(), Some(term));
+                self.timelines.begin(id, revision);
             }
         }
         Ok(Outcome::Done(self.revision()))
@@ -278,11 +277,6 @@ impl Machine {
 
     pub(crate) fn revision(&self) -> Revision {
         self.history.draft().revision()
-    }
-
-    fn begin_timeline(&mut self, id: u64, term: u64) {
-        (self.timelines, self.timeline_term) = (self.timelines(), Some(term));
-        self.timelines.begin(id, self.revision());
     }
 
     fn timelines(&self) -> Timelines {

@@ -51,7 +51,6 @@ pub fn assemble(
     shutdown: CancellationToken,
 ) -> (Router, impl Future<Output = Result<(), Fatal>> + Send) {
     config.term_command = Some(|id| Command::BeginTimeline(id).encode());
-    config.lone_term_command = Some(|id| Command::BeginUnwitnessedTimeline(id).encode());
     let replica = Replica::default();
     let published = replica.machine.published();
     let (seed, election_timeout) = (config.seed, config.election_timeout);

@@ -199,7 +199,6 @@ impl<R: Send + 'static> Engine<R> {
             && self.leader().is_some()
             && !self.membership.awaits_copies
             && !self.is_paused()
-            && !self.awaits_opening()
             // Operators take a ready member for one that counts, and go on to stop the next.
             && self.membership.joining().all(|member| member != self.id)
             && self.membership.history != 0

@@ -19,7 +19,7 @@ use super::{Engine, Readiness};
 use crate::applier::Replier;
 use crate::config::ELECTION_TICKS;
 use crate::membership::random_id;
-use crate::wire::{Entry, Position, frame};
+use crate::wire::{Entry, frame};
 use crate::{Error, Patience, commands};
 
 /// An entry grows to this size, or to that of a single command.
@@ -58,8 +58,8 @@ pub struct Proposals<R> {
     /// On the leader: entries to append, which wait for the next round.
     offered: VecDeque<Offered>,
     pub rounds: Rounds,
-    /// Where this member has last logged its [`Config::term_command`](crate::Config::term_command).
-    opening: Position,
+    /// The last term in which this member has logged its [`Config::term_command`](crate::Config::term_command).
+    opened_term: u64,
 }
 
 struct Offered {
@@ -78,7 +78,7 @@ impl<R> Default for Proposals<R> {
             wake_at: None,
             offered: VecDeque::new(),
             rounds: Rounds::default(),
-            opening: Position::default(),
+            opened_term: 0,
         }
     }
 }
@@ -171,28 +171,13 @@ impl<R: Send + 'static> Engine<R> {
         (commands > 0).then(|| rounds.wait_until(commands, longest, Instant::now()))?
     }
 
-    fn lone_term_command(&self) -> Option<fn(u64) -> Bytes> {
-        let is_alone = self.membership.members.len() == 1 && self.membership.history != 0;
-        self.shared.config.lone_term_command.filter(|_| is_alone)
-    }
-
-    /// Whether a lone store has yet to hand the first command of its term to the applier.
-    pub(super) fn awaits_opening(&self) -> bool {
-        let opening = self.proposals.opening;
-        self.lone_term_command().is_some()
-            && (opening.term != self.raft.term || self.raft.raft_log.applied < opening.index)
-    }
-
     fn append_offered(&mut self) {
         let term = self.raft.term;
         if let Some(command) = self.shared.config.term_command
-            && self.proposals.opening.term != term
+            && std::mem::replace(&mut self.proposals.opened_term, term) != term
         {
-            let command = self.lone_term_command().unwrap_or(command);
             let command = command(random_id(&mut self.random));
             self.append(Entry::with_commands(0, 0, vec![command]));
-            let index = self.raft.raft_log.last_index();
-            self.proposals.opening = Position { term, index };
         }
         let Proposals {
             offered, rounds, ..

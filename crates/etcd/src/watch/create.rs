@@ -81,12 +81,8 @@ impl<B: Backend> WatchStream<B> {
         if request.start_revision == 0 || call.route.from_cache {
             return Ok(false);
         }
-        // A lone store cannot know that it has never issued the revisions above its own. Nor can etcd.
-        let timeline = || front.backend.timelines(front.view().identity)?.newest();
-        if after > head
-            && (front.backend.may_have_gone_back()
-                || timeline().is_some_and(|it| it.is_unwitnessed))
-        {
+        // A restarted etcd cannot know that it has never issued the revisions above its own.
+        if after > head && front.backend.may_have_gone_back() {
             return Ok(true);
         }
         match front.backend.check_restores(after) {

@@ -92,8 +92,7 @@ impl Model {
                 self.compacted = to.max(self.revision() + 1);
                 self.states.insert(self.compacted, before.head().clone());
             }
-            Command::Trim(_) | Command::BeginTimeline(_) | Command::BeginUnwitnessedTimeline(_) => {
-            }
+            Command::Trim(_) | Command::BeginTimeline(_) => {}
             Command::Expire(_)
             | Command::GuardedRevoke(_)
             | Command::ProtectedRevoke(_)

@@ -39,7 +39,7 @@ impl LockArgs {
 async fn ensure_no_lock(store: &Remote, key: Bytes) -> anyhow::Result<()> {
     let found = store.get(key.clone()).await?;
     ensure!(
-        found.is_none_or(|it| !is_data(&it) || is_from_kube_apiserver(&it)),
+        found.is_none_or(|it| !is_data(&it) || is_of_kubernetes(&it)),
         "{} has a lease. If it belongs to a lock or an election, that would not survive new \
          revisions: stop its program, and export again once the key has gone. If not, name its \
          prefix in --no-locks-under",
@@ -48,7 +48,12 @@ async fn ensure_no_lock(store: &Remote, key: Bytes) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Its events and its own addresses have leases. It writes them in protobuf, or encrypted.
-fn is_from_kube_apiserver(pair: &KeyValue) -> bool {
-    pair.value.starts_with(b"k8s\0") || pair.value.starts_with(b"k8s:enc:")
+/// Its events and kube-apiserver's addresses have leases. They are in protobuf, encrypted, or in JSON.
+fn is_of_kubernetes(pair: &KeyValue) -> bool {
+    let is_leased_kind = |object: serde_json::Value| {
+        object["apiVersion"] == "v1" && (object["kind"] == "Event" || object["kind"] == "Endpoints")
+    };
+    pair.value.starts_with(b"k8s\0")
+        || pair.value.starts_with(b"k8s:enc:")
+        || serde_json::from_slice(&pair.value).is_ok_and(is_leased_kind)
 }

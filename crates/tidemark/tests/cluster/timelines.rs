@@ -216,12 +216,7 @@ async fn a_cache_that_is_older_than_the_list_of_timelines_copies_again() {
     let after_many_elections = move |answer: &mut ProbeResponse| {
         if let Some(&newest) = answer.timelines.last().filter(|_| late.load(SeqCst)) {
             let (first, last) = (newest.first, newest.first);
-            let earlier = (1..1024).map(|id| Timeline {
-                id,
-                first,
-                last,
-                is_unwitnessed: false,
-            });
+            let earlier = (1..1024).map(|id| Timeline { id, first, last });
             answer.timelines = earlier.chain([newest]).collect();
         }
     };

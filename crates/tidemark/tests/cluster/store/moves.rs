@@ -114,13 +114,16 @@ async fn an_export_refuses_a_held_lock_before_it_copies() {
     let (source, target) = source_and_target().await;
     let store = &source.stores[0];
     hold(&store.etcd(), "/mine/ab", 600).await;
-    let event = pb::PutRequest {
-        key: "/events/a".into(),
-        value: "k8s\0".into(),
-        lease: LEASE,
-        ..Default::default()
-    };
-    store.etcd().kv().put(event).await.unwrap();
+    let json = r#"{"apiVersion":"v1","kind":"Event"}"#;
+    for (key, value) in [("/events/a", "k8s\0"), ("/events/b", json)] {
+        let event = pb::PutRequest {
+            key: key.into(),
+            value: value.into(),
+            lease: LEASE,
+            ..Default::default()
+        };
+        store.etcd().kv().put(event).await.unwrap();
+    }
     for key in ["job/ab", "job/write/17"] {
         put_on_lease(&store.etcd(), key, LEASE).await;
         let said = export(&store.url, &target).await.failure();

@@ -2,7 +2,6 @@
 
 use super::new_history::{back_up, run_restore};
 use super::*;
-use crate::continuity::go_back;
 
 async fn resume(cache: &Node, revision: i64) -> serde_json::Value {
     let path = format!("/api/v1/pods?watch=1&resourceVersion={revision}");
@@ -10,31 +9,24 @@ async fn resume(cache: &Node, revision: i64) -> serde_json::Value {
 }
 
 #[tokio::test]
-async fn a_lone_store_on_an_old_disk_cancels_a_watch_from_beyond_its_revision() {
+async fn a_restarted_lone_store_and_its_cache_let_a_watch_wait_for_its_revision() {
     let mut cluster = stores(1, &[]).await;
     cluster.add_cache(&cluster.stores[0].url.clone(), &[]);
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
-    let kept = store.etcd().put_pod("kept", "n1").await;
-    store.pause();
-    let disk = store.copy_disk();
-    store.resume();
     // More than the cache writes for itself as it starts.
-    let lost = kept + 50;
-    while store.etcd().put_pod("lost", "n1").await < lost {}
+    let start = store.etcd().put_pod("a", "n1").await + 50;
     store.kill();
-    go_back(store, &disk).await;
-
-    cache.start();
-    cache.ready().await;
+    for node in [store, cache] {
+        node.start();
+        node.ready().await;
+    }
     let mut watches = Vec::new();
     for node in [store, cache] {
-        for after in [kept, lost] {
-            watches.push((after, node.etcd().watch("/registry/pods/", after + 1).await));
-        }
+        watches.push(node.etcd().watch("/registry/pods/", start).await);
     }
-    while store.etcd().put_pod("new", "n1").await <= lost {}
-    for (after, mut watch) in watches {
-        assert_eq!(watch.next().await.canceled, after == lost);
+    while store.etcd().put_pod("a", "n1").await < start {}
+    for mut watch in watches {
+        assert!(!watch.next().await.canceled);
     }
 }
 
