@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `a_dropped_field_stays_in_an_item_that_is_both_moved_and_changed`, and `bugs/scripts/moved_item_loses_dropped_field.py`.
 
-**Cost.** An item whose key changes is a new one, and is pruned.
+**What failed.** An item whose key changed counted as a new one, and [was pruned](new_list_key_loses_dropped_field.md).

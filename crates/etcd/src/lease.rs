@@ -33,6 +33,9 @@ pub async fn time_to_live<B: Backend>(mut call: Call<B>) -> Reply {
             store.lease_time_to_live(request).await
         })
         .await?;
+    if !answer.keys.is_empty() {
+        call.recheck_secrets(&[]).await?;
+    }
     for key in &answer.keys {
         call.locate_secrets().await?;
         call.check_secrets(&KeyRange::key(key))?;

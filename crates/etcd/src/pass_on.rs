@@ -287,7 +287,8 @@ fn guarded<A: Headed>(
         async move {
             let checked = guard.check_message(*message.header_mut()).await;
             checked.map_err(|why| unreachable(why.message()))?;
-            secrets.check().await?;
+            let revision = message.header_mut().as_ref().map_or(0, |it| it.revision);
+            secrets.check(revision).await?;
             Ok(message)
         }
     };

@@ -13,7 +13,7 @@ use crate::write_rights::OwnerWrites;
 pub const MAX_OWNED_KINDS: usize = 16;
 
 /// The built-in resources that are served with no configuration.
-const DEFAULT_PLURALS: [&str; 7] = [
+pub(crate) const DEFAULT_PLURALS: [&str; 7] = [
     "pods",
     "nodes",
     "services",

@@ -7,7 +7,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::catalog::CatalogError;
+use crate::catalog::{CatalogError, DEFAULT_PLURALS};
 use crate::crd;
 use crate::definition::Definition;
 use crate::schema::Schema;
@@ -94,13 +94,9 @@ impl Declaration {
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         let mut collection = self.clone();
         for declared in &mut collection.0 {
-            // A file needs no key to say that there is no subresource, and 0.5.0 would refuse one.
-            let setting = declared.definition.status_subresource;
-            declared.set_status(None);
-            declared.set_status(match declared.definition.leaves_status_open() {
-                true => (setting != Some(false)).then_some(true),
-                false => setting,
-            });
+            if declared.definition.leaves_status_open() {
+                declared.set_status(Some(true));
+            }
         }
         toml::to_string(&File { collection })
     }
@@ -136,6 +132,16 @@ impl Declaration {
                 let unlike =
                     (keys.into_iter()).filter(|it| own.written.get(*it) != other.written.get(*it));
                 found.extend(unlike.map(|key| format!("the {key} of {}", own.definition.plural)));
+            }
+        }
+        for theirs in other.definitions().into_iter().map(Definition::completed) {
+            let (group, plural) = theirs.resource();
+            if let Some(default) = Definition::built_in(group, plural)
+                && DEFAULT_PLURALS.contains(&plural)
+                && !self.has(group, plural)
+                && default.clone().completed() != theirs
+            {
+                found.push(format!("the default settings of {plural}"));
             }
         }
         found

@@ -19,7 +19,7 @@ use tonic::{Code, Status};
 
 use super::own_keys::ALL_LISTINGS;
 use super::rules::{Listed, Prefix, Rules, prefix_names};
-use super::{Conditions, Rights};
+use super::{Conditions, Rights, Writer};
 use crate::access::{self, Footprint};
 use crate::backend::{Authority, Backend};
 use crate::call::Call;
@@ -53,6 +53,8 @@ struct Reading {
     rules: Arc<Rules>,
     /// The rules had every prefix that was listed by then.
     as_of: Instant,
+    /// Upstream's revision when it gave the listings, or zero if it gave none.
+    revision: i64,
     /// The prefixes whose record etcd has hidden. Nothing tells a cache when that ends.
     hidden: Vec<KeyRange>,
 }
@@ -172,11 +174,12 @@ impl<'a, B: Backend> Judging<'a, B> {
 }
 
 impl<B: Backend> Call<B> {
-    /// Has the server follow the rules from its first caller with a certificate on at the latest, and
-    /// waits for them if this call needs them.
+    /// Has the server follow the rules from its first caller with a certificate on at the latest, even one
+    /// that another cache speaks for, and waits for them if this call needs them.
     pub async fn learn_rules(&self) -> Result<(), Status> {
         let front = &self.front;
-        if self.route.spares_secrets || !self.peer.caller.is_anonymous() {
+        let has_writer = matches!(self.route.writer, Writer::Named(_));
+        if self.route.spares_secrets || has_writer || !self.peer.caller.is_anonymous() {
             front.start_following_rules();
         }
         match self.method.names_keys() {
@@ -227,9 +230,12 @@ impl<B: Backend> Call<B> {
 pub struct SecretsGuard<B>(Option<(Arc<Front<B>>, watch::Receiver<()>)>);
 
 impl<B: Backend> SecretsGuard<B> {
-    pub async fn check(&self) -> Result<(), Status> {
+    /// `revision` is that of the message's header, or zero.
+    pub async fn check(&self, revision: i64) -> Result<(), Status> {
         if let Some((front, new_prefixes)) = &self.0 {
-            front.require_recent_rules().await?;
+            if !front.knows_prefixes_at(revision) {
+                front.require_recent_rules().await?;
+            }
             if new_prefixes.has_changed().unwrap_or(true) {
                 return Err(new_prefix());
             }
@@ -310,6 +316,7 @@ impl<B: Backend> Front<B> {
         self.known_rules.set(Reading {
             rules: Arc::new(Rules { listed, prefixes }),
             as_of: Instant::now(),
+            revision: 0,
             hidden: Vec::new(),
         })
     }
@@ -329,16 +336,18 @@ impl<B: Backend> Front<B> {
     async fn read_listings(
         &self,
         reader: &dyn ReadRange,
-    ) -> Result<(Listed, Vec<KeyValue>), Status> {
+    ) -> Result<(Listed, Vec<KeyValue>, i64), Status> {
         let listings = self.read_if_allowed(reader, &ALL_LISTINGS).await?;
         let revisions =
-            (listings.as_ref()).map(|all| all.iter().map(|it| Revision(it.mod_revision)));
-        Ok((self.listed(revisions), listings.unwrap_or_default()))
+            (listings.as_ref()).map(|all| all.kvs.iter().map(|it| Revision(it.mod_revision)));
+        let listed = self.listed(revisions);
+        let RangeResponse { header, kvs, .. } = listings.unwrap_or_default();
+        Ok((listed, kvs, header.map_or(0, |it| it.revision)))
     }
 
     async fn read_rules(&self, reader: &dyn ReadRange) -> Result<Arc<Rules>, Status> {
         let as_of = Instant::now();
-        let (listed, listings) = self.read_listings(reader).await?;
+        let (listed, listings, revision) = self.read_listings(reader).await?;
         let names = prefix_names(listings.iter().map(|it| &it.key[..]), &self.held);
         let keys =
             Vec::from_iter((names.iter()).map(|it| KeyRange::key(record_key(it).as_bytes())));
@@ -351,6 +360,7 @@ impl<B: Backend> Front<B> {
                 return Prefix::hidden(name);
             };
             let record = found
+                .kvs
                 .first()
                 .map(|it| (&it.value[..], Revision(it.mod_revision)));
             Prefix::new(name, record, earlier.as_deref())
@@ -359,6 +369,7 @@ impl<B: Backend> Front<B> {
         Ok(self.known_rules.set(Reading {
             rules: Arc::new(Rules { listed, prefixes }),
             as_of,
+            revision,
             hidden,
         }))
     }
@@ -368,15 +379,28 @@ impl<B: Backend> Front<B> {
     async fn confirm_rules(&self, reader: &dyn ReadRange) -> Result<(), Status> {
         let (as_of, known) = (Instant::now(), self.known_rules.latest.read().clone());
         let confirming = async {
-            match known.filter(|it| it.hidden.is_empty()) {
-                Some(same) if same.rules.listed == self.read_listings(reader).await?.0 => {
-                    Ok(self.known_rules.set(Reading { as_of, ..same }))
+            if let Some(same) = known.filter(|it| it.hidden.is_empty()) {
+                let (listed, _, revision) = self.read_listings(reader).await?;
+                if same.rules.listed == listed {
+                    return Ok(self.known_rules.set(Reading {
+                        as_of,
+                        revision,
+                        ..same
+                    }));
                 }
-                _ => self.read_rules(reader).await,
             }
+            self.read_rules(reader).await
         };
         let confirmed = timeout(DELIVERY_TIMEOUT, confirming).await;
         confirmed.or(Err(Error::Timeout))?.map(drop)
+    }
+
+    /// Whether the rules at hand, however old, have every prefix that was listed by `revision`.
+    fn knows_prefixes_at(&self, revision: i64) -> bool {
+        let history = (self.view().identity.0, self.backend.era());
+        (self.known_rules.latest.read().as_ref()).is_some_and(|it| {
+            it.rules.listed.history == history && (1..=it.revision).contains(&revision)
+        })
     }
 
     async fn require_recent_rules(&self) -> Result<(), Status> {
@@ -408,7 +432,7 @@ impl<B: Backend> Front<B> {
         &self,
         reader: &dyn ReadRange,
         keys: &KeyRange,
-    ) -> Result<Option<Vec<KeyValue>>, Status> {
+    ) -> Result<Option<RangeResponse>, Status> {
         let (key, end) = keys.to_etcd();
         let request = RangeRequest {
             key,
@@ -418,7 +442,7 @@ impl<B: Backend> Front<B> {
         let answer = reader.read_range(request).await;
         let is_etcd = self.backend.store_kind().is_etcd();
         match answer {
-            Ok(answer) => Ok(Some(answer.kvs)),
+            Ok(answer) => Ok(Some(answer)),
             Err(refusal) if is_etcd && refusal.code() == Code::PermissionDenied => Ok(None),
             Err(failure) => Err(failure),
         }

@@ -188,6 +188,10 @@ impl Rules {
         for prefix in written.clone() {
             (footprint.written_keys()).try_for_each(|keys| prefix.check(rights, keys))?;
         }
+        // What it only reads was checked as it arrived, perhaps by older rules than these.
+        access::require(
+            rights.has_secrets || !footprint.keys.iter().any(|it| self.reach_secrets(it)),
+        )?;
         Ok(Conditions(self.conditions(written)))
     }
 

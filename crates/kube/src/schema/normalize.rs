@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value};
 
-use super::past::{PastItems, has_keys, is_same, is_same_except};
+use super::past::{DroppedFields, PastItems, has_keys, is_same, is_same_except};
 use super::{Schema, schema_of_member};
 use crate::field_error::Path;
 use crate::status::Status;
@@ -62,6 +62,8 @@ struct Normalizer<'a> {
     defaults_root: bool,
     /// A changed list without keys is validated as a whole, so all of it needs its defaults.
     is_in_keyless_list: bool,
+    /// Those of the outermost list around the value at hand.
+    dropped: Option<DroppedFields<'a>>,
 }
 
 impl<'a> Normalizer<'a> {
@@ -71,6 +73,7 @@ impl<'a> Normalizer<'a> {
             budget,
             defaults_root: true,
             is_in_keyless_list: false,
+            dropped: None,
         }
     }
 
@@ -81,9 +84,9 @@ impl<'a> Normalizer<'a> {
     /// A list that keeps unknown fields passes that on to its items, as `keeps_unknown`.
     fn value(
         &mut self,
-        schema: &Value,
+        schema: &'a Value,
         value: &mut Value,
-        stored: Option<&Value>,
+        stored: Option<&'a Value>,
         path: Path,
         keeps_unknown: bool,
     ) -> Result<(), Status> {
@@ -95,6 +98,10 @@ impl<'a> Normalizer<'a> {
             Value::Object(members) => self.members(schema, members, stored, path, keeps_unknown),
             Value::Array(items) => {
                 let (past, is_keyless) = (PastItems::new(schema, stored), !has_keys(schema));
+                let is_outermost = self.dropped.is_none();
+                if is_outermost {
+                    self.dropped = Some(DroppedFields::new(schema, items, stored));
+                }
                 let outside = self.is_in_keyless_list;
                 self.is_in_keyless_list |= is_keyless;
                 for (index, item) in items.iter_mut().enumerate() {
@@ -106,6 +113,7 @@ impl<'a> Normalizer<'a> {
                     }
                 }
                 self.is_in_keyless_list = outside;
+                self.dropped.take_if(|_| is_outermost);
                 Ok(())
             }
             _ => Ok(()),
@@ -114,9 +122,9 @@ impl<'a> Normalizer<'a> {
 
     fn members(
         &mut self,
-        schema: &Value,
+        schema: &'a Value,
         members: &mut Map<String, Value>,
-        stored: Option<&Value>,
+        stored: Option<&'a Value>,
         path: Path,
         keeps_unknown: bool,
     ) -> Result<(), Status> {
@@ -142,6 +150,9 @@ impl<'a> Normalizer<'a> {
                 _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
                 Some(Value::Bool(true)) => true,
                 None if stored.is_some_and(|it| is_same(member, it)) => true,
+                None if (self.dropped.as_ref()).is_some_and(|it| it.has(schema, name, member)) => {
+                    true
+                }
                 Some(_) if self.leaves_alone(member, stored) => true,
                 Some(schema) => {
                     outcome = self.value(schema, member, stored, path, false);

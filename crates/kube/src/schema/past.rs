@@ -1,10 +1,11 @@
 //! Which part of a stored object a new value takes the place of, and whether the two are the same.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 
 use serde_json::{Number, Value};
 
+use super::schema_of_member;
 use crate::write::make_whole_numbers_integers;
 
 /// Whether a write has left a value as it was. A request's `1.0` has become `1`, and a stored one has not.
@@ -41,6 +42,43 @@ impl<'a> PastItems<'a> {
     pub fn find(&self, item: &Value) -> Option<&'a Value> {
         let same = self.all.get(&Alike(item)).copied();
         same.or_else(|| self.by_key.get(&key_of_item(self.list, item)?).copied())
+    }
+}
+
+/// The fields that the schema lacks, in those items of a stored list that a write changes or removes.
+/// Nothing says for sure what has become of such an item, so any item may keep them.
+pub(super) struct DroppedFields<'a>(HashSet<(*const Value, &'a str, Alike<'a>)>);
+
+impl<'a> DroppedFields<'a> {
+    /// `list` is the schema of both lists.
+    pub fn new(list: &Value, new: &[Value], stored: Option<&'a Value>) -> Self {
+        let mut all = Self(HashSet::new());
+        if let Some(stored) = stored {
+            let new: HashSet<_> = new.iter().map(Alike).collect();
+            for item in items(stored).filter(|it| !new.contains(it)) {
+                all.collect(&list["items"], item.0);
+            }
+        }
+        all
+    }
+
+    /// Whether a map under this very node of the schema had the member.
+    pub fn has(&self, schema: &Value, name: &str, member: &Value) -> bool {
+        (self.0).contains(&(std::ptr::from_ref(schema), name, Alike(member)))
+    }
+
+    fn collect(&mut self, schema: &Value, value: &'a Value) {
+        items(value).for_each(|it| self.collect(&schema["items"], it.0));
+        for (name, member) in members(value) {
+            match schema_of_member(schema, name) {
+                Some(schema) => self.collect(schema, member.0),
+                None => {
+                    _ = self
+                        .0
+                        .insert((std::ptr::from_ref(schema), name.as_str(), member))
+                }
+            }
+        }
     }
 }
 

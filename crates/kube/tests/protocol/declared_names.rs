@@ -61,11 +61,11 @@ fn a_crds_own_singular_finds_its_kind_and_its_own_list_kind_is_named() {
 }
 
 #[test]
-fn a_kind_of_0_5_is_shown_with_only_the_keys_of_0_5() {
-    let declaration = Declaration::parse(&kind("task", "v1")).unwrap();
-    let shown = declaration.to_toml().unwrap();
-    assert!(!shown.contains("status"), "{shown}");
-    assert_eq!(Declaration::parse(&shown).unwrap(), declaration);
+fn a_shown_file_takes_a_later_status_subresource_away() {
+    let first = Declaration::parse(&kind("task", "v1")).unwrap();
+    let later = Declaration::parse(&(kind("task", "v1") + "status-subresource = true")).unwrap();
+    let saved = Declaration::parse(&first.to_toml().unwrap()).unwrap();
+    assert_eq!(saved.replacing(&later), first);
 }
 
 #[test]

@@ -176,3 +176,21 @@ fn a_whole_float_that_is_sent_back_is_no_change() {
     let outcome = patch("", &json!({"spec": spec}).to_string(), &task(spec));
     assert_eq!(outcome.unwrap().object["metadata"]["generation"], 1);
 }
+
+#[test]
+fn a_dropped_field_stays_in_an_item_that_nothing_identifies() {
+    let stored = task(json!({
+        "rows": [{"note": 1}, {"note": 2}],
+        "steps": [{"name": "a", "queue": "fast", "note": 3}],
+    }));
+    let body = json!([
+        {"op": "remove", "path": "/spec/rows/0"},
+        {"op": "add", "path": "/spec/rows/0/a", "value": "b"},
+        {"op": "add", "path": "/spec/steps/0/name", "value": "b"},
+    ]);
+    let object = patch("", &body.to_string(), &stored).unwrap().object;
+    assert_eq!(object["spec"]["rows"], json!([{"a": "b", "note": 2}]));
+    assert_eq!(object["spec"]["steps"][0]["note"], 3);
+    let addition = r#"[{"op":"add","path":"/spec/rows/-","value":{"a":"c","note":1}}]"#;
+    assert!(patch("", addition, &stored).is_err());
+}

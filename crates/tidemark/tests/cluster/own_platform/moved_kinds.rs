@@ -38,4 +38,12 @@ async fn a_move_is_refused_if_the_new_prefix_declares_a_kind_otherwise() {
             "{refusal}"
         );
     }
+    let with_pods = "writers = ['a']\n[[collection]]\nplural = 'pods'\nprefix = 'workloads'";
+    apply("/blue/", with_pods).await;
+    let command = ["collections", "move", "--from=/registry/", "--to=/blue/"];
+    let refusal = cluster.cli(&command).await.failure();
+    assert!(
+        refusal.contains("the default settings of pods"),
+        "{refusal}"
+    );
 }
