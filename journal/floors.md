@@ -10,7 +10,7 @@ One was in etcd, one in the memory of the cache that saw the change, and one kno
 A resource's floor is a function of the store's state: the latest of the record of defaults, the note `tidemark%defaults-floor-RESOURCE`, and the same note for `*`.
 No watch resumes from below it, and an open watch ends before it takes its client past a new one. The date of the CRD itself, which every cache reads from the store, bounds resumes too.
 
-Both keys arrive on the feed, in order with the objects. So a history stops before a new floor, and a forwarded event is held until the cache has reached its revision. Both end cleanly, and the resume decides.
+Both keys arrive on the feed, in order with the objects. So a history stops before a new floor, and a forwarded event is held until the cache has reached its revision and a changed CRD has raised the floor. Both end cleanly, and the resume decides.
 
 | A cache finds | It notes |
 | --- | --- |

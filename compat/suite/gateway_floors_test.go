@@ -33,6 +33,22 @@ func TestGatewayForwardsAWatchFromAListThatFollowsAChangeOfItsCRD(t *testing.T) 
 	assert.Equal(t, "MODIFIED", z.outcomeOf(widgets, z.open(forwarded+z.revision())))
 }
 
+// A cache that dies before the floor has risen leaves only the date of the CRD to refuse the resume.
+func TestGatewayTakesNoForwardedWatchPastAChangeOfItsCRD(t *testing.T) {
+	z, _ := startShown(t)
+	widgets := z.defineWidgets("")
+	z.write("POST", widgets, widget("s"))
+	z.awaitFromMemory(widgets)
+	watch := z.open(z.cache + widgets + "?watch=1&pretty=true&resourceVersion=" + z.revision())
+	require.Equal(t, http.StatusOK, watch.StatusCode)
+	require.Empty(t, watch.Header.Get(fromMemoryHeader))
+	z.redefineWidgets(z.URL())
+	z.write("POST", widgets, widget("later"))
+	for events := json.NewDecoder(watch.Body); events.More(); {
+		assert.Equal(t, "ERROR", z.nextEvent(events).Type)
+	}
+}
+
 // The change shows in no schema, and the cache that met the late kube-apiserver dies before that catches up.
 func TestGatewayResumesNothingFromWhileAKubeAPIServerHadNotHeardOfAChangedCRD(t *testing.T) {
 	t.Parallel()

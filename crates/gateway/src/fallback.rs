@@ -13,6 +13,8 @@ use crate::refusal::Refusal;
 
 /// How long an urgent read waits for the cache alone. A kubelet allows 1 s for a secret.
 pub const URGENT_PATIENCE: Duration = Duration::from_millis(500);
+/// A little longer than kube-apiserver keeps its own watches once etcd has lost its quorum.
+pub const WATCHES_OUTLAST_STORE: Duration = Duration::from_secs(35);
 /// For reads that cost kube-apiserver about as much as a review.
 const NARROW: QueueLimits = QueueLimits {
     per_principal: 16,

@@ -39,6 +39,7 @@ pub use apiservers::{Reach, ServerReport};
 pub use attributes::is_long_running;
 pub use audit::AuditLog;
 pub use body::holding;
+pub use fallback::WATCHES_OUTLAST_STORE;
 pub use floor::FloorNote;
 pub use flow_control::Seat;
 pub use gateway::{Gateway, Report, Withdrawn};

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidemark_gateway::{Gateway, Reach};
+use tidemark_gateway::{Gateway, Reach, WATCHES_OUTLAST_STORE};
 use tidemark_net::Steering;
 use tokio::time::{Instant, sleep};
 
@@ -12,8 +12,6 @@ use crate::Cache;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Several of the mirror's heartbeats.
 pub(super) const USUAL_STALENESS: Duration = Duration::from_secs(1);
-/// A little longer than kube-apiserver keeps its own watches once etcd has lost its quorum.
-const WATCHES_OUTLAST_STORE: Duration = Duration::from_secs(35);
 
 /// Acts on what the cache and its gateway know between them.
 pub async fn follow_outages(cache: &Cache, gateway: &Gateway, steering: &Steering) -> Infallible {

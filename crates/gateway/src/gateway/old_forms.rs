@@ -3,6 +3,8 @@
 //! kube-apiserver may accept a revision that memory calls too old. The next event would then let the
 //! client return to memory, and keep its old objects for good.
 
+use std::sync::Arc;
+
 use http::Method;
 use http::request::Parts;
 
@@ -76,13 +78,14 @@ pub async fn await_new_floor(routes: &Routes, visit: &Visit<'_>) {
 
 /// For a watch of a kind that memory may ever serve. Call it before [`leave_old_form`], so that one of
 /// the two sees every floor.
-pub fn fence(memory: &SharedMemory, routes: &Routes, visit: &Visit<'_>) -> Option<Fence> {
+pub fn fence(memory: &SharedMemory, routes: &Arc<Routes>, visit: &Visit<'_>) -> Option<Fence> {
     let watch = visit.watch?;
     let read = kind_of(visit.request).filter(|it| routes.may_have_floor(it))?;
     let named = option(visit.request, "resourceVersion").and_then(|it| it.parse().ok());
     Fence::new(
         memory,
-        read.resource(),
+        routes,
+        read,
         named.filter(|_| !watch.begins_with_state),
     )
 }

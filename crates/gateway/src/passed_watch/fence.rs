@@ -1,13 +1,25 @@
 //! Keeps an open watch from taking its client past a new [floor](crate::floor).
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+
 use crate::State;
-use crate::fallback::wait_for_return;
+use crate::attributes::Attributes;
+use crate::fallback::{WATCHES_OUTLAST_STORE, wait_for_return};
 use crate::floor::{FloorNote, floor_in};
+use crate::kinds::Routes;
 use crate::memory::SharedMemory;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Fence {
     memory: SharedMemory,
+    routes: Arc<Routes>,
+    read: Arc<Attributes>,
     resource: String,
     /// The watch has been judged by the floors up to this revision.
     admitted_at: i64,
@@ -16,12 +28,20 @@ pub struct Fence {
 }
 
 impl Fence {
-    pub fn new(memory: &SharedMemory, resource: String, resumes_from: Option<i64>) -> Option<Self> {
+    pub fn new(
+        memory: &SharedMemory,
+        routes: &Arc<Routes>,
+        read: Attributes,
+        resumes_from: Option<i64>,
+    ) -> Option<Self> {
+        let resource = read.resource();
         let state = memory.last_state();
         let is_elsewhere =
             |state| FloorNote::in_state(state, &resource).is_some_and(|it| it.is_elsewhere);
         Some(Self {
             memory: memory.clone(),
+            routes: routes.clone(),
+            read: read.into(),
             admitted_at: (state.as_ref().map(|it| it.position().revision)).or(resumes_from)?,
             needs_store: state.as_deref().is_some_and(|it| !is_elsewhere(it)),
             resource,
@@ -34,16 +54,45 @@ impl Fence {
         wait_for_return(|| std::future::ready(has_risen())).await;
     }
 
-    /// Whether an event may be sent. kube-apiserver may have heard of its `revision` before the cache.
-    pub async fn lets_pass(&self, revision: Option<i64>) -> bool {
+    /// Whether an event may be sent. While that is unknown it is held, unless the watch `should_move`.
+    pub async fn lets_pass(
+        &self,
+        revision: Option<i64>,
+        should_move: impl Future<Output = ()>,
+    ) -> bool {
+        if let Some(verdict) = self.judge(revision).await {
+            return verdict;
+        }
+        let holding = async {
+            loop {
+                sleep(RETRY_PAUSE).await;
+                if let Some(verdict) = self.judge(revision).await {
+                    return verdict;
+                }
+            }
+        };
+        tokio::select! {
+            verdict = timeout(WATCHES_OUTLAST_STORE, holding) => verdict.unwrap_or(false),
+            () = should_move => false,
+        }
+    }
+
+    /// `None` if the cache cannot reach the event's `revision`, or a changed CRD has yet to raise the floor.
+    async fn judge(&self, revision: Option<i64>) -> Option<bool> {
         let memory = &self.memory;
         let reached = memory.last_state().map(|it| it.position().revision);
         let is_known = revision.is_some() && revision <= reached
             || (self.needs_store || memory.state().is_some()) && memory.prove_fresh().await.is_ok();
+        // This comes first, so that the state has the floor that the settling has raised.
+        let is_settled = self
+            .routes
+            .wait_until_settled(&self.read)
+            .now_or_never()
+            .is_some();
         match memory.last_state() {
-            Some(state) if self.has_risen(&*state) => false,
-            Some(_) if is_known => true,
-            _ => !self.needs_store,
+            Some(state) if self.has_risen(&*state) => Some(false),
+            Some(_) if is_known && is_settled => Some(true),
+            _ => (!self.needs_store).then_some(true),
         }
     }
 

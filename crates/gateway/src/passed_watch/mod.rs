@@ -232,8 +232,13 @@ fn follow<E>(
                 Some(Ok(chunk)) if events.partial.len() < MAX_EVENT_BYTES => {
                     let was_in_state = events.is_in_state;
                     let whole = events.whole_ones(&chunk);
+                    let moving = async {
+                        if next_check.is_none() {
+                            should_move.as_mut().await;
+                        }
+                    };
                     if let Some((fence, start)) = fence.as_ref().zip(events.last_start)
-                        && !fence.lets_pass(revision_of(&whole[start..])).await
+                        && !fence.lets_pass(revision_of(&whole[start..]), moving).await
                     {
                         events.is_in_state = was_in_state;
                         sleep_until(began + MIN_LIFETIME).await;
