@@ -38,6 +38,11 @@ impl Ages {
         events * WATCH_CACHE_SECONDS > WATCH_CACHE_EVENTS * RATE_SECONDS
     }
 
+    /// Starts the window's age anew. A past that is on its way could not be joined to a trimmed window.
+    pub fn expect_past(&mut self) {
+        self.extended_at = Some(self.clock.now());
+    }
+
     /// The floor at which the window is as old as `settings` allow, and takes `limit` bytes. Call it a
     /// few times a second.
     pub fn floor(

@@ -626,6 +626,11 @@ impl Follower {
     }
 
     fn trim(&mut self, limit: usize) {
+        let start = self.matcher.draft().floor;
+        let is_past_due = self.looking_back.is_some() || self.matcher.past_floor() < start;
+        if is_past_due && self.matcher.lowest() < start {
+            self.ages.expect_past();
+        }
         let floor = (self.ages).floor(
             self.matcher.history(),
             &self.settings,
