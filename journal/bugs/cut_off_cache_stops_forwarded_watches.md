@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The event is held until the cache can read the floor, for the 35 s that a watch from memory waits. A watch that should move, as at a stopping cache, ends sooner.
 
-**Test.** `an_open_watch_holds_its_event_while_the_cache_cannot_read_the_floor` in `crates/gateway`, and `bugs/scripts/cut_off_cache_stops_forwarded_watches.py`.
+**Test.** `bugs/scripts/cut_off_cache_stops_forwarded_watches.py`.
 
 **Cost.** Newer events are still withheld until the cache has etcd again. A held watch can outlast its `timeoutSeconds` by the hold.

@@ -1,7 +1,5 @@
 //! No forwarded watch resumes from below its resource's floor, or goes on past a new one.
 
-use std::time::Duration;
-
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tidemark_gateway::Gateway;
@@ -51,26 +49,6 @@ async fn an_open_watch_ends_before_a_floor_that_kube_apiserver_passes_sooner_tha
         send(REVISION + 2);
         assert!(within_a_minute(watch.next()).await.is_none(), "{key}");
     }
-}
-
-#[tokio::test]
-async fn an_open_watch_holds_its_event_while_the_cache_cannot_read_the_floor() {
-    let world = World::new(1);
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    let (events, next_watch) = futures::channel::mpsc::unbounded();
-    world.script.lock().next_watch = Some(next_watch);
-    let watch = get(&gateway, &ann, "/api/v1/pods?watch=1", &AS_BOB).await;
-    let mut watch = watch.into_body().into_data_stream();
-
-    world.memory.0.lock().is_filling = true;
-    let object = json!({"metadata": {"resourceVersion": (REVISION + 2).to_string()}});
-    let event = format!("{{\"type\":\"MODIFIED\",\"object\":{object}}}\n");
-    events.unbounded_send(event.clone()).unwrap();
-    let early = tokio::time::timeout(Duration::from_secs(3), watch.next()).await;
-    assert!(early.is_err(), "{early:?}");
-
-    world.memory.0.lock().is_filling = false;
-    assert_eq!(within_a_minute(watch.next()).await.unwrap().unwrap(), event);
 }
 
 #[tokio::test]
