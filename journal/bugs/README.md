@@ -106,10 +106,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Clearing an imported etcd 3.5's space alarm let it take writes](cleared_space_alarm_lifts_fence.md)
 - [A JSON patch that copies a renamed field gets 200, and the value is gone from both fields](patch_copies_null_from_dropped_field.md)
 - [After a change of the schema, a node's write at /status deletes and adds fields of the spec, with no new generation](status_write_prunes_spec.md)
-- [After etcd was rolled back, a cache takes an update from a version that it calls too old, and a confirmed write is lost](revision_below_floor_passes_precondition.md) (**open**)
-- [After an unseen restore of etcd, a cache in front of kube-apiserver passes on an update from the lost history](gateway_passes_write_after_unseen_restore.md) (**open**)
+- [After etcd was rolled back, a cache takes an update from a version that it calls too old, and a confirmed write is lost](revision_below_floor_passes_precondition.md)
+- [After an unseen restore of etcd, a cache in front of kube-apiserver passes on an update from the lost history](gateway_passes_write_after_unseen_restore.md)
 - [A burst of renewals of a lease with many keys takes gigabytes of etcd's memory](renewals_of_large_lease_fill_etcd.md)
 - [A cache with one member's address stays there when that member's disk stalls, and renewed leases end](stalled_member_keeps_its_cache.md)
+- [During an upgrade, `backup --history` lacks confirmed writes that running members hold](copy_of_history_prefers_upgraded_member.md)
+- [A cache with one member's address stays there when that member is cut off, and renewed leases end](cut_off_member_keeps_its_cache.md)
+- [One follower's slow disk ends the leases of a client that renews thousands](slow_follower_ends_many_leases.md)
+- [In front of etcd, one long write ended the leases that writers renewed through a cache](long_write_ends_writers_lease.md)
+- [Behind two caches in front of etcd, one reset of the first cache's connections ended a writer's renewed lease](comparison_ends_chained_lease.md)
+- [After a rollback of etcd, a forwarded update from a lost version gets through](other_version_passes_lost_precondition.md) (**open**)
+- [After a rollback of etcd, an eviction with a lost version as its precondition deletes the pod](eviction_passes_lost_precondition.md) (**open**)
+- [After a rollback of etcd, a write "if unchanged since" a lost revision replaces a confirmed write](lost_bound_passes_compare.md) (**open**)
+- [Applying what `collections show` printed does not take a status subresource away again](shown_file_keeps_status_subresource.md)
+- [In a list with keys, a patch of one member of an item deletes a field that the schema has dropped](new_list_key_loses_dropped_field.md)
+- [In a list without keys, an item that one write moves and changes loses a field that the schema has dropped](keyless_item_loses_dropped_field.md)
 
 ## Wrong answer
 
@@ -162,7 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A bookmark carried an informer past a change of its CRD](bookmark_past_new_definition.md)
 - [Informers kept the old form if kube-apiserver applied a CRD late](definition_applied_late.md)
 - [A custom kind was listed at a kube-apiserver that had not heard of its new schema](kind_listed_at_late_apiserver.md)
-- [An informer keeps the old form if it changes caches after a CRD was applied late](resume_after_late_definition.md) (**open**)
+- [An informer keeps the old form if it changes caches after a CRD was applied late](resume_after_late_definition.md)
 - [A watch resumed across a CRD that was deleted and made again](recreated_definition_resumes.md)
 - [A new history just above the last revision used that revision again](restore_just_above_last_revision.md)
 - [`overrule` printed the old history's revision](overrule_prints_old_revision.md)
@@ -285,34 +296,46 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md) (**open**)
 - [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md)
 - [Early move spares old caches clients](early_move_spares_old_caches_clients.md)
-- [Proxy makes client write twice](proxy_makes_client_write_twice.md) (**open**)
+- [Proxy makes client write twice](proxy_makes_client_write_twice.md)
 - [Watch from unissued revision skips changes](watch_from_unissued_revision_skips_changes.md) (**open**)
-- [Managed list shows part of revision](managed_list_shows_part_of_revision.md) (**open**)
+- [Managed list shows part of revision](managed_list_shows_part_of_revision.md)
 - [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md)
 - [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md)
 - [Range stream read is rolled back](range_stream_read_is_rolled_back.md)
 - [Replay from other etcd](replay_from_other_etcd.md)
-- [Restore by slow clock reuses revisions](restore_by_slow_clock_reuses_revisions.md) (**open**)
+- [Restore by slow clock reuses revisions](restore_by_slow_clock_reuses_revisions.md)
 - [Dotted key skips validation](dotted_key_skips_validation.md)
 - [Exact namespaces change with definition](exact_namespaces_change_with_definition.md)
 - [After a short network cut, a Lock call that was given up takes the released lock again, and blocks everybody](cut_off_waiter_revives_released_lock.md)
-- [An export lets the Go client's read-write lock through, which then has two holders](export_misses_read_write_lock.md) (**open**)
+- [An export lets the Go client's read-write lock through, which then has two holders](export_misses_read_write_lock.md)
 - [`collections move` drops every declared kind and its writers if a cache has once served the new prefix](move_drops_declared_kinds.md)
-- [With only the API, consistent lists keep a lost history after a restore of etcd, if the old kube-apiserver froze](frozen_apiserver_hides_etcd_restore.md) (**open**)
+- [With only the API, consistent lists keep a lost history after a restore of etcd, if the old kube-apiserver froze](frozen_apiserver_hides_etcd_restore.md)
 - [With only the API and a balancer that ends TLS, consistent lists keep old defaults after a rolling restart](http_balancer_hides_other_defaults.md) (**open**)
-- [With only the API, consistent lists give the old objects for seconds after an APIService takes a built-in group](new_apiservice_leaves_built_in_objects.md) (**open**)
-- [With only the API, watchers never get the deletions of a deleted CRD's objects if one connection pauses for 3 s](deleted_crd_drops_held_deletions.md) (**open**)
+- [With only the API, consistent lists give the old objects for seconds after an APIService takes a built-in group](new_apiservice_leaves_built_in_objects.md)
+- [With only the API, watchers never get the deletions of a deleted CRD's objects if one connection pauses for 3 s](deleted_crd_drops_held_deletions.md)
 - [A cache that starts right after a rollback of etcd later resumes a watch from the lost history](prompt_cache_resumes_across_rollback.md) (**open**)
-- [A cache with the address of one of etcd's three members resumes a watch across a rollback](cache_with_one_address_misses_rollback.md) (**open**)
-- [A cache that was cut off during a rollback of etcd keeps later caches from noticing it](cut_off_cache_vouches_for_rollback.md) (**open**)
-- [After a rollback of etcd, a cache in front of kube-apiserver serves later pages and exact lists from the other history](passed_on_page_crosses_rollback.md) (**open**)
-- [After a cache in front of etcd was cut off for two seconds, a Lock call that was given up takes the released lock again](cut_off_cache_revives_released_lock.md) (**open**)
-- [A Lock call whose member is cut off just as its turn comes takes the lock again after the retry has released it](cut_off_claim_revives_released_lock.md) (**open**)
-- [After a Lock call has failed at a cache in front of etcd, calling again and unlocking can leave the lock held](failed_join_revives_released_lock.md) (**open**)
-- [An informer keeps the old defaults if its watch is being forwarded when an upgrade ends](open_forwarded_watch_keeps_old_defaults.md) (**open**)
-- [A forwarded resume keeps the objects of another etcd](forwarded_resume_crosses_end_of_override.md) (**open**)
-- [An informer keeps the objects of another etcd whose revision was ahead](resume_from_other_etcd_that_was_ahead.md) (**open**)
-- [An informer keeps the objects of another etcd if the override ends with the upgrade from 0.6.0](upgraded_cache_resumes_across_end_of_override.md) (**open**)
+- [A cache with the address of one of etcd's three members resumes a watch across a rollback](cache_with_one_address_misses_rollback.md)
+- [A cache that was cut off during a rollback of etcd keeps later caches from noticing it](cut_off_cache_vouches_for_rollback.md)
+- [After a rollback of etcd, a cache in front of kube-apiserver serves later pages and exact lists from the other history](passed_on_page_crosses_rollback.md)
+- [After a cache in front of etcd was cut off for two seconds, a Lock call that was given up takes the released lock again](cut_off_cache_revives_released_lock.md)
+- [A Lock call whose member is cut off just as its turn comes takes the lock again after the retry has released it](cut_off_claim_revives_released_lock.md)
+- [After a Lock call has failed at a cache in front of etcd, calling again and unlocking can leave the lock held](failed_join_revives_released_lock.md)
+- [An informer keeps the old defaults if its watch is being forwarded when an upgrade ends](open_forwarded_watch_keeps_old_defaults.md)
+- [A forwarded resume keeps the objects of another etcd](forwarded_resume_crosses_end_of_override.md)
+- [An informer keeps the objects of another etcd whose revision was ahead](resume_from_other_etcd_that_was_ahead.md)
+- [An informer keeps the objects of another etcd if the override ends with the upgrade from 0.6.0](upgraded_cache_resumes_across_end_of_override.md)
+- [`member disk-lost` says that Ctrl-C withdraws it, but an overruled history then serves again](withdrawn_disk_lost_takes_effect.md)
+- [After a rollback of etcd, a watch of the etcd API that resumes at once waits, and then skips changes](watch_ahead_waits_after_rollback.md)
+- [A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed](rollback_to_before_upgrade_is_missed.md) (**open**)
+- [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
+- [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)
+- [An informer keeps the objects of a busy other etcd whose revision was a little ahead](resume_from_unnoted_revision_of_other_etcd.md) (**open**)
+- [An informer keeps the old form if it listed at a late kube-apiserver that no cache has asked](resume_from_unreached_late_apiserver.md) (**open**)
+- [A forwarded informer keeps the old form if the only cache is killed within a second of a change to the CRD](killed_cache_leaves_floor_unraised.md)
+- [`collections move` takes a prefix that declares pods otherwise, and the pods vanish](move_changes_default_kind.md)
+- [After a restore by a slow clock, a cache that saw both histories still serves a resume from the first](restarted_cache_serves_reissued_revision.md) (**open**)
+- [A watch that resumes late at a lone store on an old disk skips changes](late_resume_at_old_lone_disk_skips_changes.md) (**open**)
+- [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md) (**open**)
 
 ## Security
 
@@ -391,14 +414,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A port without TLS lent the cache's certificate to local programs](etcd_port_lends_caches_certificate.md)
 - [Client with host name skips writers](client_with_host_name_skips_writers.md)
 - [Node takes controllers lease](node_takes_controllers_lease.md)
-- [Refused thread aborts server](refused_thread_aborts_server.md) (**open**)
+- [Refused thread aborts server](refused_thread_aborts_server.md)
 - [An enormous duration aborted a server](endless_period_aborts_cache.md)
 - [A proxy that named no client could write](visible_proxy_may_write.md)
 - [A cache that had lost its rights kept trusting a dropped authority](unbound_cache_keeps_dropped_authority.md)
 - [With `--goaway-chance` at kube-apiserver, a revoked user's watch of secrets outlives `--min-request-timeout`](goaway_prolongs_revoked_watch.md)
 - [With only the API, a revoked user is shown newer objects for a second after the reviewing kube-apiserver loses etcd](revocation_missed_until_readyz_fails.md) (**open**)
-- [Eight paused readers of a forwarded RangeStream take 1.5 GiB of a cache's memory](forwarded_range_streams_fill_memory.md) (**open**)
-- [A replaced CA with no probe stays trusted while kube-apiserver cannot publish its successor](unprobed_authority_outlives_replacement.md) (**open**)
+- [Eight paused readers of a forwarded RangeStream take 1.5 GiB of a cache's memory](forwarded_range_streams_fill_memory.md)
+- [A replaced CA with no probe stays trusted while kube-apiserver cannot publish its successor](unprobed_authority_outlives_replacement.md)
+- [In front of etcd, a writer that had lost its permission kept renewing a guarded object's lease](overlapping_renewals_outlive_right.md)
+- [After etcd's permission for the prefix was taken from a cache and given back, any writer could change a guarded collection](regranted_cache_forgets_writers.md)
+- [A cache in front of etcd that was paused sent a plain reader the secrets of a newly recorded prefix](paused_cache_shows_new_secrets.md)
+- [Counts of compressed bytes told a node whether it had guessed another node's value](compressed_list_counts_confirm_guess.md)
+- [Behind a cache without TLS in front of etcd, a writer that has lost its permission keeps renewing](chained_renewal_outlives_right.md)
+- [A transaction that also writes shows a plain writer the secrets of a newly recorded prefix](writing_txn_shows_new_secret.md)
+- [A paused cache sends a plain reader the secrets of a new prefix inside its own](paused_cache_shows_inner_secrets.md) (**open**)
+- [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md) (**open**)
 
 ## Outage or memory
 
@@ -577,87 +608,101 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Edge keeps a base for each event](edge_keeps_a_base_for_each_event.md)
 - [Bases of short lived directories fill memory](bases_of_short_lived_directories_fill_memory.md)
 - [Kept values outrun the history limit](kept_values_outrun_the_history_limit.md)
-- [Late pages keep uncounted indexes](late_pages_keep_uncounted_indexes.md) (**open**)
+- [Late pages keep uncounted indexes](late_pages_keep_uncounted_indexes.md)
 - [Edge resets long namespace list](edge_resets_long_namespace_list.md)
-- [Forwarded ranges use up ports](forwarded_ranges_use_up_ports.md) (**open**)
-- [Unread forwarded lists stay](unread_forwarded_lists_stay.md) (**open**)
-- [Many watched kinds starve probes](many_watched_kinds_starve_probes.md) (**open**)
+- [Forwarded ranges use up ports](forwarded_ranges_use_up_ports.md)
+- [Forwarded answers that a client left unread stayed for good](unread_forwarded_lists_stay.md)
+- [Many watched kinds starve probes](many_watched_kinds_starve_probes.md)
 - [Withdrawn right delays every list](withdrawn_right_delays_every_list.md)
-- [Waiting lists fill priority level](waiting_lists_fill_priority_level.md) (**open**)
+- [Waiting lists fill priority level](waiting_lists_fill_priority_level.md)
 - [HAProxy ignored every weight between 0 and 100%](balancer_ignores_partial_weights.md)
-- [Balancer cuts paused upload](balancer_cuts_paused_upload.md) (**open**)
-- [Balancer cuts paused reader](balancer_cuts_paused_reader.md) (**open**)
-- [Unread gets take gigabytes](unread_gets_take_gigabytes.md) (**open**)
+- [The shipped balancer cut a session whose command was slow to read](balancer_cuts_paused_upload.md)
+- [The shipped balancer cut a session whose client was slow to read](balancer_cuts_paused_reader.md)
+- [Gets that a client left unread took gigabytes](unread_gets_take_gigabytes.md)
 - [Stranger writes to audit log](stranger_writes_to_audit_log.md)
 - [Writers in line never win](writers_in_line_never_win.md)
 - [Unread namespace lists take memory](unread_namespace_lists_take_memory.md) (**open**)
-- [Edge resumes at cut off cache](edge_resumes_at_cut_off_cache.md) (**open**)
-- [Lagging member holds up slices](lagging_member_holds_up_slices.md) (**open**)
-- [Edge stays with late member](edge_stays_with_late_member.md) (**open**)
-- [Cache stays at second slow member](cache_stays_at_second_slow_member.md) (**open**)
-- [Starting cache runs lock itself](starting_cache_runs_lock_itself.md) (**open**)
-- [Late forwarded watch holds stream](late_forwarded_watch_holds_stream.md) (**open**)
-- [Dead member holds starting gateway](dead_member_holds_starting_gateway.md) (**open**)
+- [Edge resumes at cut off cache](edge_resumes_at_cut_off_cache.md)
+- [Lagging member holds up slices](lagging_member_holds_up_slices.md)
+- [Edge stays with late member](edge_stays_with_late_member.md)
+- [Cache stays at second slow member](cache_stays_at_second_slow_member.md)
+- [Starting cache runs lock itself](starting_cache_runs_lock_itself.md)
+- [Late forwarded watch holds stream](late_forwarded_watch_holds_stream.md)
+- [Dead member holds starting gateway](dead_member_holds_starting_gateway.md)
 - [Forwarded watches stay at cut off apiserver](forwarded_watches_stay_at_cut_off_apiserver.md)
 - [Long watch stays at lagging apiserver](long_watch_stays_at_lagging_apiserver.md)
 - [Busy level makes apiserver look dead](busy_level_makes_apiserver_look_dead.md)
-- [Brief lag keeps cache unready](brief_lag_keeps_cache_unready.md) (**open**)
-- [Dead first address hides the rest](dead_first_address_hides_the_rest.md) (**open**)
-- [Sick cache sheds to full peer](sick_cache_sheds_to_full_peer.md) (**open**)
+- [A brief lag kept a cache unready for 40 s](brief_lag_keeps_cache_unready.md)
+- [A name's dead first address hid the others](dead_first_address_hides_the_rest.md)
+- [A sick cache sent its clients to a peer that had no seats for them](sick_cache_sheds_to_full_peer.md)
 - [Stalled member is left behind at election](stalled_member_is_left_behind_at_election.md)
-- [Leader behind shared uplink stays](leader_behind_shared_uplink_stays.md) (**open**)
-- [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md) (**open**)
-- [Catching up holds two histories](catching_up_holds_two_histories.md) (**open**)
+- [Leader behind shared uplink stays](leader_behind_shared_uplink_stays.md)
+- [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md)
+- [Catching up holds two histories](catching_up_holds_two_histories.md)
 - [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md)
 - [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
 - [New owner fails running caches](new_owner_fails_running_caches.md)
 - [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
 - [Label redirects without authority](label_redirects_without_authority.md)
 - [The container image could not be built](image_lacks_included_file.md)
-- [Limit slows other caches feed](limit_slows_other_caches_feed.md) (**open**)
-- [Limit on bytes burns cores](limit_on_bytes_burns_cores.md) (**open**)
-- [Limited lists hold all seats](limited_lists_hold_all_seats.md) (**open**)
-- [Vouched object is damaged after upgrade](vouched_object_is_damaged_after_upgrade.md) (**open**)
-- [Old member gets vote and aborts](old_member_gets_vote_and_aborts.md) (**open**)
+- [An operator's limit slowed another cache's feed](limit_slows_other_caches_feed.md)
+- [A limit on bytes burned cores](limit_on_bytes_burns_cores.md)
+- [Lists that a limit had paused held everybody's seats](limited_lists_hold_all_seats.md)
+- [Vouched object is damaged after upgrade](vouched_object_is_damaged_after_upgrade.md)
+- [Old member gets vote and aborts](old_member_gets_vote_and_aborts.md)
 - [The import of a lone store made a good object unreadable](import_makes_good_object_unreadable.md)
 - [Burst of renewals fills member](burst_of_renewals_fills_member.md)
 - [Slow first list never ends](slow_first_list_never_ends.md)
-- [Unfinished messages fill member](unfinished_messages_fill_member.md) (**open**)
-- [Repeated headers multiply memory](repeated_headers_multiply_memory.md) (**open**)
-- [Unread write answers stop other nodes](unread_write_answers_stop_other_nodes.md) (**open**)
-- [Unread watches keep old events](unread_watches_keep_old_events.md) (**open**)
+- [Unfinished messages filled a member's memory](unfinished_messages_fill_member.md)
+- [Repeated headers multiplied a cache's memory](repeated_headers_multiply_memory.md)
+- [Unread answers to writes stopped other nodes' writes](unread_write_answers_stop_other_nodes.md)
+- [Unread watches kept old events for good](unread_watches_keep_old_events.md)
 - [Removals hold up large writes](removals_hold_up_large_writes.md)
 - [Unchanged values take gigabytes](unchanged_values_take_gigabytes.md)
 - [Defaults multiply one write](defaults_multiply_one_write.md)
 - [Small patches hold up gets](small_patches_hold_up_gets.md)
 - [One write takes gigabytes](one_write_takes_gigabytes.md)
 - [Empty containers take gigabytes](empty_containers_take_gigabytes.md)
-- [Edge stays at member that hears nothing](edge_stays_at_member_that_hears_nothing.md) (**open**)
-- [Departed watcher keeps its seat](departed_watcher_keeps_its_seat.md) (**open**)
+- [Edge stays at member that hears nothing](edge_stays_at_member_that_hears_nothing.md)
+- [A watcher that had left kept its seat](departed_watcher_keeps_its_seat.md)
 - [Put stores time that go refuses](put_stores_time_that_go_refuses.md)
 - [Duplicates take gigabytes](duplicates_take_gigabytes.md)
 - [After an overrule and the replacement of both lost members, keeping the old history with `tidemark resolve` stops the whole store](resolve_sticks_after_replacements.md)
 - [`tidemark backup` hangs if its member freezes during the download](backup_hangs_at_frozen_member.md)
-- [A paused follower stops a busy client's updates for over 10 s, although its cache has moved to another member](frozen_member_keeps_writers_seats.md) (**open**)
-- [A new forwarded watch goes to a paused member that the cache has left, and stops every watch of its stream](forwarded_watch_goes_to_old_member.md) (**open**)
-- [An edge keeps returning to a member behind a thin link, and refuses reads each time](edge_returns_to_thin_link.md) (**open**)
+- [A paused follower stops a busy client's updates for over 10 s, although its cache has moved to another member](frozen_member_keeps_writers_seats.md)
+- [A new forwarded watch goes to a paused member that the cache has left, and stops every watch of its stream](forwarded_watch_goes_to_old_member.md)
+- [An edge keeps returning to a member behind a thin link, and refuses reads each time](edge_returns_to_thin_link.md)
 - [With only the API, a cache that can open no new connection stays ready, and its watchers get no more changes](refused_dials_silence_watchers.md)
-- [Turning on etcd's authentication stops a running cache whose prefix is still empty](enabled_auth_stops_empty_cache.md) (**open**)
-- [A cache that was given another etcd user's certificate stays down once the old user is deleted](cache_keeps_deleted_etcd_user.md) (**open**)
+- [Turning on etcd's authentication stops a running cache whose prefix is still empty](enabled_auth_stops_empty_cache.md)
+- [A cache that was given another etcd user's certificate stays down once the old user is deleted](cache_keeps_deleted_etcd_user.md)
 - [After the way back from an import, a cache that kept running refused consistent reads](way_back_strands_running_cache.md)
 - [A cache sends only ten of a client's writes at a time if the objects have about 20 KB of small maps](medium_writes_go_ten_at_a_time.md)
-- [With only the API, a kube-apiserver that freezes during a comparison leaves watchers without changes for 73 s, and then they get 410](freeze_during_comparison_silences_watchers.md) (**open**)
-- [With only the API, a full priority level holds back the events of custom resources while the cache stays ready](busy_level_silences_custom_watchers.md) (**open**)
-- [With only the API, a resource whose list takes 90 s is listed again and again if it changes once a second](slow_list_of_changing_kind_never_ends.md) (**open**)
+- [With only the API, a kube-apiserver that freezes during a comparison leaves watchers without changes for 73 s, and then they get 410](freeze_during_comparison_silences_watchers.md)
+- [With only the API, a full priority level holds back the events of custom resources while the cache stays ready](busy_level_silences_custom_watchers.md)
+- [With only the API, a resource whose list takes 90 s is listed again and again if it changes once a second](slow_list_of_changing_kind_never_ends.md)
 - [Behind two caches in front of etcd, a writer's Lock and Campaign are refused](chained_cache_refuses_locks.md)
 - [After a kind is added, a cache refuses a writer's revocation of its own lease](new_kind_forbids_revocations.md)
-- [After `member add`, a writer cannot revoke its own lease](added_member_forbids_revocations.md) (**open**)
-- [When every disk is slow, members take their own for stalled and refuse their clients](slow_disks_stop_followers.md) (**open**)
-- [One follower's slow disk stops the reads of caches that have no object yet](slow_follower_stops_empty_cache.md) (**open**)
-- [`backup --history` can choose the member whose disk has stalled, and waits for that disk](copy_of_history_waits_for_stalled_disk.md) (**open**)
-- [While etcd is full, a resource that has returned from another etcd cannot be listed](full_etcd_holds_returned_kind.md) (**open**)
-- [While an admission webhook is down, a new group header costs callers their groups](failed_review_drops_callers_groups.md) (**open**)
-- [An upgraded member takes several times `--history-bytes`, far past the sizing rule](upgrade_inflates_history.md) (**open**)
+- [After `member add`, a writer cannot revoke its own lease](added_member_forbids_revocations.md)
+- [When every disk is slow, members take their own for stalled and refuse their clients](slow_disks_stop_followers.md)
+- [One follower's slow disk stops the reads of caches that have no object yet](slow_follower_stops_empty_cache.md)
+- [`backup --history` can choose the member whose disk has stalled, and waits for that disk](copy_of_history_waits_for_stalled_disk.md)
+- [While etcd is full, a resource that has returned from another etcd cannot be listed](full_etcd_holds_returned_kind.md)
+- [While an admission webhook is down, a new group header costs callers their groups](failed_review_drops_callers_groups.md)
+- [An upgraded member takes several times `--history-bytes`, far past the sizing rule](upgrade_inflates_history.md)
+- [After an export, an object that the store served fails every list of its kind](export_makes_good_object_unreadable.md)
+- [A member whose disk stalls while it is cut off keeps its watches open and silent, and a lock is never passed on](cut_off_and_stalled_member_keeps_watches.md)
+- [A member that needs a snapshot does not notice its stalled disk, and a third of all direct writes time out](stall_during_snapshot_goes_unnoticed.md) (**open**)
+- [A cache under steady writes took a minute to stop](busy_cache_stops_late.md)
+- [Many gets silenced their connection's watch](many_gets_silence_watch.md)
+- [A raised limit left watches paused](raised_limit_leaves_watches_paused.md)
+- [After a plain restart of a full etcd, a cache refuses the deletions that would make room](full_etcd_refuses_deletes_after_restart.md)
+- [With the rights in etcd that the manual lists, a plain power cut stops leader election until an operator acts](restart_stops_leader_election.md)
+- [With only the API, a list that names the latest change's revision waits for two proofs, and fills its priority level meanwhile](lists_at_latest_revision_hold_seats.md)
+- [A client that sent writes and read nothing filled a server's memory](unacknowledged_writes_fill_memory.md)
+- [While etcd answers in over a second, a plain reader's forwarded watch gets one message for each round trip](slow_etcd_starves_readers_watch.md)
+- [Once a lone store has restarted, its caches cancel watches from the present, and `etcdctl lock` fails](restarted_lone_store_cancels_current_watch.md)
+- [After a burst on its own link, an edge stays with a late member and refuses reads for minutes](burst_keeps_edge_at_late_member.md) (**open**)
+- [Resumes stall behind two caches that name each other](ring_of_caches_stalls_resumes.md) (**open**)
 
 ## Needless "too old"
 
@@ -698,7 +743,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An upgrade expires the watches of an unchanged definition](upgrade_expires_unchanged_definition.md)
 - [Two tenants whose names differ only in `/` and `_` shared a record](tenants_share_a_key.md)
 - [In front of kube-apiserver, two prefixes that differed only in `/` and `_` shared a record](prefixes_share_a_key.md)
-- [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md) (**open**)
+- [A member that catches up by a snapshot cancels its quiet watches](snapshot_cancels_quiet_watch.md)
 - [An idle owner gets 410 after a compaction in a member's first 100 ms](new_member_forgets_idle_owner.md)
 - [A cache that was paused expires watches with nothing to read](paused_cache_expires_quiet_watch.md)
 - [For two minutes after a restore that raises etcd's revision by only a million, watches from new lists get 410](proper_restore_expires_new_revisions.md)
@@ -712,38 +757,50 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch that resumed just as the collections changed got 410](resume_during_apply_expires.md)
 - [In a quiet store that is not the cache's, watches from new lists get 410 after a write of several keys](quiet_other_store_expires_watches.md) (**open**)
 - [A crowd that was catching up had to list again when its cache died](backlog_rests_at_split_revision.md)
-- [Long past expires short resume](long_past_expires_short_resume.md) (**open**)
-- [Edge behind cache expires resume](edge_behind_cache_expires_resume.md) (**open**)
+- [Long past expires short resume](long_past_expires_short_resume.md)
+- [Edge behind cache expires resume](edge_behind_cache_expires_resume.md)
 - [A forwarded RangeStream that ran out of time broke its client's connection](late_range_stream_breaks_connection.md)
-- [Compacted replay expires other resumes](compacted_replay_expires_other_resumes.md) (**open**)
+- [Compacted replay expires other resumes](compacted_replay_expires_other_resumes.md)
 - [Old resume expires reflected kind](old_resume_expires_reflected_kind.md)
 - [Idle cache expires resume after changed crd](idle_cache_expires_resume_after_changed_crd.md)
-- [Custom page expires at other cache](custom_page_expires_at_other_cache.md) (**open**)
-- [Resume without watch cache expires](resume_without_watch_cache_expires.md) (**open**)
-- [Unbuilt index expires resume](unbuilt_index_expires_resume.md) (**open**)
+- [Custom page expires at other cache](custom_page_expires_at_other_cache.md)
+- [Resume without watch cache expires](resume_without_watch_cache_expires.md)
+- [Unbuilt index expires resume](unbuilt_index_expires_resume.md)
 - [Namespace watch expires at restart](namespace_watch_expires_at_restart.md)
-- [Failed advance ends holding back](failed_advance_ends_holding_back.md) (**open**)
-- [Quiet resume expires behind new cache](quiet_resume_expires_behind_new_cache.md) (**open**)
-- [Compacted resume expires others at edge](compacted_resume_expires_others_at_edge.md) (**open**)
+- [Failed advance ends holding back](failed_advance_ends_holding_back.md)
+- [Quiet resume expires behind new cache](quiet_resume_expires_behind_new_cache.md)
+- [Compacted resume expires others at edge](compacted_resume_expires_others_at_edge.md)
 - [Restarted cache refuses recent resume](restarted_cache_refuses_recent_resume.md) (**open**)
-- [Outage makes future watches too old](outage_makes_future_watches_too_old.md) (**open**)
-- [Silent replayer outlasts watch cache](silent_replayer_outlasts_watch_cache.md) (**open**)
-- [Reset during copy expires watches](reset_during_copy_expires_watches.md) (**open**)
-- [Interrupted replay expires resumes](interrupted_replay_expires_resumes.md) (**open**)
+- [Outage makes future watches too old](outage_makes_future_watches_too_old.md)
+- [Silent replayer outlasts watch cache](silent_replayer_outlasts_watch_cache.md)
+- [Reset during copy expires watches](reset_during_copy_expires_watches.md)
+- [Interrupted replay expires resumes](interrupted_replay_expires_resumes.md)
 - [Rolling apiservers expire busy custom kind](rolling_apiservers_expire_busy_custom_kind.md)
-- [Chained watch from now is too old](chained_watch_from_now_is_too_old.md) (**open**)
-- [Rolling restart interrupts watches](rolling_restart_interrupts_watches.md) (**open**)
-- [Second port cuts stopping caches writes](second_port_cuts_stopping_caches_writes.md) (**open**)
+- [Chained watch from now is too old](chained_watch_from_now_is_too_old.md)
+- [A rolling restart interrupted watches for over a second](rolling_restart_interrupts_watches.md)
+- [The balancer's second port cut a stopping cache's writes](second_port_cuts_stopping_caches_writes.md)
 - [With only the API, a change that takes over a second to arrive stops its resource for 30 s, and then gives its watchers 410](large_change_restarts_long_watch.md)
 - [With only the API, 3 s without new connections make a restarted cache refuse resumes that kube-apiserver serves](interrupted_look_back_expires_reflected_kind.md)
-- [When a renewed cache's old certificate expires, its clients lose their places at locks, and their forwarded watches](renewed_certificate_drops_lock_waiter.md) (**open**)
+- [When a renewed cache's old certificate expires, its clients lose their places at locks, and their forwarded watches](renewed_certificate_drops_lock_waiter.md)
 - [One reset connection expired a quiet kind's resumes](unanswered_look_back_expires_quiet_kind.md)
-- [After an interrupted `collections move`, the next start of a cache makes resumes fail with 410](interrupted_move_expires_watches.md) (**open**)
-- [With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them](compaction_expires_moved_watch.md) (**open**)
-- [When etcd and one cache restart together, the clients of a cache that kept running have to list again](starting_cache_expires_witnessed_revisions.md) (**open**)
+- [After an interrupted `collections move`, the next start of a cache made resumes fail with 410](interrupted_move_expires_watches.md)
+- [With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them](compaction_expires_moved_watch.md)
+- [When etcd and one cache restart together, the clients of a cache that kept running have to list again](starting_cache_expires_witnessed_revisions.md)
 - [With kubeadm's etcd certificate on Tidemark's store, a watch from a list is too old](kubeadm_certificate_stops_advance.md)
 - [A stalled disk cancels the watches of Go clients that have every member's address](stalled_disk_cancels_go_watches.md)
-- [After a change of its CRD, a new `kubectl get -w` ends at once as expired](changed_crd_expires_new_forwarded_watch.md) (**open**)
+- [After a change of its CRD, a new `kubectl get -w` ends at once as expired](changed_crd_expires_new_forwarded_watch.md)
+- [One follower's stalled disk ends `etcdctl watch` with "no leader", although it has every address and there is a leader](stalled_member_says_no_leader.md)
+- [After a plain restart of etcd, a cache behind another calls revisions too old that it has seen itself](chained_cache_expires_witnessed_revisions.md)
+- [After a plain restart of etcd and its cache, those who wait for a lock or an election fail](restart_fails_lock_waiters.md)
+- [On Kubernetes 1.29, after a plain restart every watch from a new passed-on list of a quiet kind is too old](restart_loops_passed_on_lists.md)
+- [A new watch at a member without a leader ended its client's other watches](new_watch_ends_open_watches.md)
+- [While only some kube-apiservers have dropped an etcd override, informers of that resource keep relisting](half_removed_override_expires_every_watch.md) (**open**)
+- [A cache that loses etcd for 3 s ends `kubectl get -w`, and its forwarded watches deliver nothing](cut_off_cache_stops_forwarded_watches.md)
+- [Upgrading a cache from 0.6.0 expires resumes of quiet resources if namespaces have changed often](first_floor_expires_quiet_resume.md) (**open**)
+- [While a member reads a snapshot, it calls revisions compacted that the store has never compacted](catching_up_cancels_recent_resume.md) (**open**)
+- [A member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](snapshot_cancels_quiet_prefix_watch.md) (**open**)
+- [After a plain restart of etcd, a cache cancels watches from a future revision](restart_cancels_future_watches.md) (**open**)
+- [A resume gets 410 if the replay of its past takes longer than `--window-age`](slow_past_outlasts_window.md)
 
 ## Smaller
 
@@ -825,66 +882,80 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The manual did not say that a learner's successor votes if a server of 0.4.0 answers](old_members_replace_learner_with_voter.md) (no bug in the program)
 - [An election of etcd made a cache refuse resumes](election_refuses_resume.md)
 - [`tidemark status` named no cure after all disks had gone back](status_names_no_cure_for_rollback.md)
-- [Edge calls expired token too wide](edge_calls_expired_token_too_wide.md) (**open**)
-- [Oldest version is preferred](oldest_version_is_preferred.md) (**open**)
-- [Progress request is outrun](progress_request_is_outrun.md) (**open**)
-- [Audit omits object of some paths](audit_omits_object_of_some_paths.md) (**open**)
-- [Older apiserver is answered otherwise](older_apiserver_is_answered_otherwise.md) (**open**)
+- [Edge calls expired token too wide](edge_calls_expired_token_too_wide.md)
+- [Discovery preferred a group's oldest version](oldest_version_is_preferred.md)
+- [Progress request is outrun](progress_request_is_outrun.md)
+- [The audit log omitted the object of some paths](audit_omits_object_of_some_paths.md)
+- [Older apiserver is answered otherwise](older_apiserver_is_answered_otherwise.md)
 - [Older apiserver leaves cache idle](older_apiserver_leaves_cache_idle.md) (**open**)
 - [First lists count as refills](first_lists_count_as_refills.md)
 - [Can i denies what is allowed](can_i_denies_what_is_allowed.md)
 - [Can i ignores anonymous writes](can_i_ignores_anonymous_writes.md)
-- [Cache leaves own paths unaudited](cache_leaves_own_paths_unaudited.md) (**open**)
-- [Certs replaces foreign kubeconfig](certs_replaces_foreign_kubeconfig.md) (**open**)
-- [Status fails for healthy etcd](status_fails_for_healthy_etcd.md) (**open**)
-- [Store refuses event of kube apiserver](store_refuses_event_of_kube_apiserver.md) (**open**)
+- [A standalone cache left its own paths unaudited](cache_leaves_own_paths_unaudited.md)
+- [`tidemark certs` replaced another cluster's kubeconfig](certs_replaces_foreign_kubeconfig.md)
+- [Status fails for healthy etcd](status_fails_for_healthy_etcd.md)
+- [The store refused an Event of kube-apiserver's whose name is not UTF-8](store_refuses_event_of_kube_apiserver.md)
 - [Deleted pod answer breaks python](deleted_pod_answer_breaks_python.md)
 - [Commented block breaks crd](commented_block_breaks_crd.md)
 - [Describe service panics](describe_service_panics.md)
-- [Crd singular is ignored](crd_singular_is_ignored.md) (**open**)
+- [A CRD's `singular` and `listKind` were dropped without a word](crd_singular_is_ignored.md)
 - [Patch refuses negative index](patch_refuses_negative_index.md)
 - [Embedded metadata is not checked](embedded_metadata_is_not_checked.md)
 - [Marking for deletion drops lease](marking_for_deletion_drops_lease.md)
 - [Unicode class in pattern](unicode_class_in_pattern.md)
 - [Too large for etcd is unknown](too_large_for_etcd_is_unknown.md)
-- [Observe misses short leadership](observe_misses_short_leadership.md) (**open**)
-- [Watch at lagging member starts early](watch_at_lagging_member_starts_early.md) (**open**)
-- [Late shard probe forwards for good](late_shard_probe_forwards_for_good.md) (**open**)
+- [Observe misses short leadership](observe_misses_short_leadership.md)
+- [Watch at lagging member starts early](watch_at_lagging_member_starts_early.md)
+- [Late shard probe forwards for good](late_shard_probe_forwards_for_good.md)
 - [Healed cache reports staleness](healed_cache_reports_staleness.md)
-- [Commands fail at a resting member](commands_fail_at_a_resting_member.md) (**open**)
-- [Sick member never grants lock without lease](sick_member_never_grants_lock_without_lease.md) (**open**)
-- [Tenants use up owner indexes](tenants_use_up_owner_indexes.md) (**open**)
-- [Mistyped prefix raises no alert](mistyped_prefix_raises_no_alert.md) (**open**)
-- [Cache reads skipped etcd revision](cache_reads_skipped_etcd_revision.md) (**open**)
-- [Label overrides server from config map](label_overrides_server_from_config_map.md) (**open**)
-- [Stop loses audit events](stop_loses_audit_events.md) (**open**)
-- [Colon in name breaks kubeconfig](colon_in_name_breaks_kubeconfig.md) (**open**)
+- [Commands fail at a resting member](commands_fail_at_a_resting_member.md)
+- [Sick member never grants lock without lease](sick_member_never_grants_lock_without_lease.md)
+- [Two tenants used up a member's indexes by owner](tenants_use_up_owner_indexes.md)
+- [A mistyped prefix raised no alert](mistyped_prefix_raises_no_alert.md)
+- [Cache reads skipped etcd revision](cache_reads_skipped_etcd_revision.md)
+- [Label overrides server from config map](label_overrides_server_from_config_map.md)
+- [A stop lost the audit events of the lists that it cut off](stop_loses_audit_events.md)
+- [A colon in a client's name broke its kubeconfig](colon_in_name_breaks_kubeconfig.md)
 - [After an export, a leader no longer owned its key](export_disowns_lock_holder.md)
 - [A cache's own lease failed an import](caches_lease_fails_import.md)
 - [Put revives unread object](put_revives_unread_object.md)
 - [New schema holds finalizer](new_schema_holds_finalizer.md)
 - [Put says written but deletes](put_says_written_but_deletes.md)
-- [Limited reader reads by scan](limited_reader_reads_by_scan.md) (**open**)
+- [A limited reader could read by the call that caches copy with](limited_reader_reads_by_scan.md)
 - [Record text forges log and status](record_text_forges_log_and_status.md)
-- [Odd boolean makes an authority](odd_boolean_makes_an_authority.md) (**open**)
+- [A boolean that DER forbids made an authority](odd_boolean_makes_an_authority.md)
 - [Full status blocks deletion](full_status_blocks_deletion.md)
 - [Node freezes its object](node_freezes_its_object.md)
 - [Commented block breaks kubeconfig](commented_block_breaks_kubeconfig.md)
 - [Dropped field blocks apply](dropped_field_blocks_apply.md)
 - [`tidemark member replace` exits with 0 and leaves the old member, if nobody reads its output](closed_output_halves_replacement.md)
-- [A watch that was forwarded because its review failed stays at kube-apiserver until another read is reviewed](failed_review_keeps_watch_forwarded.md) (**open**)
+- [A watch that was forwarded because its review failed stays at kube-apiserver until another read is reviewed](failed_review_keeps_watch_forwarded.md)
 - [A write is refused for an ordinary 64-bit float that C printed with %f or %.16g](printed_double_is_refused.md)
 - [A large object can be marked for deletion, but its finalizer can then never be removed](large_object_keeps_finalizer.md)
 - [`tidemark put` refuses 3.0 for an integer, which a write over HTTP stores as 3](put_refuses_whole_float.md)
-- [When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place](lost_read_drops_lock_waiter.md) (**open**)
+- [When a member of etcd dies during a forwarded read, a Lock that waits on the same connection loses its place](lost_read_drops_lock_waiter.md)
 - [A cache that has lost the store fails a reader's serializable get, if that is its first call](cut_off_cache_refuses_first_reader.md)
-- [A follower with a slow disk refuses each write, which the manual does not say](slow_disk_refuses_writes.md) (**open**)
-- [After `collections move`, a kind that 0.6.0 recorded has no status subresource, and updates erase its status](move_drops_status_subresource.md) (**open**)
-- [An older object gets no new default at its top level, even a required one beside the field that a write changes](update_skips_top_level_default.md) (**open**)
-- [A write of only the metadata is not checked against the schema's rules for labels](label_patch_skips_schema.md) (**open**)
-- [After a stricter schema with a new default, an old item of a list blocks the addition of a valid one](new_default_freezes_list.md) (**open**)
-- [An item that one write both moves and changes loses a field that the schema has dropped](moved_item_loses_dropped_field.md) (**open**)
-- [An update that sends a stored `1.0` back counts as a change, so a stricter schema holds the finalizer](whole_float_holds_finalizer.md) (**open**)
+- [A follower with a slow disk refuses each write, which the manual does not say](slow_disk_refuses_writes.md)
+- [After `collections move`, a kind that 0.6.0 had recorded had no status subresource](move_drops_status_subresource.md)
+- [An older object got no new default at its top level, even beside the field that a write changed](update_skips_top_level_default.md)
+- [A write of only the metadata was not checked against the schema's rules for labels](label_patch_skips_schema.md)
+- [After a stricter schema with a new default, an old item of a list blocked the addition of a valid one](new_default_freezes_list.md)
+- [An item that one write both moved and changed lost a field that the schema had dropped](moved_item_loses_dropped_field.md)
+- [An update that sent a stored `1.0` back counted as a change, so a stricter schema held the finalizer](whole_float_holds_finalizer.md)
+- [`collections move` takes a copy whose keys have lost their leases, and those objects never expire](move_takes_copy_without_leases.md)
+- [A cache that was downgraded to 0.5.0 as the runbook says did not start](shown_collections_stop_old_cache.md) (**open**)
+- [An overruled member that restarts does not serve after `found --from-disk`, as the manual says it would](restart_after_overrule_ignores_order.md) (**open**)
+- [In front of etcd, a writer's transaction of 64 keys got "too many operations"](writers_txn_has_half_the_room.md)
+- [After a plain restart of etcd, a forbidden update or a dry run makes the cache rewrite the object](forbidden_update_rewrites_object.md)
+- [After a plain restart of etcd, a leader that guards its writes by its key's revision can neither write nor resign](restart_breaks_fence_for_good.md)
+- [Given a cache's etcd port, status calls every member of a healthy etcd unreachable](status_through_cache_fails_for_etcd.md)
+- [With only the API and no watch cache, a list with `resourceVersion=0` lacks the latest change until there is another](list_without_watch_cache_stays_behind.md)
+- [After a restore of etcd without the bump, a cache behind another refuses a free lock](chained_cache_refuses_locks_after_restore.md) (**open**)
+- [Many locks at once on one lease cost etcd many writes each](locks_on_one_lease_flood_etcd.md) (**open**)
+- [In front of etcd, a writer's transaction over two prefixes has less room than the manual says](txn_over_two_prefixes_has_less_room.md) (**open**)
+- [A full cache's 429, and a 431, leave no audit event](full_cache_refuses_unaudited.md) (**open**)
+- [An export takes an Event that was written through a cache for a lock](export_refuses_events.md)
+- [After a burst, two caches that name each other take 60 ms longer for consistent reads](burst_slows_reads_in_ring_of_caches.md) (**open**)
 
 ## Tests
 

@@ -1,0 +1,12 @@
+# A watch that resumes late at a lone store on an old disk skips changes
+
+Status: open.
+
+**Found by** a model tester of the store's latest fixes.
+
+**How it showed.** A watch must deliver every later change, or be cancelled. A lone store started from a copy of its directory that lacked 20 writes, and took 30 new ones. A client of the lost history
+then resumed. It was not cancelled, and skipped 20 of the 30, in 3 runs of 3. With the store's own directory it got all. It takes an operator's step that the manual advises against, and the manual says that a lone store cannot notice an old copy.
+
+**Cause.** [The fix for an early resume](watch_from_unissued_revision_skips_changes.md) (`crates/etcd/src/watch/create.rs:85`) holds only until the store has issued the client's revision again.
+
+**Test.** `bugs/scripts/late_resume_at_old_lone_disk_skips_changes.py`, which is expected to fail.

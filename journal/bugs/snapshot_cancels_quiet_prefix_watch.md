@@ -1,0 +1,13 @@
+# A member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash
+
+Status: open.
+
+**Found by** a model tester of the store's latest fixes.
+
+**How it showed.** The manual says that an open watch of quiet keys is not cancelled for its age. A client watched the prefix `quiet` at a follower, which was paused while keys under `busy/` were written
+and compacted. The watch was cancelled as compacted, in 3 runs of 3, and not if the follower caught up from the log. It is the rest of [an earlier bug](snapshot_cancels_quiet_watch.md).
+
+**Cause.** `crates/history/src/subscriptions.rs:235` judges such a range by the directory around it, which here holds all keys. That is needed only for deletions: `Gap::before` (`gap.rs:20`) has the
+keys that were written, but keeps only their hashes.
+
+**Test.** `bugs/scripts/snapshot_cancels_quiet_prefix_watch.py`, which is expected to fail.
