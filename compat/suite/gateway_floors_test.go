@@ -63,6 +63,8 @@ func TestGatewayResumesNothingFromWhileAKubeAPIServerHadNotHeardOfAChangedCRD(t 
 	widgets := z.defineWidgets("")
 	z.write("POST", widgets, widget("s"))
 	late.Launch().Await()
+	// kube-apiserver refuses the first reads of a custom kind, while it fills its watch cache.
+	z.awaitOK(late.HTTP + widgets)
 	isHeld.Store(true)
 	z.write("PATCH", widgetsDefinition, `{"spec":{"names":{"categories":["`+marker+`"]}}}`)
 	cache := z.StartCaches(1)[0]

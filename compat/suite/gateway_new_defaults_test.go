@@ -66,11 +66,16 @@ func (z *zoo) awaitExpiry(kind, resume string) {
 	watch := json.NewDecoder(z.open(resume + "&allowWatchBookmarks=true").Body)
 	z.write("PATCH", kind+"/s", fmt.Sprintf(`{"metadata":{"labels":{"at":%q}}}`, z.revision()))
 	reached := resume
-	event := z.nextEvent(watch)
-	for ; event.Type != "ERROR"; event = z.nextEvent(watch) {
-		reached = fmt.Sprint(resume[:strings.LastIndex(resume, "=")+1], revisionOf(event.Object))
+	for watch.More() {
+		if event := z.nextEvent(watch); event.Type == "ERROR" {
+			assert.EqualValues(z.t, http.StatusGone, event.Object["code"])
+		} else {
+			reached = fmt.Sprint(resume[:strings.LastIndex(resume, "=")+1], revisionOf(event.Object))
+		}
 	}
-	assert.EqualValues(z.t, http.StatusGone, event.Object["code"])
+	// If the kind is withdrawn first, the watch just ends, and the informer's next one gets the 410.
+	_, err := watch.Token()
+	require.ErrorIs(z.t, err, io.EOF)
 	for _, url := range []string{resume, reached} {
 		assert.Equal(z.t, "410", z.outcomeOf(kind, z.open(url)), url)
 	}

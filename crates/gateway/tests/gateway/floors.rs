@@ -39,7 +39,13 @@ async fn an_open_watch_ends_before_a_floor_that_kube_apiserver_passes_sooner_tha
             let event = format!("{{\"type\":\"MODIFIED\",\"object\":{object}}}\n");
             events.unbounded_send(event).unwrap();
         };
-        let watch = get(&gateway, &ann, "/api/v1/pods?watch=1", &AS_BOB).await;
+        let watch = get(
+            &gateway,
+            &ann,
+            "/api/v1/pods?watch=1&allowWatchBookmarks=true",
+            &AS_BOB,
+        )
+        .await;
         let mut watch = watch.into_body().into_data_stream();
         send(REVISION);
         assert!(watch.next().await.unwrap().is_ok());
