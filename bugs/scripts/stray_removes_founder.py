@@ -58,6 +58,10 @@ def check(rig):
     rig.kill(*strays), start(C, f"s{C}", PORTS)
     if faults := [f"s{port} exited with {it.poll()}, as removed" for port, it in founders.items() if it.poll() is not None]:
         return faults
+    # A founder that was killed before it wrote anything has lost its order, and asks for it again.
+    for port in (A, B):
+        if until(lambda: b"tidemark found" in get(port, "/readyz", 2)[1], 3):  # noqa: B023
+            rig.run("found", "--endpoints", url(port))
     return [] if until(lambda: all(get(port, "/readyz", 2)[0] == 200 for port in PORTS), 30) else ["the founders never served"]
 
 
