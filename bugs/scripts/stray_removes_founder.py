@@ -60,7 +60,7 @@ def check(rig):
         return faults
     # A founder that was killed before it wrote anything has lost its order, and asks for it again.
     for port in (A, B):
-        if until(lambda: b"tidemark found" in get(port, "/readyz", 2)[1], 3):  # noqa: B023
+        if until(lambda: b"tidemark found" in get(port, "/readyz", 2)[1], 3):
             rig.run("found", "--endpoints", url(port))
     return [] if until(lambda: all(get(port, "/readyz", 2)[0] == 200 for port in PORTS), 30) else ["the founders never served"]
 

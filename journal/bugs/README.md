@@ -121,6 +121,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Applying what `collections show` printed does not take a status subresource away again](shown_file_keeps_status_subresource.md)
 - [In a list with keys, a patch of one member of an item deletes a field that the schema has dropped](new_list_key_loses_dropped_field.md)
 - [In a list without keys, an item that one write moves and changes loses a field that the schema has dropped](keyless_item_loses_dropped_field.md)
+- [One of two equal items loses a field that the schema has dropped, if a write moves and changes it](twin_item_loses_dropped_field.md) (**open**)
 
 ## Wrong answer
 
@@ -703,6 +704,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Once a lone store has restarted, its caches cancel watches from the present, and `etcdctl lock` fails](restarted_lone_store_cancels_current_watch.md)
 - [After a burst on its own link, an edge stays with a late member and refuses reads for minutes](burst_keeps_edge_at_late_member.md) (**open**)
 - [Resumes stall behind two caches that name each other](ring_of_caches_stalls_resumes.md) (**open**)
+- [While controllers fight over a CRD's annotation, forwarded watches of its kind get no events](busy_crd_holds_forwarded_events.md) (**open**)
 
 ## Needless "too old"
 
@@ -956,6 +958,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full cache's 429, and a 431, leave no audit event](full_cache_refuses_unaudited.md) (**open**)
 - [An export takes an Event that was written through a cache for a lock](export_refuses_events.md)
 - [After a burst, two caches that name each other take 60 ms longer for consistent reads](burst_slows_reads_in_ring_of_caches.md) (**open**)
+- [With an inherited socket, a stopping cache in front of kube-apiserver gives new clients 429](stopping_cache_refuses_despite_socket.md) (**open**)
+- [Given a member of etcd and then a cache's etcd port, status misses a dead member and exits with 0](status_with_cache_port_hides_dead_member.md) (**open**)
+- [`collections move` refuses a prefix that declares pods with just their default settings](move_refuses_same_default_kind.md) (**open**)
 
 ## Tests
 
