@@ -29,6 +29,7 @@ type cutOffProxy struct {
 	haveOthersRestarted atomic.Bool
 	// Whether a CRD is changing or has changed, and whether a bookmark past that has been sent.
 	isRedefining, isRedefined, hasSentLaterBookmark atomic.Bool
+	hasCompared                                     atomic.Bool
 }
 
 // silencedBody brings nothing more once its server is cut off, not even its end.
@@ -88,6 +89,10 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader 
 		if strings.HasSuffix(request.URL.RequestURI(), "/customresourcedefinitions") && p.isRedefining.Load() && !p.hasSentLaterBookmark.Load() {
 			w.WriteHeader(http.StatusTooManyRequests)
 			return
+		}
+		// Only the cache's own lists have a limit.
+		if request.URL.Query().Has("limit") && strings.HasSuffix(request.URL.Path, "/nuts") && p.isRedefining.Load() {
+			p.hasCompared.Store(true)
 		}
 		forwarder.ServeHTTP(w, request)
 	}))
@@ -150,7 +155,8 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 			proxy.isRedefined.Store(true)
 			body, _ := reader.get(path)
 			assert.Contains(t, body, `"large"`)
-			assert.True(t, proxy.hasSentLaterBookmark.Load())
+			// The cache asks for no further bookmark if its own comparison has found the change first.
+			assert.True(t, proxy.hasSentLaterBookmark.Load() || proxy.hasCompared.Load())
 		})
 
 		t.Run("a change that the others have forgotten", func(t *testing.T) {

@@ -380,6 +380,8 @@ impl Judge {
             false if reading.may_follow_restart(noted.processes, noted.term) => {
                 (self.processes, reading.term)
             }
+            // A client has deleted the note. Without the processes it would have to be written twice.
+            false if reading.note.is_none() => (self.processes, reading.term),
             false => (noted.processes.updated(reading.processes), reading.term),
         };
         let floor = self.doubts.floor.max(noted.floor);
