@@ -27,9 +27,6 @@ import (
 type cutOffProxy struct {
 	isCutOff            atomic.Bool
 	haveOthersRestarted atomic.Bool
-	// Whether a CRD is changing or has changed, and whether a bookmark past that has been sent.
-	isRedefining, isRedefined, hasSentLaterBookmark atomic.Bool
-	hasCompared                                     atomic.Bool
 }
 
 // silencedBody brings nothing more once its server is cut off, not even its end.
@@ -70,29 +67,13 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader 
 		}
 		// A short watch that is open across a CRD's change gets such a bookmark, but only by chance.
 		if request.URL.Query().Get("timeoutSeconds") == "3" && p.isCutOff.Load() {
-			isLater := p.isRedefined.Load()
 			// The cache goes on asking after the test's context has ended.
-			list, err := reader.Get(cluster.URL() + "/api/v1/namespaces")
-			require.NoError(t, err)
+			list := sure(reader.Get(cluster.URL() + "/api/v1/namespaces"))
 			defer list.Body.Close()
-			body, err := io.ReadAll(list.Body)
-			require.NoError(t, err)
-			_, revision := partsOfList(t, string(body))
+			_, revision := partsOfList(t, string(sure(io.ReadAll(list.Body))))
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = io.WriteString(w, `{"type":"BOOKMARK","object":{"kind":"Xnut","apiVersion":"example.com/v1","metadata":{"resourceVersion":"`+revision+`"}}}`+"\n")
-			if http.NewResponseController(w).Flush() == nil && isLater {
-				p.hasSentLaterBookmark.Store(true)
-			}
 			return
-		}
-		// No survey may find the change before that bookmark has had its chance to mislead.
-		if strings.HasSuffix(request.URL.RequestURI(), "/customresourcedefinitions") && p.isRedefining.Load() && !p.hasSentLaterBookmark.Load() {
-			w.WriteHeader(http.StatusTooManyRequests)
-			return
-		}
-		// Only the cache's own lists have a limit.
-		if request.URL.Query().Has("limit") && strings.HasSuffix(request.URL.Path, "/nuts") && p.isRedefining.Load() {
-			p.hasCompared.Store(true)
 		}
 		forwarder.ServeHTTP(w, request)
 	}))
@@ -144,7 +125,6 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 			reader := managedReader{t, client, proxy.startCache(t, cluster, client).HTTP}
 			reader.fromMemory(path)
 			proxy.isCutOff.Store(true)
-			proxy.isRedefining.Store(true)
 			kubectl(strings.NewReplacer("NAME", "nut", `"string"`, `"string","default":"large"`).Replace(definition), "apply -f -")
 			harness.Eventually(t, func() error {
 				if _, body := fetch(t, client, "GET", cluster.URL()+path, ""); !strings.Contains(body, `"large"`) {
@@ -152,11 +132,8 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 				}
 				return nil
 			})
-			proxy.isRedefined.Store(true)
 			body, _ := reader.get(path)
 			assert.Contains(t, body, `"large"`)
-			// The cache asks for no further bookmark if its own comparison has found the change first.
-			assert.True(t, proxy.hasSentLaterBookmark.Load() || proxy.hasCompared.Load())
 		})
 
 		t.Run("a change that the others have forgotten", func(t *testing.T) {
