@@ -1,5 +1,7 @@
 //! Gives an object the form in which it is checked and stored.
 
+use std::cell::OnceCell;
+
 use serde_json::{Map, Value};
 
 use super::past::{DroppedFields, PastItems, has_keys, is_same, is_same_except};
@@ -39,6 +41,7 @@ impl Schema {
         budget: &mut Budget,
     ) -> Result<Vec<String>, Status> {
         let mut normalizer = Normalizer::new(budget);
+        normalizer.whole = stored.map(|it| (&self.root, it));
         // Neither a label nor the status may change what the object asks for.
         normalizer.defaults_root =
             stored.is_none_or(|it| !is_same_except(object, it, &["metadata", "status"]));
@@ -60,10 +63,10 @@ struct Normalizer<'a> {
     unknown: Vec<String>,
     budget: &'a mut Budget,
     defaults_root: bool,
-    /// A changed list without keys is validated as a whole, so all of it needs its defaults.
-    is_in_keyless_list: bool,
-    /// Those of the outermost list around the value at hand.
-    dropped: Option<DroppedFields<'a>>,
+    /// The whole schema, and the whole stored object.
+    whole: Option<(&'a Value, &'a Value)>,
+    /// Most writes have no unknown field, and never need these.
+    dropped: OnceCell<DroppedFields<'a>>,
 }
 
 impl<'a> Normalizer<'a> {
@@ -72,13 +75,16 @@ impl<'a> Normalizer<'a> {
             unknown: Vec::new(),
             budget,
             defaults_root: true,
-            is_in_keyless_list: false,
-            dropped: None,
+            whole: None,
+            dropped: OnceCell::new(),
         }
     }
 
-    fn leaves_alone(&self, value: &Value, stored: Option<&Value>) -> bool {
-        !self.is_in_keyless_list && stored.is_some_and(|it| is_same(value, it))
+    fn was_stored(&self, schema: &Value, name: &str, member: &Value) -> bool {
+        self.whole.is_some_and(|(root, stored)| {
+            let collect = || DroppedFields::new(root, stored);
+            self.dropped.get_or_init(collect).has(schema, name, member)
+        })
     }
 
     /// A list that keeps unknown fields passes that on to its items, as `keeps_unknown`.
@@ -97,23 +103,15 @@ impl<'a> Normalizer<'a> {
         match value {
             Value::Object(members) => self.members(schema, members, stored, path, keeps_unknown),
             Value::Array(items) => {
-                let (past, is_keyless) = (PastItems::new(schema, stored), !has_keys(schema));
-                let is_outermost = self.dropped.is_none();
-                if is_outermost {
-                    self.dropped = Some(DroppedFields::new(schema, items, stored));
-                }
-                let outside = self.is_in_keyless_list;
-                self.is_in_keyless_list |= is_keyless;
+                // A changed list without keys is validated as a whole, so all of it needs its defaults.
+                let past = PastItems::new(schema, stored.filter(|_| has_keys(schema)));
                 for (index, item) in items.iter_mut().enumerate() {
-                    let in_its_place = || stored?.get(index).filter(|_| is_keyless);
-                    let stored = past.find(item).or_else(in_its_place);
-                    if !self.leaves_alone(item, stored) {
+                    let stored = past.find(item);
+                    if !stored.is_some_and(|it| is_same(item, it)) {
                         let path = Path::Item(&path, index);
                         self.value(&schema["items"], item, stored, path, keeps_unknown)?;
                     }
                 }
-                self.is_in_keyless_list = outside;
-                self.dropped.take_if(|_| is_outermost);
                 Ok(())
             }
             _ => Ok(()),
@@ -149,20 +147,17 @@ impl<'a> Normalizer<'a> {
                 _ if outcome.is_err() => true,
                 _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
                 Some(Value::Bool(true)) => true,
-                None if stored.is_some_and(|it| is_same(member, it)) => true,
-                None if (self.dropped.as_ref()).is_some_and(|it| it.has(schema, name, member)) => {
-                    true
-                }
-                Some(_) if self.leaves_alone(member, stored) => true,
+                _ if stored.is_some_and(|it| is_same(member, it)) => true,
                 Some(schema) => {
                     outcome = self.value(schema, member, stored, path, false);
                     !member.is_null() || schema["nullable"] == true
                 }
+                None if keeps_unknown || self.was_stored(schema, name, member) => true,
                 None => {
-                    if !keeps_unknown && self.unknown.len() < MAX_WARNINGS {
+                    if self.unknown.len() < MAX_WARNINGS {
                         self.unknown.push(path.to_string());
                     }
-                    keeps_unknown
+                    false
                 }
             }
         });

@@ -45,20 +45,14 @@ impl<'a> PastItems<'a> {
     }
 }
 
-/// The fields that the schema lacks, in those items of a stored list that a write changes or removes.
-/// Nothing says for sure what has become of such an item, so any item may keep them.
+/// The fields of a stored object that the schema lacks, each under its node of the schema. Nothing says
+/// for sure what has become of an item of a list or map, so all of its items may keep them.
 pub(super) struct DroppedFields<'a>(HashSet<(*const Value, &'a str, Alike<'a>)>);
 
 impl<'a> DroppedFields<'a> {
-    /// `list` is the schema of both lists.
-    pub fn new(list: &Value, new: &[Value], stored: Option<&'a Value>) -> Self {
+    pub fn new(schema: &Value, stored: &'a Value) -> Self {
         let mut all = Self(HashSet::new());
-        if let Some(stored) = stored {
-            let new: HashSet<_> = new.iter().map(Alike).collect();
-            for item in items(stored).filter(|it| !new.contains(it)) {
-                all.collect(&list["items"], item.0);
-            }
-        }
+        all.collect(schema, stored);
         all
     }
 

@@ -24,6 +24,8 @@ fn catalog() -> Catalog {
         "type": "array", "items": step,
         "x-kubernetes-list-type": "map", "x-kubernetes-list-map-keys": ["name", "lane"],
     });
+    spec["properties"]["named"] =
+        json!({"type": "object", "additionalProperties": object(json!({"a": text}))});
     let status = object(json!({"load": {"type": "number"}}));
     let mut schema = object(json!({"spec": spec, "status": status, "tier": three}));
     schema["required"] = json!(["tier"]);
@@ -191,6 +193,20 @@ fn a_dropped_field_stays_in_an_item_that_nothing_identifies() {
     let object = patch("", &body.to_string(), &stored).unwrap().object;
     assert_eq!(object["spec"]["rows"], json!([{"a": "b", "note": 2}]));
     assert_eq!(object["spec"]["steps"][0]["note"], 3);
-    let addition = r#"[{"op":"add","path":"/spec/rows/-","value":{"a":"c","note":1}}]"#;
+    let addition = r#"[{"op":"add","path":"/spec/rows/-","value":{"a":"c","note":3}}]"#;
     assert!(patch("", addition, &stored).is_err());
+}
+
+#[test]
+fn a_dropped_field_stays_in_one_of_two_equal_items_and_under_a_new_name_in_a_map() {
+    let rows = json!([{"note": 1}, {"note": 2}, {"note": 2}]);
+    let stored = task(json!({"rows": rows, "named": {"old": {"note": 3}}}));
+    let body = json!([
+        {"op": "remove", "path": "/spec/rows/0"},
+        {"op": "add", "path": "/spec/rows/0/a", "value": "b"},
+        {"op": "move", "from": "/spec/named/old", "path": "/spec/named/new"},
+    ]);
+    let spec = &patch("", &body.to_string(), &stored).unwrap().object["spec"];
+    assert_eq!(spec["rows"], json!([{"a": "b", "note": 2}, {"note": 2}]));
+    assert_eq!(spec["named"], json!({"new": {"note": 3}}));
 }
