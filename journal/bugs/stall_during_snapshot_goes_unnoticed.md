@@ -1,6 +1,6 @@
 # A member that needs a snapshot does not notice its stalled disk, and a third of all direct writes time out
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store under faults.
 
@@ -13,4 +13,8 @@ a word of the disk. If the member needs no snapshot, all 24 succeed. 0.6.0 fails
 
 **Tried and failed.** A member stopped serving whenever it fetched a snapshot. The script passed, but `a_sick_leader_is_replaced_and_named_until_it_has_healed` failed, perhaps because only members that serve are examined.
 
-**Test.** `bugs/scripts/stall_during_snapshot_goes_unnoticed.py`, which is expected to fail.
+**Fix.** A write of the fetched snapshot counts as a sync of the log does. If one takes as long, the member is stalled. Time spent waiting for the leader or the network does not count.
+
+**Test.** `a_member_that_fetches_a_snapshot_notices_its_stalled_disk`, and `bugs/scripts/stall_during_snapshot_goes_unnoticed.py`.
+
+**Cost.** Such a member refuses clients until it has caught up. One that fetches with a healthy disk still takes writes, which wait for the snapshot.

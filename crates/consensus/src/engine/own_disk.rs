@@ -3,22 +3,59 @@
 //! So its clients wait for its disk, although the cluster does not. If that takes too long, it sends
 //! them elsewhere. It stays in Raft meanwhile. `journal/showing-what-is-written.md` has the argument.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use super::{Engine, Readiness};
 use crate::Error;
 use crate::config::ELECTION_TICKS;
 
-/// Where this member's synced log ends, while a majority has synced more.
+/// Lets the engine see whether the fetch of a snapshot waits for the disk or for the network.
+/// It counts the beginnings and the ends of writes, so it is odd during one.
+#[derive(Clone, Default)]
+pub struct FetchWrites(Arc<AtomicU64>);
+
+impl FetchWrites {
+    pub async fn track<T>(&self, write: impl Future<Output = T>) -> T {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        let outcome = write.await;
+        self.0.fetch_add(1, Ordering::Relaxed);
+        outcome
+    }
+
+    fn under_way(&self) -> Option<u64> {
+        Some(self.0.load(Ordering::Relaxed)).filter(|it| it % 2 == 1)
+    }
+}
+
+/// What keeps this member from showing entries that a majority has synced.
+#[derive(Clone, Copy, PartialEq)]
+enum AwaitedWrite {
+    LogAfter(u64),
+    /// The count of [`FetchWrites`].
+    OfSnapshot(u64),
+}
+
 #[derive(Clone, Copy)]
 pub struct DiskLag {
-    persisted: u64,
+    awaited: AwaitedWrite,
     /// The tick at which that was first seen.
     since: u64,
 }
 
 impl<R: Send + 'static> Engine<R> {
+    fn awaited_write(&self) -> Option<AwaitedWrite> {
+        let log = &self.raft.raft_log;
+        if log.applied > log.persisted {
+            return Some(AwaitedWrite::LogAfter(log.persisted));
+        }
+        let count = self.snapshots.fetch_writes.under_way()?;
+        Some(AwaitedWrite::OfSnapshot(count))
+    }
+
     fn ticks_without_sync(&self) -> u64 {
-        let persisted = self.raft.raft_log.persisted;
-        let lag = self.disk_lag.filter(|lag| lag.persisted == persisted);
+        let awaited = self.awaited_write();
+        let lag = self.disk_lag.filter(|lag| Some(lag.awaited) == awaited);
         lag.map_or(0, |lag| self.now - lag.since)
     }
 
@@ -32,9 +69,10 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     pub(super) fn tick_own_disk(&mut self) {
-        let (applied, persisted) = (self.raft.raft_log.applied, self.raft.raft_log.persisted);
-        let since = self.now - self.ticks_without_sync();
-        self.disk_lag = (applied > persisted).then_some(DiskLag { persisted, since });
+        let (awaited, since) = (self.awaited_write(), self.now);
+        if awaited != self.disk_lag.map(|lag| lag.awaited) {
+            self.disk_lag = awaited.map(|awaited| DiskLag { awaited, since });
+        }
         if self.is_stalled() && self.readiness == Readiness::Serving {
             tracing::warn!("the disk has stalled; clients must use the other members");
             self.is_waiting_for_disk = true;

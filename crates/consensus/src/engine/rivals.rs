@@ -7,6 +7,7 @@ use std::io;
 
 use rand::RngExt;
 
+use super::own_disk::FetchWrites;
 use super::snapshots::fetch;
 use super::{Engine, Event, Exit, Restart};
 use crate::config::ELECTION_TICKS;
@@ -120,7 +121,8 @@ impl<R: Send + 'static> Engine<R> {
         let salt = self.random.random();
         self.in_background("fetch-snapshot", async move {
             let fetched = async {
-                let writer = fetch(shared, &*disk, source, &url, &membership, salt).await?;
+                let writes = &FetchWrites::default();
+                let writer = fetch(shared, &*disk, source, &url, &membership, salt, writes).await?;
                 Ok(Box::new(Fetched {
                     source,
                     index: writer.index(),

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::cached_log::describe_snapshot;
+use super::own_disk::FetchWrites;
 use super::pacing::{Leeway, Pace, Races, growth, removal_pace};
 use super::{Engine, Event};
 use crate::applier::Job;
@@ -45,6 +46,7 @@ pub struct Snapshots {
     retry_at: Option<u64>,
     pub trimming: bool,
     pub fetching: bool,
+    pub fetch_writes: FetchWrites,
     pub races: Races,
     /// On the leader: for each invited follower, ticks since it was last seen fetching.
     idle_ticks: BTreeMap<MemberId, u64>,
@@ -59,6 +61,7 @@ impl Snapshots {
             retry_at: None,
             trimming: false,
             fetching: false,
+            fetch_writes: FetchWrites::default(),
             races: Races::default(),
             idle_ticks: BTreeMap::new(),
         }
@@ -267,10 +270,12 @@ impl<R: Send + 'static> Engine<R> {
             self.peers[&leader].url.clone(),
         );
         let (membership, salt) = (self.membership.clone(), self.random.random());
+        let writes = self.snapshots.fetch_writes.clone();
         self.in_background("fetch-snapshot", async move {
             let fetched = async {
-                let writer = fetch(shared, &*disk, leader, &url, &membership, salt).await?;
-                writer.finish().await
+                let writer =
+                    fetch(shared, &*disk, leader, &url, &membership, salt, &writes).await?;
+                writes.track(writer.finish()).await
             };
             Event::SnapshotFetched(fetched.await.map(Box::new))
         });
@@ -383,6 +388,7 @@ pub(super) async fn fetch<'a>(
     url: &str,
     membership: &Membership,
     salt: u64,
+    writes: &FetchWrites,
 ) -> io::Result<SnapshotWriter<'a>> {
     let mut client = shared.dial(url).map_err(io::Error::other)?;
     let opened = timeout(
@@ -406,15 +412,16 @@ pub(super) async fn fetch<'a>(
         writer = match (piece.and_then(|piece| piece.body), writer) {
             (Some(Body::Header(mut header)), None) if is_ours(&header) => {
                 header.copied_from = source;
-                Some(SnapshotWriter::create(disk, &header, salt)?)
+                let creation = async { SnapshotWriter::create(disk, &header, salt) };
+                Some(writes.track(creation).await?)
             }
             (Some(Body::Chunk(chunk)), Some(mut writer)) => {
-                writer.push(&chunk).await?;
+                writes.track(writer.push(&chunk)).await?;
                 Some(writer)
             }
             (Some(Body::Part(part)), Some(mut writer)) => {
                 if let Some(chunk) = joiner.push(part).map_err(io::Error::other)? {
-                    writer.push(&chunk).await?;
+                    writes.track(writer.push(&chunk)).await?;
                 }
                 Some(writer)
             }

@@ -55,6 +55,23 @@ async fn a_stalled_member_refuses_at_once_while_the_others_serve_and_returns_wit
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_member_that_fetches_a_snapshot_notices_its_stalled_disk() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, stalled, _) = cluster.roles().await;
+    cluster.isolate(stalled);
+    sleep(seconds(2)).await;
+    cluster.write(leader, 1_000).await;
+    sleep(seconds(2)).await;
+    cluster.members[stalled].disk.set_sync_delay(seconds(20));
+    cluster.network.heal();
+    sleep(seconds(8)).await;
+    assert_eq!(cluster.status(stalled).phase, Phase::Stalled);
+    cluster.members[stalled].disk.set_sync_delay(Duration::ZERO);
+    sleep(seconds(20)).await;
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_member_stops_serving_when_all_disks_are_slow() {
     let cluster = Cluster::start(3, 1).await;
     let (leader, follower, other) = cluster.roles().await;
