@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `the_old_events_are_freed_before_the_snapshot_is_read` and `bugs/scripts/catching_up_holds_two_histories.py`.
 
-**Cost.** A watcher at that member that is itself behind is cancelled as compacted.
+**Cost.** A watcher at that member that is itself behind [has to resume](catching_up_cancels_recent_resume.md).

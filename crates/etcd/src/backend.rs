@@ -72,7 +72,10 @@ pub trait Backend: Send + Sync + 'static {
     fn note_index_begun(&self, _view: &View<Self::Indexes>) {}
 
     /// Extends the history backwards, if it can, until it holds every event after `revision`.
-    async fn reach_back(&self, _revision: Revision) {}
+    /// A member can only wait for the snapshot that it is reading.
+    async fn reach_back(&self, _revision: Revision) {
+        self.history().wait_until(|it| !it.awaits_replacement).await;
+    }
 
     /// [`Backend::reach_back`] does nothing for a revision below this, as far as it has found out.
     fn reach(&self) -> Revision {

@@ -55,6 +55,7 @@ impl<I: Indexes> History<I> {
             identity,
             floor: head.revision,
             compacted: Revision(0),
+            awaits_replacement: false,
             head,
             has_state,
             indexes,
@@ -263,6 +264,12 @@ impl<I: Indexes> History<I> {
         view.rewound
             .lock()
             .retain(|state| state.revision >= view.floor);
+    }
+
+    /// Trims events that the history which is about to replace this one may bring back.
+    pub fn make_room_for_replacement(&mut self, through: Revision) {
+        self.trim(through);
+        self.draft.awaits_replacement = true;
     }
 
     /// Extends the window back to `floor`. `changes` are all those after it up to the present

@@ -49,6 +49,8 @@ pub struct View<I: Indexes = ()> {
     pub floor: Revision,
     /// etcd's compaction revision, for the front end to enforce. It does not move `floor`.
     pub compacted: Revision,
+    /// Whether events up to `floor` may return: see [`crate::History::make_room_for_replacement`].
+    pub awaits_replacement: bool,
     /// The memory that the window adds to the live data.
     pub window_bytes: usize,
     /// In revision order, and within a revision in the order of the changes.

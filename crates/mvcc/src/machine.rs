@@ -259,7 +259,7 @@ impl Machine {
         self.publish();
         let awaited = self.history.first_awaited();
         self.history
-            .trim(awaited.map_or(self.revision(), |it| it - 1));
+            .make_room_for_replacement(awaited.map_or(self.revision(), |it| it - 1));
         self.publish();
     }
 

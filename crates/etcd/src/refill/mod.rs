@@ -123,9 +123,10 @@ async fn view_from<B: Backend>(
     revision: Revision,
 ) -> Result<Arc<View<B::Indexes>>, Status> {
     front.backend.ready_to_watch().await?;
+    let is_there = |view: &View<_>| view.revision() >= revision && !view.awaits_replacement;
     tokio::select! {
         biased;
-        view = front.backend.history().wait_until(|view| view.revision() >= revision) => Ok(view),
+        view = front.backend.history().wait_until(is_there) => Ok(view),
         passed = front.backend.barrier_for_watches() => {
             passed?;
             Some(front.view()).filter(|view| view.revision() >= revision).ok_or(Error::FutureRevision.into())

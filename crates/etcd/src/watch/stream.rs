@@ -147,6 +147,10 @@ impl<B: Backend> WatchStream<B> {
         };
         match sent {
             Ok(()) => {}
+            // The store may still have its events. If the client resumes here, that watch waits for them.
+            Err(Ending::TooOld(_)) if self.call.front.view().awaits_replacement => {
+                return Err(Error::Unhealthy.into());
+            }
             Err(Ending::TooOld(mut oldest)) => {
                 // A cache may still be able to fetch much of what its window lacks.
                 let (source, reach) = (&self.watches[&id].source, self.call.front.backend.reach());

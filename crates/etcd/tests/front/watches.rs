@@ -311,3 +311,55 @@ async fn a_watch_that_a_cache_has_passed_on_may_pause_while_its_client_reads_the
         assert_eq!(peer.connection.state(), expected);
     }
 }
+
+/// Like a member, it has nowhere to fetch older events from.
+struct Unaided(Arc<Scripted>);
+
+#[async_trait]
+impl Backend for Unaided {
+    type Indexes = ();
+    fn history(&self) -> &Reader {
+        self.0.history()
+    }
+    fn responder(&self) -> Responder {
+        self.0.responder()
+    }
+    fn is_serving(&self) -> bool {
+        true
+    }
+    async fn ready(&self) -> Result<(), Status> {
+        Ok(())
+    }
+    async fn barrier(&self) -> Result<(), Status> {
+        Ok(())
+    }
+    fn has_leader(&self) -> watch::Receiver<bool> {
+        self.0.has_leader()
+    }
+    fn authority(&self) -> Authority {
+        self.0.authority()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn events_that_were_freed_for_a_snapshot_are_not_called_compacted() {
+    let mut server = Server::at(1);
+    server.routes = tidemark_etcd::routes(
+        Arc::new(Unaided(server.backend.clone())),
+        &mut Registry::default(),
+        CancellationToken::new(),
+    );
+    let (_requests, mut behind) = server.watch(&[2]).await;
+    let mut restored = empty_history(1, 1);
+    restored.change(server.put("a", 1));
+    server.history.make_room_for_replacement(Revision(2));
+    server.history.publish();
+    let (_requests, mut resumed) = server.watch(&[2]).await;
+    sleep(Duration::from_secs(5)).await;
+    server.history.catch_up(restored);
+    assert_eq!(next(&mut resumed).await.events.len(), 1);
+    assert_eq!(
+        behind.message().await.unwrap_err().code(),
+        Code::Unavailable
+    );
+}
