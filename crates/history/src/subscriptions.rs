@@ -232,9 +232,9 @@ impl<I: Indexes> Hub<I> {
         self.publish_after_marking(view, |registry, view, marked| {
             let all = (registry.shards.iter_mut()).flat_map(|shard| &shard.get_mut().by_topic);
             for ((topic, _), subscription) in all {
-                let topic = subscription.keys.as_ref().map_or(*topic, Topic::of_range);
-                let known_through = match &gap {
-                    Some(gap) if gap.is_quiet_on(topic) => view.floor,
+                let known_through = match (&gap, &subscription.keys) {
+                    (Some(gap), None) if gap.is_quiet_on(*topic) => view.floor,
+                    (Some(gap), Some(keys)) if gap.is_quiet_in(keys) => view.floor,
                     _ => old.revision(),
                 };
                 let mut mailbox = subscription.mailbox.lock();
