@@ -34,8 +34,18 @@ func TestStatusFindsAllOfEtcdFromOneMemberAndFailsOnlyIfOneIsDown(t *testing.T) 
 	for _, member := range members {
 		assert.Contains(t, report, member.Endpoint)
 	}
+	cache := harness.StartCache(t, members[0].Endpoint)
 	members[2].Crash()
 	report, err := harness.Run(t, "", status...)
+	assert.Error(t, err)
+	assert.Contains(t, report, "PROBLEM  etcd-3: unreachable")
+
+	// The cache stands for etcd once the two others have a leader.
+	harness.Eventually(t, func() error {
+		_, err := harness.Run(t, "", harness.TidemarkProgram(), "status", "--endpoints", cache.Etcd)
+		return err
+	})
+	report, err = harness.Run(t, "", harness.TidemarkProgram(), "status", "--endpoints", members[0].Endpoint+","+cache.Etcd)
 	assert.Error(t, err)
 	assert.Contains(t, report, "PROBLEM  etcd-3: unreachable")
 }

@@ -1,6 +1,6 @@
 # Given a member of etcd and then a cache's etcd port, status misses a dead member and exits with 0
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** [The fix for a cache's port](status_through_cache_fails_for_etcd.md) empties that answer's list of members (`crates/tidemark/src/status.rs:296`). Line 204 takes the list from the last answer with the highest Raft index, even if that list is empty.
 
-**Test.** `bugs/scripts/status_with_cache_port_hides_dead_member.py`, which is expected to fail.
+**Fix.** The list comes from the newest answer that has one.
+
+**Test.** `TestStatusFindsAllOfEtcdFromOneMemberAndFailsOnlyIfOneIsDown`, and `bugs/scripts/status_with_cache_port_hides_dead_member.py`.
+
+**Cost.** None.

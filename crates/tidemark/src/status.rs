@@ -201,7 +201,8 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
         .await
     };
     let mut answers = ask_all(endpoints.to_vec()).await;
-    let newest = answered(&answers).max_by_key(|answer| answer.status.raft_index);
+    let listing = answered(&answers).filter(|answer| !answer.members.is_empty());
+    let newest = listing.max_by_key(|answer| answer.status.raft_index);
     let mut members = newest
         .map(|answer| answer.members.clone())
         .unwrap_or_default();
