@@ -1,6 +1,6 @@
 # `collections move` refuses a prefix that declares pods with just their default settings
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** [The new comparison](move_changes_default_kind.md) (`crates/kube/src/declaration.rs:142`) calls `completed` on the built-in definition itself. That appends the built-in `selectable` and `indexed` fields a second time, so the lists differ from those of the declared kind.
 
-**Test.** `bugs/scripts/move_refuses_same_default_kind.py`, which is expected to fail.
+**Fix.** Both are compared in one form, in which those lists are sets. A `prefix`, `namespaced` or `status-subresource` that only spells out the default makes no difference either.
+
+**Test.** `a_default_kind_may_be_declared_with_its_default_settings`, and `bugs/scripts/move_refuses_same_default_kind.py`.
+
+**Cost.** None.

@@ -134,12 +134,12 @@ impl Declaration {
                 found.extend(unlike.map(|key| format!("the {key} of {}", own.definition.plural)));
             }
         }
-        for theirs in other.definitions().into_iter().map(Definition::completed) {
+        for theirs in other.definitions().into_iter().map(Definition::canonical) {
             let (group, plural) = theirs.resource();
             if let Some(default) = Definition::built_in(group, plural)
                 && DEFAULT_PLURALS.contains(&plural)
                 && !self.has(group, plural)
-                && default.clone().completed() != theirs
+                && default.clone().canonical() != theirs
             {
                 found.push(format!("the default settings of {plural}"));
             }

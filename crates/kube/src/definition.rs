@@ -181,6 +181,25 @@ impl Definition {
         self
     }
 
+    /// A form that is the same whether or not a setting's default is spelled out.
+    pub(crate) fn canonical(self) -> Self {
+        let mut it = self.completed();
+        for list in [
+            &mut it.equivalent_versions,
+            &mut it.indexed,
+            &mut it.selectable,
+        ] {
+            list.sort();
+            list.dedup();
+        }
+        Self {
+            prefix: Some(it.full_prefix()),
+            namespaced: it.namespaced.or(Some(true)),
+            status_subresource: Some(it.has_status()),
+            ..it
+        }
+    }
+
     /// The key prefix below the root. The default is where kube-apiserver keeps the resource.
     pub(crate) fn full_prefix(&self) -> String {
         let known = Self::built_in(&self.group, &self.plural);

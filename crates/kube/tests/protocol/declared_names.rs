@@ -69,6 +69,34 @@ fn a_shown_file_takes_a_later_status_subresource_away() {
 }
 
 #[test]
+fn a_default_kind_may_be_declared_with_its_default_settings() {
+    for (settings, is_alike) in [
+        ("plural = 'pods'\nowner = 'spec.nodeName'", true),
+        (
+            "plural = 'pods'\nowner = 'spec.nodeName'\nselectable = ['status.phase']",
+            true,
+        ),
+        (
+            "plural = 'pods'\nowner = 'spec.nodeName'\nnamespaced = true",
+            true,
+        ),
+        (
+            "plural = 'nodes'\nowner = 'metadata.name'\nstatus-subresource = true",
+            true,
+        ),
+        (
+            "plural = 'nodes'\nowner = 'metadata.name'\nprefix = 'nodes'",
+            false,
+        ),
+        ("plural = 'pods'", false),
+    ] {
+        let declared = Declaration::parse(&format!("[[collection]]\n{settings}")).unwrap();
+        let unlike = Declaration::default().settings_unlike(&declared);
+        assert_eq!(unlike.is_empty(), is_alike, "{settings}");
+    }
+}
+
+#[test]
 fn a_move_that_was_only_announced_changes_no_meaning() {
     let [present, moved] =
         ["/registry/", "/blue/"].map(|it| Catalog::new(it, "").unwrap().meanings("/registry/"));
