@@ -300,6 +300,24 @@ fn caches_with_different_addresses_agree_on_one_note() {
 }
 
 #[test]
+fn a_deleted_note_is_written_once_and_still_shows_a_restart() {
+    let (mut etcd, mut cache) = (Etcd::new(), Judge::default());
+    etcd.judged_by(&mut cache);
+    etcd.write(1);
+    etcd.note = cache.judge(&Reading {
+        note: None,
+        processes: Processes::default(),
+        is_from_known_server: true,
+        ..etcd.reading()
+    });
+    etcd.write(1);
+    assert_eq!(cache.judge(&etcd.reading()), None);
+    assert_eq!(etcd.floor_of_new_cache(), 0);
+    etcd.processes = [4, 5, 6];
+    assert_eq!({ etcd }.floor_of_new_cache(), etcd.revision);
+}
+
+#[test]
 fn a_running_cache_vouches_for_just_what_it_has_seen_whoever_finds_the_restart() {
     for is_first in [true, false] {
         let (mut etcd, mut running) = (Etcd::new(), Judge::default());
