@@ -52,6 +52,8 @@ pub struct Call<B> {
     pub accepts_zstd: bool,
     /// Its answer may take any time, so silence upstream does not show that anything is wrong.
     pub may_wait_for_ever: bool,
+    /// This server has chosen the revisions in what it sends upstream, so they are of its own history.
+    pub chooses_revisions: bool,
     /// An answer from upstream that may lack this write counts as a failure.
     pub must_include: Option<Write>,
     /// Present until a client's write has had its response's headers sent.
@@ -104,6 +106,7 @@ impl<B: Backend> Call<B> {
             route,
             accepts_zstd: grpc::accepts_zstd(&head.headers),
             may_wait_for_ever: false,
+            chooses_revisions: false,
             must_include: None,
             early_head: None,
             reader,

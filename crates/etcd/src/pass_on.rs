@@ -265,7 +265,7 @@ impl<B: Backend> Call<B> {
             client: Some(self.flow.principal),
             flow: Some(self.flow),
             from_member: !self.front.is_cache(),
-            from_cache: false,
+            from_cache: self.chooses_revisions,
             history: match &self.front.authority {
                 Authority::Local(store) => store.history_id(),
                 Authority::Upstream(_) => self.route.history,

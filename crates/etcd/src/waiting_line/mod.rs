@@ -74,6 +74,7 @@ pub async fn serve<B: Backend, A: Headed>(
     if let Some(upstream) = call.front.upstream_if_etcd() {
         // The place has to be given up after the deadline too.
         call.route.deadline = None;
+        call.chooses_revisions = true;
         let call = Arc::new(call);
         let store = AtEtcd::new(call.clone(), upstream, footprint);
         return call.reply(answer(acquire(store, candidate).await?)).await;

@@ -10,6 +10,8 @@ use http_body_util::{BodyExt, Full};
 use serde_json::Value;
 use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_proto::etcdserverpb::{RangeRequest, WatchCreateRequest};
+use tidemark_proto::v3lockpb::LockRequest;
+use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tower::ServiceExt;
@@ -293,4 +295,25 @@ async fn a_request_from_a_revision_waits_for_the_check_of_a_new_connection() {
     );
     assert_eq!([watch.status, exact.status], [200, 200]);
     assert_eq!([read.unwrap().kvs.len(), events.len()], [1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn callers_take_turns_at_a_lock_behind_two_caches_while_revisions_are_refused() {
+    let (mut cluster, ..) = restore_and_pass(&[]).await;
+    let first = cluster.caches[0].etcd_url.clone();
+    cluster.add_cache(&first, &[]).start();
+    cluster.ready().await;
+    let (store, cache) = (cluster.stores[0].etcd(), cluster.caches[1].patient_etcd());
+    let lock = async || {
+        let (name, lease) = ("lock".into(), store.grant(600).await);
+        let mut client = LockClient::new(cache.channel.clone());
+        let locked = patiently("the lock", client.lock(LockRequest { name, lease })).await;
+        String::from_utf8(locked.unwrap().into_inner().key.into()).unwrap()
+    };
+    let holder = lock().await;
+    let unlocking = async {
+        until("a waiter", async || store.list("lock/").await.0.len() == 2).await;
+        store.delete(&holder).await;
+    };
+    tokio::join!(lock(), unlocking);
 }
