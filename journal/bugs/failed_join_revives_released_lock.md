@@ -8,12 +8,12 @@ Status: fixed.
 
 **Cause.** `crates/etcd/src/waiting_line/at_etcd.rs:168` leaves the repeat to the client. The first join still lies at the paused member, and its only condition, that the key is absent, holds again after the Unlock.
 
-**Fix.** In front of etcd each join also writes a fence, `tidemark_joined_LEASE_N`, which stays until the lease ends (`crates/etcd/src/waiting_line/fence.rs`). A join takes effect only if its fence has not been written since the cache sent it. So the retry voids the first join. A call whose join is refused so, and whose caller still waits, sends another.
+**Fix.** In front of etcd a call first puts a fence, `tidemark_joining_LEASE_DIGEST` (`crates/etcd/src/waiting_line/fence.rs`). Its join takes effect only while that fence is there, and deletes it. So the retry voids the first join. A call whose join is refused so, and whose caller still waits, sends another.
 
 **What is left.** A retry at etcd itself, by Go's `concurrency` package or at a cache of 0.6.0 writes no fence. And if the first call's cancellation is delayed for even longer than its join, the cache takes it for a caller that still waits. No server can tell that from a request that arrives late.
 
 **Test.** `etcd_api::late_joins::a_join_that_reaches_etcd_after_the_retry_and_the_unlock_has_no_effect`. The script is `bugs/scripts/failed_join_revives_released_lock.py`.
 
-**Cost.** Up to 64 empty keys on each lease that takes locks. A join takes one more round trip if the cache has not yet seen the revision of the last one.
+**Cost.** One more write for each Lock and Campaign.
 
-**What failed.** Nothing was built and dropped. A fence for each lock's name would grow without bound on a lease that lasts.
+**What failed.** At first each join wrote one of its lease's 64 fences, and took effect only if no other had since it was sent. [Many locks on one lease collided](locks_on_one_lease_flood_etcd.md).

@@ -1,6 +1,6 @@
 # Many locks at once on one lease cost etcd many writes each
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of locks, writes and watches over etcd v3.
 
@@ -8,4 +8,12 @@ Status: open.
 
 **Cause.** A lease has 64 fences (`crates/etcd/src/waiting_line/fence.rs:19`), and of the joins that overlap, one succeeds for each fence. All others are sent again at once (`crates/etcd/src/waiting_line/waiter.rs:158`), so the writes grow with the square of the calls.
 
-**Test.** `bugs/scripts/locks_on_one_lease_flood_etcd.py`, which is expected to fail.
+**Fix.** A simpler rule replaces the shared fences. A call first puts a fence that stands for its own key alone. Its join takes effect only while that fence is there, and deletes it.
+So a retry's join still voids the first, different locks never collide, and no fence stays on the lease. A call that is cancelled while it puts its fence sends no join.
+
+**Test.** `one_lease_takes_many_locks_at_once_in_front_of_etcd_and_leaves_no_fence`, and `bugs/scripts/locks_on_one_lease_flood_etcd.py`.
+
+**Cost.** In front of etcd every Lock and Campaign takes two writes and two revisions. A call that fails between them leaves one empty key, until its lease ends or takes that lock.
+
+**Rejected, by reasoning.** More fences only move the limit. Taking turns at a fence inside the cache would make a retry wait behind the very join that is stuck.
+If a join compared its fence's last write and not its creation, two calls with one key could void each other for ever.

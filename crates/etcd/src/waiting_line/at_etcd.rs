@@ -18,16 +18,16 @@ use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseGrantRequest, LeaseGrantResponse, RangeRequest, TxnRequest, TxnResponse,
+    LeaseGrantRequest, LeaseGrantResponse, RangeRequest, ResponseOp, TxnRequest, TxnResponse,
     WatchCreateRequest, WatchRequest,
 };
 use tokio::time::sleep;
 use tonic::Status;
 use tonic::transport::Channel;
 
-use super::fence::fenced;
+use super::fence::{fence_of, fenced};
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
-use super::{branch, puts_key, written_at};
+use super::{branch, put, puts_key, written_at};
 use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
@@ -48,8 +48,8 @@ pub struct AtEtcd<B> {
     upstream: Arc<dyn Upstream>,
     /// That of the whole line.
     footprint: Footprint,
-    /// A revision that etcd has reached, by which the next join is fenced.
-    seen: Mutex<Revision>,
+    /// When the fence of the next join was created.
+    fence_created: Mutex<Revision>,
     /// When the key was created that the last join made or found.
     created: Mutex<Option<Revision>>,
 }
@@ -57,7 +57,7 @@ pub struct AtEtcd<B> {
 impl<B: Backend> AtEtcd<B> {
     pub fn new(call: Arc<Call<B>>, upstream: Arc<dyn Upstream>, footprint: Footprint) -> Self {
         Self {
-            seen: call.front.view().revision().into(),
+            fence_created: Mutex::default(),
             created: Mutex::default(),
             call,
             upstream,
@@ -70,6 +70,17 @@ impl<B: Backend> AtEtcd<B> {
             .call
             .judged_txn_at_etcd(&*self.upstream, request, &self.footprint))
         .await
+    }
+
+    /// The same, and once more if etcd's answer came and was withheld.
+    async fn write(&self, request: &TxnRequest) -> Result<TxnResponse, Status> {
+        let answer = self.ask_if_allowed(request).await;
+        if !answer.as_ref().is_err_and(was_answered) {
+            return answer;
+        }
+        self.upstream.find_another().await;
+        // A refusal says nothing about the attempt before it.
+        self.ask_if_allowed(request).await.or(answer)
     }
 
     async fn ask(&self, request: TxnRequest) -> Result<TxnResponse, Status> {
@@ -139,6 +150,18 @@ fn revisions_of(key: &Bytes) -> RangeRequest {
     }
 }
 
+/// When the key was created that a read has found.
+fn creation_in(read: &ResponseOp) -> Option<Revision> {
+    let Some(Response::ResponseRange(found)) = &read.response else {
+        return None;
+    };
+    Some(Revision(found.kvs.first()?.create_revision))
+}
+
+fn incomplete() -> Status {
+    unreachable("its answer is incomplete")
+}
+
 async fn first_event(channel: Channel, keys: Vec<Bytes>, after: i64) -> Result<(), Status> {
     let create = move |key| WatchRequest {
         request_union: Some(RequestUnion::CreateRequest(WatchCreateRequest {
@@ -188,6 +211,16 @@ impl<B: Backend> LineStore for AtEtcd<B> {
         })
     }
 
+    async fn prepare_join(&self, keys: &Keys, lease: i64) -> Result<(), Status> {
+        let fence = fence_of(&keys.own, lease);
+        let reading = Request::RequestRange(revisions_of(&fence));
+        let request = branch([], [put(fence, Bytes::new(), lease), reading], []);
+        let answer = self.write(&request).await?;
+        let created = answer.responses.last().and_then(creation_in);
+        *self.fence_created.lock() = created.ok_or_else(incomplete)?;
+        Ok(())
+    }
+
     async fn join(
         &self,
         keys: &Keys,
@@ -198,29 +231,26 @@ impl<B: Backend> LineStore for AtEtcd<B> {
             Request::RequestTxn(request),
             Request::RequestRange(revisions_of(&keys.own)),
         ];
-        let request = fenced(&keys.own, lease, *self.seen.lock(), operations);
-        let mut answer = self.ask_if_allowed(&request).await;
-        if answer.as_ref().is_err_and(was_answered) {
-            self.upstream.find_another().await;
-            // A refusal says nothing about the attempt before it.
-            answer = self.ask_if_allowed(&request).await.or(answer);
-        }
-        let answer = answer?;
-        let revision = Revision(answer.header.unwrap_or_default().revision);
-        *self.seen.lock() = revision;
+        let fence = fence_of(&keys.own, lease);
+        let request = fenced(fence, *self.fence_created.lock(), operations);
+        let answer = self.write(&request).await?;
         if !answer.succeeded {
             return Ok(None);
         }
-        let mut responses = answer.responses.into_iter().filter_map(|it| it.response);
-        let (Some(Response::ResponseTxn(joined)), Some(Response::ResponseRange(own))) =
-            (responses.next(), responses.next())
+        let [
+            ResponseOp {
+                response: Some(Response::ResponseTxn(joined)),
+            },
+            own,
+            ..,
+        ] = &answer.responses[..]
         else {
-            return Err(unreachable("its answer is incomplete"));
+            return Err(incomplete());
         };
-        *self.created.lock() = own.kvs.first().map(|it| Revision(it.create_revision));
+        *self.created.lock() = creation_in(own);
         Ok(Some(Committed {
             succeeded: joined.succeeded,
-            revision,
+            revision: Revision(answer.header.unwrap_or_default().revision),
         }))
     }
 

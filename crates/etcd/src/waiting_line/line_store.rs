@@ -55,6 +55,11 @@ pub trait LineStore: Send + Sync + 'static {
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status>;
 
+    /// Call it before each join, which may then be void if another call joins with the same key first.
+    async fn prepare_join(&self, _keys: &Keys, _lease: i64) -> Result<(), Status> {
+        Ok(())
+    }
+
     /// Runs `request`, which creates the call's key on `lease` if that is absent, and waits for the outcome
     /// as long as it can. Later positions include it. `None` if it was not run, and never will be.
     async fn join(

@@ -138,17 +138,7 @@ impl<S: LineStore> Waiter<S> {
     ) -> Result<Place, Status> {
         let mut last_join = None;
         loop {
-            if let Some(revision) = last_join
-                && self
-                    .store
-                    .may_have_been_granted(&self.keys, revision)
-                    .await?
-            {
-                return Err(expired());
-            }
-            let joining = latest.insert(self.join().boxed().shared()).clone();
-            let joined = timeout(S::JOIN_TIMEOUT, joining).await;
-            let joined = match joined.or(Err(Error::Timeout))? {
+            let joined = match self.try_joining(last_join, latest).await {
                 Err(status) if last_join.is_some() && Error::LeaseNotFound.is(&status) => {
                     Err(expired())
                 }
@@ -162,6 +152,24 @@ impl<S: LineStore> Waiter<S> {
                 return Ok(place);
             }
         }
+    }
+
+    async fn try_joining<'a>(
+        &'a self,
+        last_join: Option<Revision>,
+        latest: &mut Option<Joining<'a>>,
+    ) -> Result<Option<Joined>, Status> {
+        // This ends with the caller's interest, so that no join is sent for a call that was given up. It comes
+        // before the check, so that a grant after the check voids the join.
+        let preparing = self.store.prepare_join(&self.keys, self.lease);
+        (timeout(S::JOIN_TIMEOUT, preparing).await).or(Err(Error::Timeout))??;
+        if let Some(revision) = last_join
+            && (self.store.may_have_been_granted(&self.keys, revision)).await?
+        {
+            return Err(expired());
+        }
+        let joining = latest.insert(self.join().boxed().shared()).clone();
+        (timeout(S::JOIN_TIMEOUT, joining).await).or(Err(Error::Timeout))?
     }
 
     /// `None` if the key is gone. The call that created it may have given up, or this one was taken for gone.

@@ -33,14 +33,25 @@ async fn until_line_has(etcd: &Etcd, length: usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_join_that_reaches_etcd_after_the_retry_and_the_unlock_has_no_effect() {
+    assert_late_write_takes_no_lock(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fence_that_reaches_etcd_after_the_retry_and_the_unlock_takes_no_lock() {
+    assert_late_write_takes_no_lock(0).await;
+}
+
+/// The `nth` write of a Lock call times out, and reaches etcd later.
+async fn assert_late_write_takes_no_lock(nth: usize) {
     let mut cluster = Cluster::start(1, 0).await;
     let (keep, mut kept) = mpsc::unbounded_channel();
-    let has_kept_one = Arc::new(AtomicBool::new(false));
+    let writes = Arc::new(AtomicUsize::new(0));
     start_cache_behind(&mut cluster, &[], move |request| {
         if request.uri().path().starts_with("/tidemark.") {
             return refuse(Status::unimplemented(""));
         }
-        if !request.headers().contains_key("tidemark-client") || has_kept_one.swap(true, SeqCst) {
+        if !request.headers().contains_key("tidemark-client") || writes.fetch_add(1, SeqCst) != nth
+        {
             return Continue(request);
         }
         let ((head, body), keep) = (request.into_parts(), keep.clone());
@@ -55,7 +66,8 @@ async fn a_join_that_reaches_etcd_after_the_retry_and_the_unlock_has_no_effect()
     cluster.ready().await;
     let (store, cache) = (cluster.stores[0].etcd(), cluster.caches[0].patient_etcd());
     let lease = store.grant(600).await;
-    lock(cache.clone(), "lock", lease).await.unwrap_err();
+    let failure = lock(cache.clone(), "lock", lease).await.unwrap_err();
+    assert!(Error::Timeout.is(&failure), "{failure}");
     store
         .delete(&lock(cache, "lock", lease).await.unwrap())
         .await;
@@ -66,7 +78,7 @@ async fn a_join_that_reaches_etcd_after_the_retry_and_the_unlock_has_no_effect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_lease_takes_many_locks_at_once_in_front_of_etcd_and_leaves_few_keys() {
+async fn one_lease_takes_many_locks_at_once_in_front_of_etcd_and_leaves_no_fence() {
     let mut cluster = Cluster::start(1, 0).await;
     cache_with_gate(&mut cluster).await;
     let (store, cache) = (cluster.stores[0].etcd(), cluster.caches[0].patient_etcd());
@@ -77,7 +89,21 @@ async fn one_lease_takes_many_locks_at_once_in_front_of_etcd_and_leaves_few_keys
             .unwrap()
     };
     futures::future::join_all((0..200).map(take)).await;
-    assert!(store.list("tidemark_joined_").await.0.len() <= 64);
+    assert_eq!(store.list("tidemark_join").await.0, []);
+    // Each takes a fence, a join and a look at its line. The rest is for the cache's own.
+    let transactions = super::calls_at(&cluster.stores[0], "requests", "Txn").await;
+    assert!(transactions < 3 * 200 + 20, "{transactions}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_share_a_lease_and_a_lock_in_front_of_etcd_are_all_granted() {
+    let mut cluster = Cluster::start(1, 0).await;
+    cache_with_gate(&mut cluster).await;
+    let (store, cache) = (cluster.stores[0].etcd(), cluster.caches[0].patient_etcd());
+    let lease = store.grant(600).await;
+    let calls = (0..10).map(|_| lock(cache.clone(), "lock", lease));
+    futures::future::try_join_all(calls).await.unwrap();
+    assert_eq!(store.list("tidemark_join").await.0, []);
 }
 
 /// Starts a cache that takes the store for etcd. Its clients' calls wait while the gate is locked.
