@@ -15,4 +15,4 @@ Such rules are read again only when a listing changes (`known.rs:302`), or when 
 
 **Test.** `a_record_that_etcd_had_hidden_counts_again_at_once`, and `bugs/scripts/regranted_cache_forgets_writers.py`.
 
-**Cost.** Two more round trips for a `--writer`'s write under a prefix whose record etcd hides. etcd cannot make a write depend on a permission, so a grant that overlaps the call may still let that one write through.
+**What it left.** [A grant that overlapped the call](grant_lets_one_write_through.md) still let that one write through, so such a write is now refused.

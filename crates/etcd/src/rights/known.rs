@@ -55,8 +55,6 @@ struct Reading {
     as_of: Instant,
     /// Upstream's revision when it gave the listings, or zero if it gave none.
     revision: i64,
-    /// The prefixes whose record etcd has hidden. Nothing tells a cache when that ends.
-    hidden: Vec<KeyRange>,
 }
 
 pub struct KnownRules {
@@ -85,12 +83,6 @@ impl KnownRules {
 
     fn are_recent(&self) -> bool {
         (self.latest.read().as_ref()).is_some_and(|it| it.as_of.elapsed() < FOLLOW_INTERVAL)
-    }
-
-    fn miss_record_of(&self, footprint: &Footprint) -> bool {
-        let latest = self.latest.read();
-        let mut hidden = latest.iter().flat_map(|it| &it.hidden);
-        hidden.any(|prefix| footprint.written_keys().any(|it| it.overlaps(prefix)))
     }
 
     /// Keeps `reading`, unless a later one has overtaken it.
@@ -164,10 +156,6 @@ impl<'a, B: Backend> Judging<'a, B> {
     ) -> Result<Conditions, Status> {
         if !rights.depend_on_records(footprint) {
             return Ok(Conditions(Vec::new()));
-        }
-        // No condition can say that a record is still hidden.
-        if self.attempts == 0 && self.front.known_rules.miss_record_of(footprint) {
-            self.attempts = 1;
         }
         self.next(|rules| rules.judge(rights, footprint)).await
     }
@@ -317,7 +305,6 @@ impl<B: Backend> Front<B> {
             rules: Arc::new(Rules { listed, prefixes }),
             as_of: Instant::now(),
             revision: 0,
-            hidden: Vec::new(),
         })
     }
 
@@ -353,10 +340,9 @@ impl<B: Backend> Front<B> {
             Vec::from_iter((names.iter()).map(|it| KeyRange::key(record_key(it).as_bytes())));
         let records =
             try_join_all(keys.iter().map(|key| self.read_if_allowed(reader, key))).await?;
-        let (earlier, mut hidden) = (self.known_rules.get(), Vec::new());
+        let earlier = self.known_rules.get();
         let prefixes = names.into_iter().zip(records).map(|(name, found)| {
             let Some(found) = found else {
-                hidden.push(KeyRange::prefix(name.as_bytes()));
                 return Prefix::hidden(name);
             };
             let record = found
@@ -370,7 +356,6 @@ impl<B: Backend> Front<B> {
             rules: Arc::new(Rules { listed, prefixes }),
             as_of,
             revision,
-            hidden,
         }))
     }
 
@@ -379,7 +364,8 @@ impl<B: Backend> Front<B> {
     async fn confirm_rules(&self, reader: &dyn ReadRange) -> Result<(), Status> {
         let (as_of, known) = (Instant::now(), self.known_rules.latest.read().clone());
         let confirming = async {
-            if let Some(same) = known.filter(|it| it.hidden.is_empty()) {
+            // Nothing tells a cache when etcd stops hiding a record.
+            if let Some(same) = known.filter(|it| it.rules.hidden_prefixes().next().is_none()) {
                 let (listed, _, revision) = self.read_listings(reader).await?;
                 if same.rules.listed == listed {
                     return Ok(self.known_rules.set(Reading {
@@ -427,7 +413,7 @@ impl<B: Backend> Front<B> {
         }
     }
 
-    /// `None` if etcd confines the cache's user to other keys. It then keeps the cache's callers out too.
+    /// `None` if etcd confines the cache's user to other keys.
     async fn read_if_allowed(
         &self,
         reader: &dyn ReadRange,

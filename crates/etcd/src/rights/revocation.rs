@@ -2,7 +2,7 @@
 //! looks at them as it applies the revocation. Where that cannot be had, the call is refused.
 
 use tidemark_history::KeyRange;
-use tidemark_kv::{Error, Protection};
+use tidemark_kv::Error;
 use tidemark_proto::etcdserverpb::{
     LeaseRevokeRequest, LeaseRevokeResponse, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
 };
@@ -104,13 +104,16 @@ async fn check_at_etcd<B: Backend>(
         |rules: &Rules| match rules.any_closed_to(rights.writer) {
             Some(closed) => Err(closed
                 .refusal(", so in front of etcd it can revoke no lease: let it expire instead")),
-            None => Ok(rules.protection(rights)),
+            None => Ok(rules.clone()),
         };
-    let protection: Protection = Judging::new(&call.front).afresh().next(judge).await?;
+    let rules: Rules = Judging::new(&call.front).afresh().next(judge).await?;
     let request = LeaseTimeToLiveRequest { id, keys: true };
     let lease: LeaseTimeToLiveResponse = call.ask_upstream(etcd, TIME_TO_LIVE, request).await?;
-    let is_protected = lease.keys.iter().any(|key| protection.covers(key));
-    Ok(access::require(!is_protected)?)
+    let protection = rules.protection(rights);
+    lease.keys.iter().try_for_each(|key| {
+        access::require(!protection.covers(key))?;
+        rules.require_readable(rights.writer, &KeyRange::key(key))
+    })
 }
 
 /// The words with which a deletion of `key` would be refused.

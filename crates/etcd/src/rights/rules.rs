@@ -23,6 +23,7 @@ use crate::waiting_line::{FENCES, MARKS, written_at};
 const DEFAULT_PREFIX: &str = "/registry/";
 
 /// The rules as some server has read them. They may be old, so each verdict comes with conditions.
+#[derive(Clone)]
 pub struct Rules {
     pub listed: Listed,
     pub prefixes: Vec<Prefix>,
@@ -38,6 +39,7 @@ pub struct Listed {
 }
 
 /// The rules of one prefix.
+#[derive(Clone)]
 pub struct Prefix {
     pub name: String,
     keys: KeyRange,
@@ -180,6 +182,32 @@ impl Rules {
         closed.any(|it| it.keys.covers(&collection.keys))
     }
 
+    /// The keys of each prefix whose record etcd hides from the cache's user.
+    pub fn hidden_prefixes(&self) -> impl Iterator<Item = &KeyRange> {
+        let all = self.prefixes.iter();
+        all.filter_map(|it| it.record_revision.is_none().then_some(&it.keys))
+    }
+
+    /// Refuses `keys` if etcd hides who may write them. etcd would usually refuse too, but the cache's user
+    /// may get the permission while the write is on its way.
+    pub fn require_readable(&self, writer: Writer, keys: &KeyRange) -> Result<(), Status> {
+        // A tenant's prefix may lie inside one that its cache may not read. The names are sorted.
+        let innermost =
+            (self.prefixes.iter()).rfind(|it| it.record_revision.is_some() && it.keys.covers(keys));
+        let governs = |hidden: &KeyRange| {
+            hidden.overlaps(keys) && innermost.is_none_or(|it| !hidden.covers(&it.keys))
+        };
+        let may_have_unknown_prefix = self.listed.latest.is_none() && innermost.is_none();
+        if writer != Writer::Exempt
+            && (may_have_unknown_prefix || self.hidden_prefixes().any(governs))
+        {
+            return Err(Status::permission_denied(
+                "tidemark: permission denied: etcd does not let the cache's user read the record that says who may write these keys",
+            ));
+        }
+        Ok(())
+    }
+
     /// Refuses a write, or says what allowing it rests on.
     pub fn judge(&self, rights: Rights, footprint: &Footprint) -> Result<Conditions, Status> {
         let is_written =
@@ -188,6 +216,7 @@ impl Rules {
         for prefix in written.clone() {
             (footprint.written_keys()).try_for_each(|keys| prefix.check(rights, keys))?;
         }
+        (footprint.written_keys()).try_for_each(|it| self.require_readable(rights.writer, it))?;
         // What it only reads was checked as it arrived, perhaps by older rules than these.
         access::require(
             rights.has_secrets || !footprint.keys.iter().any(|it| self.reach_secrets(it)),
@@ -235,4 +264,25 @@ impl Rules {
             prefixes.filter_map(|it| Some(written_at(it.record_key.clone(), it.record_revision?)));
         unchanged.chain(none_is_newer).collect()
     }
+}
+
+#[test]
+fn a_cache_that_etcd_confines_to_an_inner_prefix_takes_writes_only_there() {
+    let rules = Rules {
+        listed: Listed {
+            history: (1, 1),
+            count: 0,
+            latest: None,
+        },
+        prefixes: vec![
+            Prefix::hidden("/registry/".into()),
+            Prefix::new("/registry/blue/".into(), None, None),
+        ],
+    };
+    let is_taken = |key: &str| {
+        let verdict = rules.require_readable(Writer::named("app"), &KeyRange::key(key.as_bytes()));
+        verdict.is_ok()
+    };
+    let keys = ["/registry/blue/pods/a", "/registry/pods/a", "/green/pods/a"];
+    assert_eq!(keys.map(is_taken), [true, false, false]);
 }

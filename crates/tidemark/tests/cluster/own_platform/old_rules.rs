@@ -13,7 +13,7 @@ use tonic::body::Body;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use super::judged_writes::{MAP, assert_denied, client, name_writer, put};
+use super::judged_writes::{MAP, WITH_SECRETS, assert_denied, client, name_writer, put, revoke};
 use crate::harness::*;
 
 /// A cache whose etcd refuses to read `keys`, with `code`, while the returned flag is set.
@@ -167,4 +167,18 @@ async fn one_slow_reading_of_the_rules_serves_many_messages_of_a_watch() {
         events += watch.next().await.events.len();
     }
     assert!(readings.load(SeqCst) < 100);
+}
+
+#[tokio::test]
+async fn nothing_is_written_or_revoked_under_a_record_that_etcd_hides() {
+    let (cluster, is_hidden) = cluster_that_refuses("%collections", Code::PermissionDenied).await;
+    let other = client(&cluster, &cluster.caches[0], "other", WITH_SECRETS);
+    let store = cluster.stores[0].etcd();
+    let lease = store.grant(600).await;
+    store.kv().put(put(MAP, lease)).await.unwrap();
+    // This etcd takes every write, as if the permission came back just in time.
+    is_hidden.store(true, SeqCst);
+    assert_denied(other.try_put(MAP, "{}").await);
+    assert_denied(revoke(&other, lease).await);
+    other.try_put("/own", "").await.unwrap();
 }
