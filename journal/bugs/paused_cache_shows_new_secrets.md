@@ -17,4 +17,4 @@ so it relays what etcd has sent meanwhile. By reading, forwarded gets have the s
 
 **Cost.** While etcd has no leader, such a caller's serializable reads outside the cache's `--prefix` fail.
 
-**Not covered.** Answers from the cache's own copy wait for no reading, since they must outlast an outage. By reading, a new prefix that lies inside a paused cache's own `--prefix` has the same gap.
+**What it left** is fixed too: [a new prefix inside the cache's own](paused_cache_shows_inner_secrets.md).

@@ -13,4 +13,5 @@ Nothing wrong is delivered, but the lag grows without a bound, and [the manual](
 
 **Test.** `one_slow_reading_of_the_rules_serves_many_messages_of_a_watch`, and `bugs/scripts/slow_etcd_starves_readers_watch.py`.
 
-**Not covered.** If etcd hides the listings from the cache's user, its refusal has no revision. By reading, each message then still waits while etcd is that slow.
+**If etcd hides the listings** from the cache's user, its refusal has no revision, and at first each message still waited. Such a reading now counts up to the revision that the cache had before it asked.
+The test is `one_slow_refusal_of_the_listings_serves_many_messages_of_a_watch`.

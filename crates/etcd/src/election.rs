@@ -88,14 +88,16 @@ pub async fn leader<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaderRequest = call.request().await?;
     let line = waiting_line::authorize(&call, &request.name)?;
     let front = call.front.clone();
-    call.delegate(request, async move |_, _| {
+    let asking = call.ask(call.method.path, request, async |_, _| {
         front.backend.barrier().await?;
         let view = front.view();
         let leader = waiting_line::holder(&view, &line).await;
         let leader = leader.ok_or_else(|| Status::unknown("election: no leader"))?;
         Ok(announcement(&front, &leader, view.revision()))
-    })
-    .await
+    });
+    let answer = asking.await?;
+    call.recheck_secrets(&[line]).await?;
+    call.reply(answer).await
 }
 
 pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
@@ -107,7 +109,7 @@ pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
         let interruption = call.interruption();
         let sending = async {
             match call.front.authority.clone() {
-                Authority::Local(_) => announce_leaders(&call.front, &line, &mut writer).await,
+                Authority::Local(_) => announce_leaders(&call, &line, &mut writer).await,
                 Authority::Upstream(upstream) => {
                     relay_leaders(&mut call, &*upstream, request, &mut writer).await
                 }
@@ -126,10 +128,11 @@ pub async fn observe<B: Backend>(mut call: Call<B>) -> Reply {
 
 /// Sends each leader's value, and each that it proclaims, until the client goes away.
 async fn announce_leaders<B: Backend>(
-    front: &Front<B>,
+    call: &Call<B>,
     line: &KeyRange,
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
+    let front = &*call.front;
     loop {
         front.backend.barrier().await?;
         let view = front.view();
@@ -151,6 +154,7 @@ async fn announce_leaders<B: Backend>(
         };
         let mut changes = Changes::after(front, identity, revision, KeyRange::key(&leader.key));
         loop {
+            call.check_secrets(line)?;
             writer.put(&announcement(front, &leader, revision)).await?;
             writer.flush().await?;
             match writer.unless_abandoned(changes.next()).await? {

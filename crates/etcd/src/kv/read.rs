@@ -60,8 +60,9 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
         return pass_on_range(&call, &*upstream, request, &keys).await;
     }
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
-    // A member that lagged may have learned of further secrets by now.
-    call.check_secrets(&keys)?;
+    // A server that lagged may have got further secrets by now.
+    let keys = [keys];
+    call.recheck_held_secrets(&keys).await?;
     (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     request.serializable &= !may_seem_future(&call, request.revision);
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
@@ -70,7 +71,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let visits = Cost::of_range(&view, &request).visits();
     let past = (request.revision > 0).then(|| request.clone());
-    let reply = respond(&call, view, visits, move |front, view| {
+    let reply = respond(&call, &keys, view, visits, move |front, view| {
         origin.check(&*front.backend, request.revision)?;
         range_answer(
             front,
@@ -195,7 +196,7 @@ pub async fn txn<B: Backend>(
     let may_be_stale =
         is_serializable(&request) && Revision(newest) <= call.front.view().revision();
     let view = fresh_view(&call.front, may_be_stale, oldest).await?;
-    (footprint.keys.iter()).try_for_each(|keys| call.check_secrets(keys))?;
+    call.recheck_held_secrets(&footprint.keys).await?;
     origin.wait_for_verdict(&*call.front.backend, oldest).await;
     if may_seem_future(call, oldest) {
         make_linearizable(&mut request);
@@ -206,7 +207,7 @@ pub async fn txn<B: Backend>(
     }
     let visits = Cost::of_txn(&view, &request)?.visits();
     let past = (oldest > 0).then(|| request.clone());
-    let reply = respond(call, view, visits, move |front, view| {
+    let reply = respond(call, &footprint.keys, view, visits, move |front, view| {
         origin.check(&*front.backend, oldest)?;
         // A large read gets a later view, in which its ranges may have grown.
         Cost::of_txn(view, &request)?;
@@ -337,6 +338,7 @@ async fn catch_up_with_client<B: Backend>(front: &Front<B>, named: Revision) -> 
 /// by piece, from a later view.
 async fn respond<B: Backend>(
     call: &Call<B>,
+    keys: &[KeyRange],
     view: Arc<View<B::Indexes>>,
     visits: usize,
     plan: impl Fn(&Front<B>, &View<B::Indexes>) -> Result<Answer<Note<B>>, Error> + Send + 'static,
@@ -357,7 +359,7 @@ async fn respond<B: Backend>(
             }
         }
     }
-    let (answer, mut slot) = in_turn(call, view, move |front, view| {
+    let (answer, mut slot) = in_turn(call, keys, view, move |front, view| {
         send::framed(plan(front, view)?)
     })
     .await?;
@@ -379,6 +381,7 @@ async fn wait_for_thread<B: Backend>(call: &Call<B>, visits: usize) -> Result<Pe
 /// gives up `view` while it waits, so that it pins no memory, and `work` gets a later one.
 pub async fn in_turn<B: Backend, T: Send + 'static>(
     call: &Call<B>,
+    keys: &[KeyRange],
     view: Arc<View<B::Indexes>>,
     work: impl FnOnce(&Front<B>, &View<B::Indexes>) -> Result<T, Status> + Send + 'static,
 ) -> Result<(T, Permit), Status> {
@@ -399,7 +402,9 @@ pub async fn in_turn<B: Backend, T: Send + 'static>(
         slot.charge(began.elapsed().as_nanos() as usize);
         Ok((outcome?, slot))
     });
-    done.await
+    let done = done.await;
+    call.recheck_held_secrets(keys).await?;
+    done
 }
 
 pub fn select<B: Backend>(

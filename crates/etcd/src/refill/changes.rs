@@ -38,6 +38,8 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
         fetch_past(&call.front, after, through).await?;
     }
     let view = view_from(&call.front, through).await?;
+    call.recheck_held_secrets(std::slice::from_ref(&keys))
+        .await?;
     // A compaction keeps the events of its own revision, as it does for a watch.
     let after = after
         .max(view.floor)

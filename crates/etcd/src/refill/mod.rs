@@ -61,6 +61,8 @@ pub async fn split<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> 
     let frames = frames.join();
     let answer = {
         let view = call.front.view();
+        call.recheck_held_secrets(std::slice::from_ref(&keys))
+            .await?;
         let all = view.head.positions(&keys);
         let parts = all.len().min(request.parts as usize);
         let firsts = (1..parts).filter_map(|part| {
@@ -95,6 +97,8 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     let slot = call.take(&call.front.scans, 1).await?;
     call.front.backend.ready().await?;
     let view = view_from(&call.front, Revision(request.min_revision)).await?;
+    call.recheck_held_secrets(std::slice::from_ref(&keys))
+        .await?;
     let scan = Scan {
         rest: keys,
         snapshot: view.head.clone(),

@@ -26,5 +26,6 @@ pub async fn replaced<B: Backend>(mut call: Call<B>) -> Reply {
             value: version.and_then(|it| Some(Bytes::copy_from_slice(it.value.replaced()?))),
         }
     };
+    call.recheck_held_secrets(&[keys]).await?;
     call.reply(answer).await
 }

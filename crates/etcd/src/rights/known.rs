@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 use tidemark_history::{KeyRange, Revision};
-use tidemark_kube::own_keys::record_key;
+use tidemark_kube::own_keys::{prefix_of_record, record_key};
 use tidemark_kv::Error;
 use tidemark_net::{not_serving, threads};
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
@@ -53,8 +53,10 @@ struct Reading {
     rules: Arc<Rules>,
     /// The rules had every prefix that was listed by then.
     as_of: Instant,
-    /// Upstream's revision when it gave the listings, or zero if it gave none.
+    /// The same as a revision of upstream's. It is zero at a member.
     revision: i64,
+    /// From that revision up to this one, the cache's copy has got no record of a further prefix.
+    searched: Arc<parking_lot::Mutex<Revision>>,
 }
 
 pub struct KnownRules {
@@ -90,11 +92,12 @@ impl KnownRules {
         let (rules, mut latest) = (reading.rules.clone(), self.latest.write());
         if latest.as_ref().is_none_or(|it| it.as_of <= reading.as_of)
             && let Some(Reading { rules: earlier, .. }) = latest.replace(reading)
+            && !rules
+                .prefixes
+                .iter()
+                .all(|it| earlier.have_prefix(&it.name))
         {
-            let was_known = |it: &Prefix| earlier.prefixes.iter().any(|old| old.name == it.name);
-            if !rules.prefixes.iter().all(was_known) {
-                self.new_prefixes.send_replace(());
-            }
+            self.new_prefixes.send_replace(());
         }
         rules
     }
@@ -193,6 +196,14 @@ impl<B: Backend> Call<B> {
         Ok(keys.iter().try_for_each(|it| self.check_secrets(it))?)
     }
 
+    /// The same for what has been read from this server's own copy.
+    pub async fn recheck_held_secrets(&self, keys: &[KeyRange]) -> Result<(), Status> {
+        if self.route.spares_secrets {
+            self.front.require_rules_for_copy().await?;
+        }
+        Ok(keys.iter().try_for_each(|it| self.check_secrets(it))?)
+    }
+
     /// The same for each message of a stream that is opened now.
     pub fn secrets_guard(&self) -> SecretsGuard<B> {
         let new_prefixes = self.front.known_rules.new_prefixes.subscribe();
@@ -218,17 +229,29 @@ impl<B: Backend> Call<B> {
 pub struct SecretsGuard<B>(Option<(Arc<Front<B>>, watch::Receiver<()>)>);
 
 impl<B: Backend> SecretsGuard<B> {
-    /// `revision` is that of the message's header, or zero.
+    /// For a message from upstream. `revision` is that of its header, or zero.
     pub async fn check(&self, revision: i64) -> Result<(), Status> {
-        if let Some((front, new_prefixes)) = &self.0 {
-            if !front.knows_prefixes_at(revision) {
-                front.require_recent_rules().await?;
-            }
-            if new_prefixes.has_changed().unwrap_or(true) {
-                return Err(new_prefix());
-            }
+        if let Some((front, _)) = &self.0
+            && !front.knows_prefixes_at(revision)
+        {
+            front.require_recent_rules().await?;
         }
-        Ok(())
+        self.require_same_prefixes()
+    }
+
+    /// For a message that has been read from this server's own copy.
+    pub async fn check_held(&self) -> Result<(), Status> {
+        if let Some((front, _)) = &self.0 {
+            front.require_rules_for_copy().await?;
+        }
+        self.require_same_prefixes()
+    }
+
+    fn require_same_prefixes(&self) -> Result<(), Status> {
+        match &self.0 {
+            Some((_, prefixes)) if prefixes.has_changed().unwrap_or(true) => Err(new_prefix()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -305,6 +328,7 @@ impl<B: Backend> Front<B> {
             rules: Arc::new(Rules { listed, prefixes }),
             as_of: Instant::now(),
             revision: 0,
+            searched: Arc::default(),
         })
     }
 
@@ -324,12 +348,15 @@ impl<B: Backend> Front<B> {
         &self,
         reader: &dyn ReadRange,
     ) -> Result<(Listed, Vec<KeyValue>, i64), Status> {
+        // A refusal has no revision, but it comes after this one.
+        let (era, known) = (self.backend.era(), self.view().revision());
         let listings = self.read_if_allowed(reader, &ALL_LISTINGS).await?;
         let revisions =
             (listings.as_ref()).map(|all| all.kvs.iter().map(|it| Revision(it.mod_revision)));
         let listed = self.listed(revisions);
         let RangeResponse { header, kvs, .. } = listings.unwrap_or_default();
-        Ok((listed, kvs, header.map_or(0, |it| it.revision)))
+        let known = if era == listed.history.1 { known.0 } else { 0 };
+        Ok((listed, kvs, header.map_or(known, |it| it.revision)))
     }
 
     async fn read_rules(&self, reader: &dyn ReadRange) -> Result<Arc<Rules>, Status> {
@@ -356,6 +383,7 @@ impl<B: Backend> Front<B> {
             rules: Arc::new(Rules { listed, prefixes }),
             as_of,
             revision,
+            searched: Arc::default(),
         }))
     }
 
@@ -378,7 +406,10 @@ impl<B: Backend> Front<B> {
             self.read_rules(reader).await
         };
         let confirmed = timeout(DELIVERY_TIMEOUT, confirming).await;
-        confirmed.or(Err(Error::Timeout))?.map(drop)
+        let confirmed = confirmed.unwrap_or(Err(Error::Timeout.into()));
+        confirmed
+            .map(drop)
+            .map_err(|why| not_serving(why.message()))
     }
 
     /// Whether the rules at hand, however old, have every prefix that was listed by `revision`.
@@ -392,19 +423,54 @@ impl<B: Backend> Front<B> {
     async fn require_recent_rules(&self) -> Result<(), Status> {
         match self.upstream_if_etcd() {
             Some(etcd) if !self.known_rules.are_recent() => {
-                let confirmed = Box::pin(self.confirm_rules(&etcd)).await;
-                confirmed.map_err(|why| not_serving(why.message()))
+                Box::pin(self.confirm_rules(&etcd)).await
             }
             _ => Ok(()),
         }
     }
 
+    /// Whether the rules at hand have every prefix whose record has reached this cache's copy. A record lies
+    /// under its prefix, so it arrives before any secret that was written after it.
+    fn knows_prefixes_in_copy(&self) -> bool {
+        let Some(reading) = self.known_rules.latest.read().clone() else {
+            return false;
+        };
+        let (mut searched, view) = (reading.searched.lock(), self.view());
+        let (after, head) = (Revision(reading.revision).max(*searched), view.revision());
+        if reading.rules.listed.history != (view.identity.0, self.backend.era())
+            || after < view.floor
+            || head == Revision(0)
+        {
+            return false;
+        }
+        let events = view.events(after.min(head), head);
+        let mut recorded = events.filter_map(|it| prefix_of_record(&it.record.key));
+        let knows_all = recorded.all(|it| reading.rules.have_prefix(&it));
+        if knows_all {
+            *searched = head;
+        }
+        knows_all
+    }
+
+    /// A cache asks upstream only if its copy gives it a reason, since answers from there outlast an outage.
+    async fn require_rules_for_copy(&self) -> Result<(), Status> {
+        match &self.authority {
+            Authority::Local(_) => drop(self.rules_in_view(false)),
+            _ if self.known_rules.are_recent() || self.knows_prefixes_in_copy() => {}
+            Authority::Upstream(upstream) => Box::pin(self.confirm_rules(upstream)).await?,
+        }
+        Ok(())
+    }
+
     async fn follow_rules(self: Arc<Self>) {
         loop {
+            let mut delays_readiness = false;
             if let Authority::Upstream(upstream) = &self.authority {
                 _ = self.confirm_rules(upstream).await;
+                // In an outage, this also searches the copy's last events before they leave the window.
+                delays_readiness = !self.knows_prefixes_in_copy() && self.backend.awaits_rules();
             }
-            if self.rules().is_none() {
+            if delays_readiness || self.rules().is_none() {
                 sleep(FIRST_READING_PAUSE).await;
                 continue;
             }

@@ -165,6 +165,10 @@ impl Prefix {
 }
 
 impl Rules {
+    pub fn have_prefix(&self, name: &str) -> bool {
+        self.prefixes.iter().any(|it| it.name == name)
+    }
+
     /// Whether `keys` could hold a secret.
     pub fn reach_secrets(&self, keys: &KeyRange) -> bool {
         self.prefixes.iter().any(|it| keys.overlaps(&it.secrets))

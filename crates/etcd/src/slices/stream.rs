@@ -32,7 +32,7 @@ use crate::bulk;
 use crate::call::Call;
 use crate::grpc::{RequestReader, ResponseWriter};
 use crate::refill::{self, Frame, Frames};
-use crate::rights::Rights;
+use crate::rights::{Rights, SecretsGuard};
 
 /// A stream with nothing to say says so this often, so that its holder can tell a dead source.
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -62,6 +62,7 @@ struct Stream<B: Backend> {
     slices: Arc<Slices<B>>,
     peer: Peer,
     rights: Rights,
+    secrets: SecretsGuard<B>,
     id: StreamId,
     identity: HistoryId,
     era: u64,
@@ -97,10 +98,11 @@ pub fn start<B: Backend>(
     let (requests, interruption) = (call.requests(), call.end_of_watching());
     call.leave_write_path(threads::pool);
     let (writer, response) = call.begin_response(bulk::CHUNK_BYTES);
+    let secrets = call.secrets_guard();
     let (peer, rights, arrived) = (call.peer, call.route.rights(), Instant::now());
     threads::pool().spawn(async move {
         let front = slices.front.clone();
-        let mut stream = Stream::open(slices, peer, rights, writer).await;
+        let mut stream = Stream::open(slices, peer, rights, secrets, writer).await;
         front.metrics.slice_streams.inc();
         // A message that is cut short is of no use, so the stream ends only between two turns.
         let ending = async {
@@ -123,6 +125,7 @@ impl<B: Backend> Stream<B> {
         slices: Arc<Slices<B>>,
         peer: Peer,
         rights: Rights,
+        secrets: SecretsGuard<B>,
         writer: ResponseWriter,
     ) -> Self {
         let id = slices.next_stream.fetch_add(1, Ordering::Relaxed);
@@ -138,6 +141,7 @@ impl<B: Backend> Stream<B> {
             slices,
             peer,
             rights,
+            secrets,
             id,
             identity,
             era,
@@ -509,6 +513,7 @@ impl<B: Backend> Stream<B> {
     }
 
     async fn put(&mut self, message: SliceUpdate, frame: Frame) -> Result<(), Status> {
+        self.secrets.check_held().await?;
         let message = SliceUpdate {
             header: self.slices.front.header(self.identity, self.sent),
             raw_length: frame.raw_length as u32,

@@ -70,6 +70,7 @@ pub async fn watch<B: Backend>(
         }));
     }
     let mut stream = WatchStream {
+        secrets: call.secrets_guard(),
         call,
         arrived,
         writer,

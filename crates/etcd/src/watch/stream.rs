@@ -25,6 +25,7 @@ use super::source::{SEARCH_STEP, Source};
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::ResponseWriter;
+use crate::rights::SecretsGuard;
 
 /// The id of a response that is about the whole stream, or about no watch.
 pub const NO_WATCH: i64 = -1;
@@ -32,6 +33,7 @@ const NO_LIMIT: Revision = Revision(i64::MAX);
 
 pub struct WatchStream<B: Backend> {
     pub call: Call<B>,
+    pub secrets: SecretsGuard<B>,
     pub arrived: Instant,
     pub writer: ResponseWriter,
     pub watches: BTreeMap<i64, Watch<B::Indexes>>,
@@ -181,6 +183,7 @@ impl<B: Backend> WatchStream<B> {
             last <= limit,
             "an event at {last} was read with the limit {limit}"
         );
+        self.secrets.check_held().await.map_err(Ending::Stream)?;
         let mut response = WatchResponse {
             header: front.header(watch.identity, through),
             watch_id: id,
@@ -221,6 +224,7 @@ impl<B: Backend> WatchStream<B> {
     }
 
     async fn send_shared(&mut self, id: i64, batch: &Batch) -> Result<(), Ending> {
+        self.secrets.check_held().await.map_err(Ending::Stream)?;
         let watch = self.watches.get_mut(&id).expect("the caller found it");
         if watch.source.position() < batch.through {
             watch.source.skip_through(batch.through)?;

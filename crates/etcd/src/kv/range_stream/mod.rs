@@ -70,7 +70,8 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     }
     let memory = call.take(&call.front.range_streams, STREAM_BYTES).await?;
     let view = fresh_view(&call.front, request.serializable, request.revision).await?;
-    call.check_secrets(&keys)?;
+    let keys = [keys];
+    call.recheck_held_secrets(&keys).await?;
     (origin.wait_for_verdict(&*call.front.backend, request.revision)).await;
     if let Some(upstream) = upstream_for_read(&call.front, &view, request.revision) {
         drop((view, memory));
@@ -90,7 +91,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
         Ok((selection, summary))
     };
     let ((selection, summary), slot) = if is_large {
-        let outcome = in_turn(&call, view, choose).await;
+        let outcome = in_turn(&call, &keys, view, choose).await;
         if let Some(request) = past
             && let Some(upstream) = upstream_after_turn(&call.front, &outcome, request.revision)
         {

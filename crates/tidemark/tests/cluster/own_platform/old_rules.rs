@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Full};
+use tidemark_kube::own_keys::listing_key;
 use tidemark_net::Role;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, RangeRequest, RequestOp, TxnRequest};
@@ -143,14 +144,23 @@ async fn a_cache_without_tls_follows_the_rules_for_a_writer_that_a_call_names() 
 
 #[tokio::test]
 async fn one_slow_reading_of_the_rules_serves_many_messages_of_a_watch() {
+    assert_few_readings_of_slow_listings(None).await;
+}
+
+#[tokio::test]
+async fn one_slow_refusal_of_the_listings_serves_many_messages_of_a_watch() {
+    assert_few_readings_of_slow_listings(Some(Code::PermissionDenied)).await;
+}
+
+async fn assert_few_readings_of_slow_listings(refusal: Option<Code>) {
     let mut cluster = Cluster::builder().tls().caches(0).start().await;
     let readings = Arc::new(AtomicUsize::new(0));
     let counted = readings.clone();
     start_cache_at_etcd(&mut cluster, "tidemark_prefix:", move || {
         counted.fetch_add(1, SeqCst);
-        async {
+        async move {
             tokio::time::sleep(Duration::from_millis(1100)).await;
-            None
+            refusal
         }
     })
     .await;
@@ -181,4 +191,48 @@ async fn nothing_is_written_or_revoked_under_a_record_that_etcd_hides() {
     assert_denied(other.try_put(MAP, "{}").await);
     assert_denied(revoke(&other, lease).await);
     other.try_put("/own", "").await.unwrap();
+}
+
+const INNER_SECRET: &str = "/registry/blue/secrets/a/b";
+
+#[tokio::test]
+async fn a_cache_with_old_rules_shows_no_secret_of_a_new_prefix_inside_its_own() {
+    let (cluster, is_blind) = cluster_that_refuses("tidemark_prefix:", Code::Aborted).await;
+    let reader = client(&cluster, &cluster.caches[0], "reader", &[Role::Reader]);
+    let mut watch = reader.watch("/registry/blue/secrets/", 0).await;
+    is_blind.store(true, SeqCst);
+    name_writer(&cluster, "/registry/blue/", "scheduler").await;
+    // The manual allows a cache this long.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.stores[0].etcd().put(INNER_SECRET, "{}").await;
+    let (got, watched) = tokio::join!(reader.try_get(INNER_SECRET), watch.try_next());
+    assert!(got.is_err() && watched.is_err(), "{got:?} {watched:?}");
+}
+
+#[tokio::test]
+async fn a_cache_with_old_rules_serves_its_copy_while_that_has_no_new_prefix() {
+    let (cluster, is_blind) = cluster_that_refuses("tidemark_prefix:", Code::Aborted).await;
+    let reader = client(&cluster, &cluster.caches[0], "reader", &[Role::Reader]);
+    let mut watch = reader.watch(MAP, 0).await;
+    is_blind.store(true, SeqCst);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.stores[0].etcd().put(MAP, "{}").await;
+    watch.events(1).await;
+    reader.try_get(MAP).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_member_that_applies_a_new_prefix_and_its_secret_together_does_not_show_it() {
+    let cluster = Cluster::builder().tls().caches(0).start().await;
+    let reader = client(&cluster, &cluster.stores[0], "reader", &[Role::Reader]);
+    let mut watch = reader.watch("/registry/blue/secrets/", 0).await;
+    let writes = [&*listing_key("/registry/blue/"), INNER_SECRET].map(|key| RequestOp {
+        request: Some(Request::RequestPut(put(key, 0))),
+    });
+    let both = TxnRequest {
+        success: writes.to_vec(),
+        ..Default::default()
+    };
+    cluster.stores[0].etcd().kv().txn(both).await.unwrap();
+    watch.try_next().await.unwrap_err();
 }
