@@ -34,7 +34,7 @@ the act, or a client was taken for a cache.
 
 ## What is not judged with the act
 
-- A read has no conditions. So for about a second after a prefix is first recorded, or inside a cache's own prefix for as long as that cache lags, a cache or an open watch
+- A read has no conditions. So for about a second after a prefix is first recorded, or for as long as it is cut off from the store, a cache
   may not yet know its secrets. The manual has the prefix recorded before any secret is copied there.
 - A revocation in front of etcd is judged during its call. A `collections apply` that overlaps that call may not stop it.
 - A renewal changes no key, and rules that are out of date can allow one. A writer who puts a key of its own on a lease may renew that lease.
