@@ -151,6 +151,23 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, open))
 }
 
+// The end of other defaults ends the kind's history, and it is a read that wakes the kind to notice that.
+func TestGatewayAnswersEveryListFromMemoryWhileOtherDefaultsEnd(t *testing.T) {
+	z, _ := startShown(t)
+	const maps = "/api/v1/configmaps"
+	z.awaitFromMemory(maps)
+	for range 5 {
+		before := z.recordOfDefaults().Since
+		z.holdOtherDefaults()()
+		for hasEnded, ctx := false, harness.Context(t); !hasEnded; {
+			require.NoError(t, ctx.Err())
+			hasEnded = z.recordOfDefaults().Since > before
+			_, isFromMemory := z.answerOf(z.cache + maps)
+			require.True(t, isFromMemory)
+		}
+	}
+}
+
 // A cache that never reads the kind while kube-apiserver has its old gates must still not resume it.
 func TestGatewayNoticesNewDefaultsInAKindThatOnlyAnotherCacheHadShown(t *testing.T) {
 	z, _ := startShown(t, "--feature-gates=MaxUnavailableStatefulSet=false")

@@ -45,7 +45,8 @@ pub use flow_control::Seat;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, LongPast, Way};
 pub use memory::{
-    Doubt, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, early_prefixes,
+    Doubt, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, State,
+    early_prefixes,
 };
 pub use options::{Authorizer, Options};
 pub use passed_watch::passed_on_in_each_framing;

@@ -219,6 +219,10 @@ pub struct Doubt {
 #[derive(Clone)]
 pub struct KindFailing;
 
+/// In the same place: the kind's history has ended, so [`Memory::follow`] is about to return.
+#[derive(Clone)]
+pub struct HistoryEnded;
+
 /// Where the next page of a list starts.
 pub struct OwnToken {
     /// That of the first page.

@@ -10,8 +10,8 @@ use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording, State,
-    Supply, early_prefixes, is_long_running,
+    Doubt, Ending, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position,
+    Recording, State, Supply, early_prefixes, is_long_running,
 };
 use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
 use tidemark_kube::{
@@ -193,7 +193,8 @@ impl Memory for GatewayMemory {
         request: &Parts,
     ) -> Response<Body> {
         let http = self.cache.http();
-        let outcome = match self.cache.shown_kinds.get(kind) {
+        let shown = self.cache.shown_kinds.get(kind);
+        let outcome = match &shown {
             Some(shown) if lacks_first_choice(&shown.catalog().collections()[0], request) => {
                 Err(Status::not_shown())
             }
@@ -215,7 +216,12 @@ impl Memory for GatewayMemory {
             410 => Status::not_shown(),
             _ => refusal,
         });
-        http.deliver(peer, request, outcome)
+        let has_met_end = outcome.is_err() && shown.is_some_and(|it| it.has_ended());
+        let mut response = http.deliver(peer, request, outcome);
+        if has_met_end {
+            response.extensions_mut().insert(HistoryEnded);
+        }
+        response
     }
 
     fn built_in_kinds(&self) -> Vec<Kind> {

@@ -27,13 +27,16 @@ use crate::fallback::{
 use crate::form;
 use crate::forward::Errand;
 use crate::kinds::{Route, Way, current_revision};
-use crate::memory::{KindFailing, OwnToken};
+use crate::memory::{HistoryEnded, KindFailing, OwnToken};
 use crate::pages::with_their_token;
 use crate::reflection::NotProven;
 use crate::refusal::Refusal;
 use crate::route::{Finding, Next, Why, route};
 use crate::visit::Visit;
 use crate::watch_timeout::Authorization;
+
+/// A change of defaults can end a few in a row. One bad object can end every one.
+const MAX_HISTORIES_PER_READ: usize = 4;
 
 enum Outcome {
     Answered(Response<Body>),
@@ -286,7 +289,7 @@ impl Gateway {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = self.try_memory(visit, caller, read) => outcome,
+            outcome = self.try_histories(visit, caller, read) => outcome,
             Some(turn) = overdue, if may_fall_back => return Ok(Outcome::fall_back(Why::Late, turn)),
         };
         let Err(refusal) = &outcome else {
@@ -341,6 +344,22 @@ impl Gateway {
                 let busy = || format!("too many reads are being passed on: {}", why.label());
                 let turn = turn.ok_or_else(|| Refusal::RetryLater(busy()))?;
                 Ok(Outcome::fall_back(why, turn))
+            }
+        }
+    }
+
+    /// A read that meets the end of its kind's history starts over, as if it had come a moment later.
+    async fn try_histories(
+        &self,
+        visit: &mut Visit<'_>,
+        caller: &Credential,
+        read: &Attributes,
+    ) -> Result<Outcome, Refusal> {
+        let mut tried = 1;
+        loop {
+            match self.try_memory(visit, caller, read).await {
+                Err(Refusal::KindChanged) if tried < MAX_HISTORIES_PER_READ => tried += 1,
+                outcome => return outcome,
             }
         }
     }
@@ -420,6 +439,10 @@ impl Gateway {
         }
         visit.is_allowed = true;
         seat.map_or(Ok(()), |it| it.check())?;
+        // Its readers hear of that before the routes do.
+        if response.extensions().get::<HistoryEnded>().is_some() {
+            until.cancelled().await;
+        }
         let began_at = self.own_token(request).map(|token| token.revision);
         // While the read waited, the kind may have been withdrawn, or the cache may have caught up
         // with a new definition of it.
@@ -435,10 +458,8 @@ impl Gateway {
         if began_at.is_some_and(|it| it < self.routes.defined_at(read)) {
             return Err(Refusal::ContinueExpired);
         }
-        if response.extensions().get::<KindFailing>().is_some() {
-            return Err(Refusal::KindChanged);
-        }
-        if response.extensions().get::<NotProven>().is_some() {
+        let marks = response.extensions();
+        if marks.get::<KindFailing>().is_some() || marks.get::<NotProven>().is_some() {
             return self.divert(caller, read, Next::FallBack(Why::Late)).await;
         }
         match route(read, Finding::Answer(response.status())) {

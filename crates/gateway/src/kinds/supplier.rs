@@ -218,7 +218,7 @@ impl Supplier {
                     let now = fresh_state(&**memory).await.position().revision;
                     *self.outdated_through.lock() = Some(Since::new(&shared, now));
                 }
-                sleep(RETRY).await;
+                sleep(RETRY.saturating_sub(began.elapsed())).await;
                 continue;
             }
             routes.set(&self.kind, reason);

@@ -215,6 +215,25 @@ async fn a_read_that_waited_is_not_answered_if_its_kind_has_come_into_doubt() {
 }
 
 #[tokio::test]
+async fn a_read_that_meets_the_end_of_a_history_is_answered_from_the_next() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    get(&gateway, &ann, PODS, &[]).await;
+    eventually("it is listed", || world.memory.0.lock().lists == 1).await;
+    world.memory.0.lock().ending = Some(Ending::Broken);
+    let tell_the_supplier = async {
+        eventually("it is met", || world.memory.0.lock().reads_after_ending > 0).await;
+        world.script.lock().watch_refusal = Some(429);
+        end_own_watches(&world);
+        eventually("it has ended", || world.memory.0.lock().ending.is_none()).await;
+        world.script.lock().watch_refusal = None;
+    };
+    let (answer, ()) = tokio::join!(get(&gateway, &ann, PODS, &[]), tell_the_supplier);
+    assert_eq!(answer.status(), 200);
+    assert_eq!(source(&answer), "memory");
+}
+
+#[tokio::test]
 async fn our_continue_token_expires_if_neither_side_can_go_on_from_it() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));

@@ -10,8 +10,8 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindName, Memory, OwnToken, Position, Recording, Showing, State, Supply,
-    Withdrawn,
+    Doubt, Ending, HistoryEnded, Kind, KindName, Memory, OwnToken, Position, Recording, Showing,
+    State, Supply, Withdrawn,
 };
 use tidemark_net::Peer;
 use tokio::sync::watch;
@@ -47,6 +47,10 @@ pub struct Contents {
     pub lists: usize,
     /// How following the kind ends, at the next showing.
     pub ending: Option<Ending>,
+    /// How many reads have met that history meanwhile.
+    pub reads_after_ending: usize,
+    /// Whether its CRD always has a later write than any survey has seen.
+    pub has_busy_definition: bool,
     /// Whether its default namespace is another cluster's.
     pub has_other_prefix: bool,
     /// How often it was asked to leave a revision of several changes.
@@ -119,6 +123,10 @@ impl Memory for FakeMemory {
             request.uri.query(),
             pods.iter().find(|pod| pod["metadata"]["name"] == name),
         ) {
+            _ if self.0.lock().ending.is_some() => {
+                self.0.lock().reads_after_ending += 1;
+                (response.status(429).extension(HistoryEnded)).body(Body::empty())
+            }
             (Some("unknownOption=1"), _) => response.status(400).body(Body::empty()),
             (Some("continue=ours"), _) => response.status(500).body(Body::empty()),
             (Some("watch=1"), _) => {
@@ -246,6 +254,9 @@ impl State for Contents {
         }
         let revision = 7 + i64::from(self.has_other_prefix);
         let is_definition = key.contains("/customresourcedefinitions/pods.");
+        if is_definition && self.has_busy_definition {
+            return Some(REVISION + 1);
+        }
         (key == "namespaces/default" || key.starts_with("pods/") || is_definition)
             .then_some(revision)
     }

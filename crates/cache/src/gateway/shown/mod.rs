@@ -179,6 +179,10 @@ impl Shown {
         _ = self.is_failing.subscribe().wait_for(|it| *it).await;
     }
 
+    pub fn has_ended(&self) -> bool {
+        *self.standing.borrow() == Standing::Ended
+    }
+
     /// See [`tidemark_gateway::Memory::finish`].
     pub async fn finish(&self) {
         let has_begun = self.history.view().revision() > Revision(0);
@@ -265,9 +269,7 @@ impl Shown {
         let era = view.indexes.era;
         drop(view);
         match timeout(LONG_PATIENCE, self.reach_back(revision)).await {
-            Ok(view) if view.indexes.era == era && *self.standing.borrow() != Standing::Ended => {
-                Ok(view)
-            }
+            Ok(view) if view.indexes.era == era && !self.has_ended() => Ok(view),
             // It has ended meanwhile, which says nothing of how far back the next history will reach.
             Ok(_) => Err(Refusal::NotYet("the cache is listing this kind again")),
             Err(_) => Err(Refusal::NotYet("the cache is still fetching older events")),
