@@ -3,6 +3,7 @@
 
 use http::Method;
 use http::request::Parts;
+use percent_encoding::percent_decode_str;
 
 use super::Gateway;
 use crate::Kind;
@@ -97,8 +98,22 @@ impl Gateway {
 /// A node's lease is left out. It has one writer, and without it the node's pods would be evicted.
 fn may_have_precondition(request: &Parts) -> bool {
     const NODE_LEASES: &str = "/apis/coordination.k8s.io/v1/namespaces/kube-node-lease/leases/";
-    [Method::PUT, Method::PATCH, Method::DELETE].contains(&request.method)
-        && !request.uri.path().starts_with(NODE_LEASES)
+    let path = request.uri.path();
+    match request.method {
+        Method::PUT | Method::PATCH | Method::DELETE => !path.starts_with(NODE_LEASES),
+        Method::POST => evicts_or_binds(path),
+        _ => false,
+    }
+}
+
+/// These look like creations, but delete or update a pod.
+fn evicts_or_binds(path: &str) -> bool {
+    let path = percent_decode_str(path).decode_utf8_lossy();
+    let segments = Vec::from_iter(path.split('/').filter(|it| !it.is_empty()));
+    matches!(
+        segments[..],
+        ["api", .., "pods", _, "eviction" | "binding"] | ["api", .., "bindings"]
+    )
 }
 
 /// Whether its answer has to fit a state that the client holds. "Not older than" asks for no such thing.

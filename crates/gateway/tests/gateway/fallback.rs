@@ -367,6 +367,11 @@ async fn only_creations_and_nodes_leases_are_written_while_revisions_are_in_doub
         ("PATCH", pod, "429"),
         ("DELETE", pod, "429"),
         ("POST", "/api/v1/namespaces/a/pods", passed_on),
+        ("POST", "/api/v1/namespaces/binding/pods", passed_on),
+        ("POST", "/api/v1/namespaces/a/pods/b/eviction", "429"),
+        ("POST", "/api/v1/namespaces/a/pods/b/evictio%6E/", "429"),
+        ("POST", "/api/v1/namespaces/a/pods/b/binding", "429"),
+        ("POST", "/api/v1/namespaces/a/bindings", "429"),
         ("PUT", lease, passed_on),
     ] {
         for are_reused in [true, false] {
