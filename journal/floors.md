@@ -7,16 +7,16 @@ One was in etcd, one in the memory of the cache that saw the change, and one kno
 
 ## The rule
 
-A resource's floor is a function of the store's state: the latest of the record of defaults, the note `tidemark%defaults-floor-RESOURCE`, and the same note for `*`.
+A resource's floor is a function of the store's state: the later of the record of defaults and the note `tidemark%defaults-floor-RESOURCE`. It applies at each cache that has itself found the resource in its store.
 No watch resumes from below it, and an open watch ends before it takes its client past a new one. The date of the CRD itself, which every cache reads from the store, bounds resumes too.
 
 Both keys arrive on the feed, in order with the objects. So a history stops before a new floor, and a forwarded event is held until the cache has reached its revision and a changed CRD has raised the floor. Both end cleanly, and the resume decides.
 
 | A cache finds | It notes |
 | --- | --- |
-| No note for `*`, at its start | The oldest revision from which kube-apiserver resumes |
-| The resource in another etcd | That, and that etcd's revision. No floor applies meanwhile |
-| The resource back | This write. The floor rises again when the store passes the other etcd's revision |
+| No note for `*`, at its start | The oldest revision from which kube-apiserver resumes namespaces. Memory serves nothing older, and [the resource's own watch cache decides](bugs/first_floor_expires_quiet_resume.md) |
+| The resource in another etcd | That, and that etcd's revision. The floor does not rise |
+| The resource back | This write, at which the others [look again](bugs/half_removed_override_expires_every_watch.md). The floor rises again when the store passes the other etcd's revision |
 | A changed CRD, 1 s later | This write |
 | A ready kube-apiserver with another generation of the CRD | That. Once there is none, any cache notes this write |
 | A list that shows a version otherwise than the last | This write |

@@ -1,6 +1,6 @@
 # While controllers fight over a CRD's annotation, forwarded watches of its kind get no events
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** `Fence::judge` (`crates/gateway/src/passed_watch/fence.rs:87`) asks at each attempt whether the latest write to the CRD has been surveyed, and not whether the survey has passed the held event's revision. Writes that come faster than surveys keep that false. By reading, the watch ends after 35 s.
 
-**Test.** `bugs/scripts/busy_crd_holds_forwarded_events.py`, which is expected to fail.
+**Fix.** An event waits only for the survey of the writes up to its own revision, and a forwarded list for those before it arrived. A later write cannot matter: the client then stays below that date of the CRD. An event that names no revision takes that of the cache's first proof.
+
+**Test.** `an_event_waits_only_for_the_survey_of_earlier_writes_to_its_crd` in `crates/gateway`, and `bugs/scripts/busy_crd_holds_forwarded_events.py`.
+
+**Cost.** None.

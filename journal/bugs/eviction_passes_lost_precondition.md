@@ -6,7 +6,7 @@ Status: open.
 
 **How it showed.** etcd started from an older copy of its disk. A confirmed update of a pod got the number of a lost version, and then a cache started in front of kube-apiserver. An eviction whose precondition was the lost `resourceVersion` got 201, and the pod was gone. A precondition must keep a writer from replacing a version that it has not seen. It showed in 3 of 3 runs. 0.6.0 has it too.
 
-**Cause.** As for [every forwarded write](other_version_passes_lost_precondition.md), kube-apiserver compares only the number. By reading, an eviction or a `binding` also gets through while all revisions are refused, since `may_have_precondition` (`crates/gateway/src/gateway/named_revision.rs`) leaves out every POST.
+**Cause.** As for [every forwarded write](other_version_passes_lost_precondition.md), kube-apiserver compares only the number. After a restore that a cache has seen, [it is refused](eviction_passes_refused_revisions.md).
 
 **What was tried.** When this was found, the cache put the key again before a DELETE, but not before a POST. That [stopped leader election](restart_stops_leader_election.md) after a plain restart, and was [withdrawn](../restores-of-etcd.md#preconditions-after-a-restart). So a DELETE now gets through too.
 

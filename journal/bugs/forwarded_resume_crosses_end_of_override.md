@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only the follower adds the location note to the kind's date (`crates/cache/src/gateway/shown/follower.rs:160`). The routes get the date without it (`crates/gateway/src/kinds/supplier.rs:426`), and forwarded resumes go by those (`crates/gateway/src/gateway/old_forms.rs:43`).
 
-**Fix.** Watches from memory and forwarded ones go by the same [floor](../floors.md), which is read from the store. It also holds at a cache that still takes the resource to lie elsewhere.
+**Fix.** Watches from memory and forwarded ones go by the same [floor](../floors.md), which is read from the store. A cache that still takes the resource to lie elsewhere [looks again first](half_removed_override_expires_every_watch.md).
 
 **Test.** `a_kind_in_another_etcd_has_a_floor_as_soon_as_any_cache_has_found_it_back` in `crates/gateway`, and `bugs/scripts/forwarded_resume_crosses_end_of_override.py`.
 

@@ -1,6 +1,6 @@
 # While only some kube-apiservers have dropped an etcd override, informers of that resource keep relisting
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the floors in front of kube-apiserver.
 
@@ -8,4 +8,8 @@ Status: open.
 
 **Cause.** The caches overwrite one note in turn, and each write raises the floor: `note_elsewhere` and `record_floor`, crates/gateway/src/kinds/supplier.rs:315 and 333. crates/gateway/src/gateway/old_forms.rs:56 then compares the revisions of the other etcd with that floor, although this cache still forwards to the other etcd.
 
-**Test.** `bugs/scripts/half_removed_override_expires_every_watch.py`, which is expected to fail.
+**Fix.** One cache's finding no longer stands for another's kube-apiserver. The [floor](../floors.md) applies exactly where the cache has itself found the resource in its store. When another cache finds it back, this one looks again at once, and a resume from below the floor waits for that. Noting that a resource lies elsewhere neither raises the floor nor lifts it for others, so the caches do not answer each other's writes.
+
+**Test.** `a_return_at_another_kube_apiserver_expires_no_watch_at_one_that_keeps_the_override` in `crates/gateway`, and `bugs/scripts/half_removed_override_expires_every_watch.py`.
+
+**Cost.** One more list of one object at each cache that still forwards the resource. A forwarded watch in the other etcd ends cleanly when the floor rises, and resumes.

@@ -22,7 +22,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[serde(default)]
 pub struct FloorNote {
     pub(crate) since: i64,
-    /// Whether kube-apiserver keeps the resource in another etcd, whose revisions no floor applies to.
+    /// Whether some kube-apiserver keeps the resource in another etcd. The next cache that finds it in
+    /// this one raises the floor.
     pub(crate) is_elsewhere: bool,
     /// The latest revision that a cache has seen in that etcd, or zero.
     pub(crate) reached_elsewhere: i64,
@@ -68,15 +69,15 @@ impl FloorNote {
     }
 }
 
-/// A resource's floor in `state`.
+/// A resource's floor in `state`. It says nothing about the revisions of another etcd.
 pub fn floor_in(state: &dyn State, resource: &str) -> i64 {
     let note = FloorNote::in_state(state, resource).unwrap_or_default();
-    if note.is_elsewhere {
-        return 0;
-    }
-    let first = FloorNote::in_state(state, EVERY_RESOURCE).map(|it| it.since);
-    let of_all = first.max(defaults_since(state)).unwrap_or(0);
-    note.floor_at(state.position().revision).max(of_all)
+    (note.floor_at(state.position().revision)).max(defaults_since(state).unwrap_or(0))
+}
+
+/// The notes do not cover the time before this revision. Only kube-apiserver can vouch for that.
+pub fn first_floor_in(state: &dyn State) -> i64 {
+    FloorNote::in_state(state, EVERY_RESOURCE).map_or(0, |it| it.since)
 }
 
 /// What [`Recording::Since`](crate::Recording::Since) would say, for a kind that is not being followed.

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::named_revision::names_revision;
-use super::old_forms::{await_new_floor, fence, leave_old_form};
+use super::old_forms::{await_new_floor, fence};
 use super::{Gateway, Withdrawn};
 use crate::apiservers::OUR_MARK;
 use crate::attributes::{Attributes, Verb, continue_token, option};
@@ -167,7 +167,7 @@ impl Gateway {
             false => self.continued(visit).await?,
         };
         if rewritten.is_none() && !why.is_denial() && has_floors {
-            rewritten = Box::pin(leave_old_form(&*self.memory, &self.routes, visit)).await?;
+            rewritten = Box::pin(self.leave_old_form(visit)).await?;
         }
         if rewritten.is_none() && why.stands_in_for_memory() {
             rewritten =
@@ -399,6 +399,9 @@ impl Gateway {
                 return divert(Finding::KindIsUndecided { has_current_copy }).await;
             }
         };
+        if self.only_apiserver_resumes(visit, read).await {
+            return Ok(Outcome::pass_on(Why::NotSupported));
+        }
         if read.has_shard_selector {
             match Box::pin(self.sharding.is_on(&self.servers, &self.routes, read)).await {
                 Some(true) => {}

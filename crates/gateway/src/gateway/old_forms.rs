@@ -8,62 +8,87 @@ use std::sync::Arc;
 use http::Method;
 use http::request::Parts;
 
-use crate::Memory;
-use crate::attributes::{Verb, option};
+use super::Gateway;
+use crate::attributes::{Attributes, Verb, option};
 use crate::fallback::{store_revision, takes_cached_state, without_revision};
-use crate::floor::{FloorNote, floor_in};
-use crate::kinds::Routes;
+use crate::floor::{FloorNote, first_floor_in, floor_in};
+use crate::kinds::{Routes, has_stayed_since};
 use crate::memory::SharedMemory;
 use crate::passed_watch::Fence;
 use crate::refusal::Refusal;
 use crate::resume_points::kind_of;
 use crate::visit::Visit;
 
-/// Fails for a resume from below the floor. For the list that follows, it returns a consistent one
-/// to forward instead, since kube-apiserver's watch cache of a quiet kind may still be at that revision.
-pub async fn leave_old_form(
-    memory: &dyn Memory,
-    routes: &Routes,
-    visit: &Visit<'_>,
-) -> Result<Option<Parts>, Refusal> {
-    let named = option(visit.request, "resourceVersion").and_then(|it| it.parse::<i64>().ok());
-    let Some(named @ 1..) = named.filter(|_| visit.request.method == Method::GET) else {
-        return Ok(None);
-    };
-    let is_resume = visit.watch.is_some_and(|it| !it.begins_with_state);
-    let is_wanted = visit.watch.is_some() || names_lower_bound(visit.request);
-    let Some(read) = &kind_of(visit.request).filter(|_| is_wanted) else {
-        return Ok(None);
-    };
-    // A cache that has never reached the store knows no better than kube-apiserver does.
-    if is_resume && memory.last_state().is_none() && store_revision(memory).await.is_some() {
-        let proof = memory.prove_fresh().await;
-        proof.map_err(|why| Refusal::RetryLater(why.to_string()))?;
+impl Gateway {
+    /// Fails for a resume from below the floor. For the list that follows, it returns a consistent one
+    /// to forward instead, since kube-apiserver's watch cache of a quiet kind may still be at that revision.
+    pub(super) async fn leave_old_form(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
+        let (memory, routes) = (&*self.memory, &self.routes);
+        let Some(named) = revision_in(visit).filter(|_| visit.request.method == Method::GET) else {
+            return Ok(None);
+        };
+        let is_resume = resumes_from(visit).is_some();
+        let is_wanted = visit.watch.is_some() || names_lower_bound(visit.request);
+        let Some(read) = &kind_of(visit.request).filter(|_| is_wanted) else {
+            return Ok(None);
+        };
+        // A cache that has never reached the store knows no better than kube-apiserver does.
+        if is_resume && memory.last_state().is_none() && store_revision(memory).await.is_some() {
+            let proof = memory.prove_fresh().await;
+            proof.map_err(|why| Refusal::RetryLater(why.to_string()))?;
+        }
+        let Some(state) = memory.last_state() else {
+            return Ok(None);
+        };
+        let note = FloorNote::in_state(&*state, &read.resource()).unwrap_or_default();
+        // A date that the store has yet to reach is left from before a restore.
+        let defined_at =
+            Some(routes.defined_at(read)).filter(|it| *it <= state.position().revision);
+        let is_outdated = named < floor_in(&*state, &read.resource()).max(defined_at.unwrap_or(0));
+        let is_in_doubt = is_outdated || named < first_floor_in(&*state);
+        drop(state);
+        if is_in_doubt {
+            Box::pin(routes.wait_for_new_look(read)).await?;
+        }
+        // The revisions of another etcd do not compare, and only a kind in use is located.
+        if (is_in_doubt || note.is_elsewhere) && routes.shares_revisions(read).is_none() {
+            Box::pin(routes.find(read)).await?;
+        }
+        if !is_in_doubt || routes.shares_revisions(read) != Some(true) {
+            Ok(None)
+        } else if !is_resume {
+            Ok(without_revision(visit.request))
+        } else if !is_outdated && self.only_apiserver_resumes(visit, read).await {
+            Ok(None)
+        } else {
+            Err(Refusal::Expired(
+                "the objects may have had another form then",
+            ))
+        }
     }
-    let Some(state) = memory.last_state() else {
-        return Ok(None);
-    };
-    let note = FloorNote::in_state(&*state, &read.resource()).unwrap_or_default();
-    // A date that the store has yet to reach is left from before a restore.
-    let defined_at = Some(routes.defined_at(read)).filter(|it| *it <= state.position().revision);
-    let floor = floor_in(&*state, &read.resource()).max(defined_at.unwrap_or(0));
-    drop(state);
-    // The revisions of another etcd do not compare, and only a kind in use is located.
-    if (named < floor || note.is_elsewhere) && routes.shares_revisions(read).is_none() {
-        Box::pin(routes.find(read)).await?;
+
+    /// Whether it is a resume from below the first floor, for which kube-apiserver vouches.
+    pub(super) async fn only_apiserver_resumes(
+        &self,
+        visit: &Visit<'_>,
+        read: &Attributes,
+    ) -> bool {
+        let first_floor = || (self.memory.last_state()).map_or(0, |it| first_floor_in(&*it));
+        let Some(named) = resumes_from(visit).filter(|it| *it < first_floor()) else {
+            return false;
+        };
+        Box::pin(has_stayed_since(&self.servers, &self.routes, read, named)).await
     }
-    // Another cache may have found it back first.
-    let is_in_store = routes.shares_revisions(read) == Some(true)
-        || routes
-            .found_elsewhere_at(read)
-            .is_some_and(|it| it < note.since);
-    match named < floor && is_in_store && !note.is_elsewhere {
-        true if is_resume => Err(Refusal::Expired(
-            "the objects may have had another form then",
-        )),
-        true => Ok(without_revision(visit.request)),
-        false => Ok(None),
-    }
+}
+
+fn revision_in(visit: &Visit<'_>) -> Option<i64> {
+    let named = option(visit.request, "resourceVersion")?;
+    named.parse().ok().filter(|it| *it > 0)
+}
+
+fn resumes_from(visit: &Visit<'_>) -> Option<i64> {
+    visit.watch.filter(|it| !it.begins_with_state)?;
+    revision_in(visit)
 }
 
 /// Holds a list or a watch for the moment between a change of its CRD and the rise of its floor,
@@ -79,15 +104,9 @@ pub async fn await_new_floor(routes: &Routes, visit: &Visit<'_>) {
 /// For a watch of a kind that memory may ever serve. Call it before [`leave_old_form`], so that one of
 /// the two sees every floor.
 pub fn fence(memory: &SharedMemory, routes: &Arc<Routes>, visit: &Visit<'_>) -> Option<Fence> {
-    let watch = visit.watch?;
+    visit.watch?;
     let read = kind_of(visit.request).filter(|it| routes.may_have_floor(it))?;
-    let named = option(visit.request, "resourceVersion").and_then(|it| it.parse().ok());
-    Fence::new(
-        memory,
-        routes,
-        read,
-        named.filter(|_| !watch.begins_with_state),
-    )
+    Fence::new(memory, routes, read, resumes_from(visit))
 }
 
 /// A list with a limit and no rule for its revision is exact.

@@ -38,6 +38,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::defaults::KnownDefaults;
 use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
 use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
+pub use self::first_floor::has_stayed_since;
 pub use self::long_past::LongPast;
 use self::reason::Reason;
 use self::reflector::Reflector;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::HeaderValue;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +17,7 @@ use super::discovery::{SERVICES_PREFIX, service_name};
 use super::location::Conduct;
 use super::reason::Reason;
 use crate::attributes::{Attributes, Verb};
+use crate::floor::FloorNote;
 use crate::memory::SharedMemory;
 use crate::refusal::Refusal;
 use crate::{Kind, KindName};
@@ -27,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const SETTLING_PATIENCE: Duration = Duration::from_secs(3);
 /// Even in a fleet that resumes, a few nodes list again. More than this many are a fleet that lists.
 const MAX_UNLISTED_READS: usize = 100;
-/// How often a read that waits for a survey looks whether it is done.
+/// How often a wait for a survey or for a note looks whether it is over.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The way of a kind's reads.
@@ -96,8 +97,10 @@ struct Entry {
     located_at: i64,
     /// Before this revision its objects may have had another form.
     defined_at: i64,
-    /// The store's revision when the kind was last found to lie elsewhere.
-    found_elsewhere_at: i64,
+    /// [`Routes::noted_floor`] before the look that last found the kind to lie elsewhere.
+    floor_before_look: i64,
+    /// Where kube-apiserver's watch cache began when a resume from below the first floor first came.
+    oldest_resumed: Arc<OnceCell<i64>>,
     /// Whether its definition has changed, and its floor is about to rise.
     is_settling: bool,
     /// That of the kube-apiserver that shows the kind.
@@ -160,12 +163,7 @@ impl Routes {
                 }
             }
         };
-        Box::pin(timeout(PATIENCE, waiting)).await.map_err(|_| {
-            Refusal::RetryLater(format!(
-                "the cache is still filling, or looking for {} at kube-apiserver",
-                name.0
-            ))
-        })
+        (Box::pin(timeout(PATIENCE, waiting)).await).map_err(|_| still_looking(&name))
     }
 
     /// As [`Routes::find_now`], but has a kind listed once too many reads have needed that.
@@ -311,6 +309,10 @@ impl Routes {
         (self.entry(&read.kind())).map_or(0, |entry| entry.borrow().defined_at)
     }
 
+    pub(super) fn oldest_resumed(&self, read: &Attributes) -> Option<Arc<OnceCell<i64>>> {
+        Some(self.entry(&read.kind())?.borrow().oldest_resumed.clone())
+    }
+
     /// What the keys of a read's kind start with, if kube-apiserver can go on with a list that
     /// memory began at `revision`: in our store, and with objects of the same form. Without a store, a
     /// custom kind needs the revision that its CRD was `written_at`.
@@ -358,11 +360,33 @@ impl Routes {
         found.or_else(|| definition().flatten().map(|_| true))
     }
 
-    /// The store's revision when a read's kind was found to lie elsewhere, if that is the latest finding.
-    pub fn found_elsewhere_at(&self, read: &Attributes) -> Option<i64> {
-        let entry = self.entry(&read.kind())?;
-        let entry = entry.borrow();
-        (entry.reason == Reason::Elsewhere).then_some(entry.found_elsewhere_at)
+    /// When a cache last raised a kind's own floor, as each does that finds it back from another etcd.
+    pub(super) fn noted_floor(&self, name: &KindName) -> Option<i64> {
+        Some(FloorNote::in_state(&*self.memory.last_state()?, &name.0)?.since)
+    }
+
+    /// Whether another cache has found a kind back since this one found it elsewhere. Only a new look
+    /// can tell if that goes for our kube-apiserver too.
+    fn may_be_back(&self, name: &KindName) -> bool {
+        self.entry(name).is_some_and(|entry| {
+            let entry = entry.borrow();
+            entry.reason == Reason::Elsewhere
+                && (self.noted_floor(name)).is_some_and(|it| it != entry.floor_before_look)
+        })
+    }
+
+    /// Waits for that look, if it is due.
+    pub async fn wait_for_new_look(&self, read: &Attributes) -> Result<(), Refusal> {
+        let name = read.kind();
+        let has_looked = poll_for(PATIENCE, || !self.may_be_back(&name)).await;
+        has_looked.then_some(()).ok_or_else(|| still_looking(&name))
+    }
+
+    /// The pause after a look that has had a kind passed on. It ends early if the kind may be back.
+    pub(super) async fn pause_after_look(&self, kind: &Kind, floor_before: i64, pause: Duration) {
+        self.modify(kind, |entry| entry.floor_before_look = floor_before);
+        let name = kind.name();
+        poll_for(pause, || self.may_be_back(&name)).await;
     }
 
     /// Whether a read's kind is one that caches follow, or may turn out to be.
@@ -375,22 +399,23 @@ impl Routes {
         })
     }
 
-    /// Waits a little while a change to the definition of a read's kind is about to raise its floor.
-    pub async fn wait_until_settled(&self, read: &Attributes) {
+    /// Whether the writes up to `revision` to the definition of a read's kind have raised its floor, if
+    /// they must. Later ones do not count, since they may come faster than surveys.
+    pub fn is_settled_through(&self, read: &Attributes, revision: i64) -> bool {
         let Some(entry) = self.entry(&read.kind()).filter(|it| it.borrow().is_custom) else {
-            return;
+            return true;
         };
-        let is_unsurveyed = || {
-            let written = self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
-            written.flatten() > Some(self.all_surveyed.load(SeqCst))
-                && !self.is_survey_stuck.load(SeqCst)
-        };
-        let settling = async {
-            while is_unsurveyed() || entry.borrow().is_settling {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        _ = timeout(SETTLING_PATIENCE, settling).await;
+        let written = self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
+        // This is read before `is_settling`, which a survey sets first.
+        let is_surveyed =
+            revision.min(written.flatten().unwrap_or(0)) <= self.all_surveyed.load(SeqCst);
+        (is_surveyed || self.is_survey_stuck.load(SeqCst)) && !entry.borrow().is_settling
+    }
+
+    /// Waits a little for that to hold of the writes so far.
+    pub async fn wait_until_settled(&self, read: &Attributes) {
+        let now = (self.memory.last_state()).map_or(0, |it| it.position().revision);
+        poll_for(SETTLING_PATIENCE, || self.is_settled_through(read, now)).await;
     }
 
     pub(super) fn note_settling(&self, kind: &Kind, is_settling: bool) {
@@ -431,7 +456,8 @@ impl Routes {
                 reason: reason.clone(),
                 located_at: 0,
                 defined_at: 0,
-                found_elsewhere_at: 0,
+                floor_before_look: 0,
+                oldest_resumed: Arc::default(),
                 is_settling: false,
                 conduct: Conduct::default(),
                 list_delay: CancellationToken::new(),
@@ -460,10 +486,6 @@ impl Routes {
             if reason.is_a_finding() && reason != entry.reason {
                 let resource = kind.resource();
                 tracing::warn!(resource, why = %reason, "passing a kind on to kube-apiserver");
-            }
-            if reason == Reason::Elsewhere {
-                let now = self.memory.last_state().map(|it| it.position().revision);
-                entry.found_elsewhere_at = now.unwrap_or(i64::MAX);
             }
             match reason.way() {
                 Way::Memory => std::mem::take(&mut entry.passed_on).cancel(),
@@ -560,6 +582,22 @@ impl Routes {
         });
         reports.collect()
     }
+}
+
+fn still_looking((resource, _): &KindName) -> Refusal {
+    Refusal::RetryLater(format!(
+        "the cache is still filling, or looking for {resource} at kube-apiserver"
+    ))
+}
+
+/// Returns whether the condition has come true in time.
+async fn poll_for(patience: Duration, holds: impl Fn() -> bool) -> bool {
+    let polling = async {
+        while !holds() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(patience, polling).await.is_ok()
 }
 
 fn replace_reason(entry: &SharedEntry, from: Reason, to: Reason) {

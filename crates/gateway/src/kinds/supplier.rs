@@ -194,6 +194,7 @@ impl Supplier {
                 is_converted_by_webhook: self.is_converted_by_webhook,
             };
             let began = Instant::now();
+            let floor_before = routes.noted_floor(&self.kind.name()).unwrap_or(0);
             let mut is_redefined = false;
             let reason = tokio::select! {
                 biased;
@@ -226,7 +227,7 @@ impl Supplier {
             if began.elapsed() > LAST_RETRIAL {
                 pause = FIRST_RETRIAL;
             }
-            sleep(pause).await;
+            (routes.pause_after_look(&self.kind, floor_before, pause)).await;
             pause = LAST_RETRIAL.min(pause * 2);
         }
     }
@@ -312,6 +313,7 @@ impl Run<'_> {
         }
     }
 
+    /// It raises no floor. That would end the histories of caches whose kube-apiserver has no override.
     async fn note_elsewhere(&self, server: &Server) -> Option<i64> {
         let Supplier { shared, kind, .. } = self.supplier;
         // Under another cluster's prefix, the note would end that cluster's resumes.
@@ -320,10 +322,10 @@ impl Run<'_> {
         let (reached, _) = first_object(kind, &source).await.ok()?;
         let mark = |note: Option<FloorNote>| {
             let note = note.unwrap_or_default();
-            (!note.is_elsewhere || note.reached_elsewhere != reached).then(|| FloorNote {
+            (!note.is_elsewhere || note.reached_elsewhere != reached).then_some(FloorNote {
                 is_elsewhere: true,
                 reached_elsewhere: reached,
-                ..note.raised()
+                ..note
             })
         };
         amend(&*shared.memory, &kind.resource(), mark).await.ok()
@@ -333,14 +335,13 @@ impl Run<'_> {
     async fn record_floor(&self) -> Result<i64, String> {
         let Supplier { shared, kind, .. } = self.supplier;
         self.supplier.expire_the_past().await?;
-        let first = first_floor(shared).await;
         let arrive = |note: Option<FloorNote>| {
             note.filter(|it| it.is_elsewhere).map(|it| FloorNote {
                 is_elsewhere: false,
                 ..it.raised()
             })
         };
-        Ok(first.max(amend(&*shared.memory, &kind.resource(), arrive).await?))
+        amend(&*shared.memory, &kind.resource(), arrive).await
     }
 
     /// When a custom kind's APIService was last written. Until then it may have led to another server.
@@ -478,6 +479,7 @@ impl Run<'_> {
         let local_since = self.served_locally_since().await;
         let hold = || (name.clone(), shared.memory.hold_defaults(&name));
         let mut recording = defaults.lock().get_or_insert_with(hold).1.clone();
+        let first = first_floor(shared).await;
         let floor =
             (self.record_floor().await).map_err(|why| Failure::Found(Reason::Unrecorded(why)))?;
         loop {
@@ -492,7 +494,7 @@ impl Run<'_> {
                 let defined_at = since.max(redefined).max(local_since).max(floor);
                 shared.routes.note_defined_at(kind, defined_at);
                 let name = name.clone();
-                _ = announcer.send((defined_at, Defaults { name, since }));
+                _ = announcer.send((defined_at.max(first), Defaults { name, since }));
                 self.may_take_reads.cancel();
             }
             recording.changed().await.context("the cache has stopped")?;

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use crate::State;
 use crate::attributes::Attributes;
 use crate::fallback::{WATCHES_OUTLAST_STORE, wait_for_return};
-use crate::floor::{FloorNote, floor_in};
+use crate::floor::{FloorNote, first_floor_in, floor_in};
 use crate::kinds::Routes;
 use crate::memory::SharedMemory;
 
@@ -36,14 +35,16 @@ impl Fence {
     ) -> Option<Self> {
         let resource = read.resource();
         let state = memory.last_state();
-        let is_elsewhere =
-            |state| FloorNote::in_state(state, &resource).is_some_and(|it| it.is_elsewhere);
+        let is_elsewhere = |state| {
+            FloorNote::in_state(state, &resource).is_some_and(|it| it.is_elsewhere)
+                && routes.shares_revisions(&read) != Some(true)
+        };
         Some(Self {
             memory: memory.clone(),
             routes: routes.clone(),
-            read: read.into(),
             admitted_at: (state.as_ref().map(|it| it.position().revision)).or(resumes_from)?,
             needs_store: state.as_deref().is_some_and(|it| !is_elsewhere(it)),
+            read: read.into(),
             resource,
         })
     }
@@ -57,16 +58,16 @@ impl Fence {
     /// Whether an event may be sent. While that is unknown it is held, unless the watch `should_move`.
     pub async fn lets_pass(
         &self,
-        revision: Option<i64>,
+        mut revision: Option<i64>,
         should_move: impl Future<Output = ()>,
     ) -> bool {
-        if let Some(verdict) = self.judge(revision).await {
+        if let Some(verdict) = self.judge(&mut revision).await {
             return verdict;
         }
         let holding = async {
             loop {
                 sleep(RETRY_PAUSE).await;
-                if let Some(verdict) = self.judge(revision).await {
+                if let Some(verdict) = self.judge(&mut revision).await {
                     return verdict;
                 }
             }
@@ -78,17 +79,17 @@ impl Fence {
     }
 
     /// `None` if the cache cannot reach the event's `revision`, or a changed CRD has yet to raise the floor.
-    async fn judge(&self, revision: Option<i64>) -> Option<bool> {
+    /// An event that names no revision gets that of the first proof.
+    async fn judge(&self, revision: &mut Option<i64>) -> Option<bool> {
         let memory = &self.memory;
-        let reached = memory.last_state().map(|it| it.position().revision);
-        let is_known = revision.is_some() && revision <= reached
+        let reached = || memory.last_state().map(|it| it.position().revision);
+        let is_known = revision.is_some() && *revision <= reached()
             || (self.needs_store || memory.state().is_some()) && memory.prove_fresh().await.is_ok();
+        if is_known {
+            *revision = revision.or_else(reached);
+        }
         // This comes first, so that the state has the floor that the settling has raised.
-        let is_settled = self
-            .routes
-            .wait_until_settled(&self.read)
-            .now_or_never()
-            .is_some();
+        let is_settled = revision.is_some_and(|it| self.routes.is_settled_through(&self.read, it));
         match memory.last_state() {
             Some(state) if self.has_risen(&*state) => Some(false),
             Some(_) if is_known && is_settled => Some(true),
@@ -97,6 +98,6 @@ impl Fence {
     }
 
     fn has_risen(&self, state: &dyn State) -> bool {
-        floor_in(state, &self.resource) > self.admitted_at
+        floor_in(state, &self.resource).max(first_floor_in(state)) > self.admitted_at
     }
 }

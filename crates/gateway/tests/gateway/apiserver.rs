@@ -19,6 +19,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::memory::{REVISION, page};
 
 pub const PODS: &str = "/api/v1/pods";
+/// The kind of its one CRD.
+pub const CUSTOM_PODS: &str = "/apis/shop.example/v1/pods";
 /// A kind in a quiet store of its own, whose server has just started.
 pub const THINGS: &str = "/apis/other.example/v1/things";
 const EVENTS: &str = "/api/v1/events";
@@ -49,6 +51,8 @@ pub struct Script {
     pub revision_offset: i64,
     /// Where its watch cache of namespaces begins.
     pub oldest_resumed: i64,
+    /// The same for pods. Zero is as if they had no watch cache.
+    pub oldest_resumed_of_pods: i64,
     /// What the next client's watch of pods brings.
     pub next_watch: Option<futures::channel::mpsc::UnboundedReceiver<String>>,
     /// Each watch of events gets two deletions at this revision.
@@ -168,7 +172,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         "/metrics/slis" if !script.lock().hides_its_process => {
             return Response::new(format!("process_start_time_seconds {process}\n").into());
         }
-        PODS if request.uri.to_string().contains("?watch=1") => {
+        PODS | CUSTOM_PODS if request.uri.to_string().contains("?watch=1") => {
             let events = script.lock().next_watch.take();
             return silent_watch()
                 .map(|silence| events.map_or(silence, |it| Body::from_stream(it.map(anyhow::Ok))));
@@ -182,12 +186,7 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
         }
         "/api/v1/watch/events" => return expiry(&script.lock()),
         "/api/v1/namespaces" if request.uri.to_string().contains("&resourceVersion=1&") => {
-            let message = format!(
-                "too old resource version: 1 ({})",
-                script.lock().oldest_resumed
-            );
-            let status = json!({"code": 410, "message": message});
-            return Response::new(format!("{{\"type\":\"ERROR\",\"object\":{status}}}\n").into());
+            return watch_from_start(script.lock().oldest_resumed);
         }
         // The cache measures how long this lasts.
         "/api/v1/namespaces" if request.uri.to_string().contains("?watch=true") => {
@@ -227,6 +226,9 @@ fn supply(script: &mut Script, request: &Parts) -> Response<Body> {
         script.own_lists += 1;
         return Response::new(page(&script.pods, REVISION, request).to_string().into());
     }
+    if request.uri.to_string().contains("&resourceVersion=1&") {
+        return watch_from_start(script.oldest_resumed_of_pods);
+    }
     // A large kind is watched over HTTP/1.1, which names the host in a header.
     let host = match request.uri.authority() {
         Some(authority) => authority.as_str(),
@@ -237,6 +239,18 @@ fn supply(script: &mut Script, request: &Parts) -> Response<Body> {
     let silence = silence.take_until(script.watches.clone().cancelled_owned());
     let response = Response::builder().status(script.watch_refusal.unwrap_or(200));
     response.body(Body::from_stream(silence)).unwrap()
+}
+
+/// What a watch from revision 1 brings, if the watch cache begins at `oldest`.
+fn watch_from_start(oldest: i64) -> Response<Body> {
+    let event = |kind, object: &Value| format!("{{\"type\":\"{kind}\",\"object\":{object}}}\n");
+    let object = json!({"metadata": {"resourceVersion": "7"}});
+    let status = json!({"code": 410, "message": format!("too old resource version: 1 ({oldest})")});
+    Response::new(Body::from(match oldest {
+        0 => event("ADDED", &object),
+        1 => event("ADDED", &object) + &event("BOOKMARK", &object),
+        _ => event("ERROR", &status),
+    }))
 }
 
 fn silent_watch() -> Response<Body> {

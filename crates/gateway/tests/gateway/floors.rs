@@ -4,9 +4,9 @@ use futures::StreamExt;
 use serde_json::{Value, json};
 use tidemark_gateway::Gateway;
 
-use crate::apiserver::PODS;
+use crate::apiserver::{CUSTOM_PODS, PODS};
 use crate::memory::REVISION;
-use crate::world::{World, eventually, get, until_it_goes_to, within_a_minute};
+use crate::world::{World, eventually, get, source, until_it_goes_to, within_a_minute};
 
 const NOTE: &str = "tidemark%defaults-floor-pods";
 const AS_BOB: [(&str, &str); 1] = [("impersonate-user", "bob")];
@@ -18,6 +18,11 @@ fn note(world: &World) -> Value {
 
 fn set_note(world: &World, note: Value) {
     (world.memory.0.lock().own_keys).insert(NOTE.into(), note.to_string().into());
+}
+
+fn event_at(revision: i64) -> String {
+    let object = json!({"metadata": {"resourceVersion": revision.to_string()}});
+    format!("{{\"type\":\"MODIFIED\",\"object\":{object}}}\n")
 }
 
 async fn is_forwarded(world: &World, gateway: &Gateway, revision: i64) -> bool {
@@ -34,11 +39,7 @@ async fn an_open_watch_ends_before_a_floor_that_kube_apiserver_passes_sooner_tha
         let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
         let (events, next_watch) = futures::channel::mpsc::unbounded();
         world.script.lock().next_watch = Some(next_watch);
-        let send = |revision: i64| {
-            let object = json!({"metadata": {"resourceVersion": revision.to_string()}});
-            let event = format!("{{\"type\":\"MODIFIED\",\"object\":{object}}}\n");
-            events.unbounded_send(event).unwrap();
-        };
+        let send = |revision| events.unbounded_send(event_at(revision)).unwrap();
         let watch = get(
             &gateway,
             &ann,
@@ -58,6 +59,28 @@ async fn an_open_watch_ends_before_a_floor_that_kube_apiserver_passes_sooner_tha
 }
 
 #[tokio::test]
+async fn an_event_waits_only_for_the_survey_of_earlier_writes_to_its_crd() {
+    let world = World::new(1);
+    world.script.lock().definition = Some(json!({
+        "metadata": {"name": "pods.shop.example", "generation": 1, "resourceVersion": "7"},
+        "spec": {"group": "shop.example", "names": {"plural": "pods"}, "versions": [{"name": "v1", "served": true}]},
+    }));
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let (events, next_watch) = futures::channel::mpsc::unbounded();
+    world.script.lock().next_watch = Some(next_watch);
+    let uri = format!("{CUSTOM_PODS}?watch=1&resourceVersion=7");
+    let watch = get(&gateway, &ann, &uri, &AS_BOB).await;
+    let mut watch = watch.into_body().into_data_stream();
+
+    world.memory.0.lock().has_busy_definition = true;
+    events.unbounded_send(event_at(REVISION)).unwrap();
+    assert!(matches!(watch.next().await, Some(Ok(_))));
+    events.unbounded_send(event_at(REVISION + 2)).unwrap();
+    let later = tokio::time::timeout(std::time::Duration::from_secs(1), watch.next());
+    assert!(later.await.is_err());
+}
+
+#[tokio::test]
 async fn the_first_floor_is_where_kube_apiserver_stops_vouching_for_the_past() {
     let world = World::new(1);
     world.script.lock().oldest_resumed = 50;
@@ -66,6 +89,37 @@ async fn the_first_floor_is_where_kube_apiserver_stops_vouching_for_the_past() {
     eventually("it is noted", || !world.memory.0.lock().own_keys.is_empty()).await;
     assert!(!is_forwarded(&world, &gateway, 49).await);
     assert!(is_forwarded(&world, &gateway, 50).await);
+}
+
+#[tokio::test]
+async fn a_resume_from_below_the_first_floor_is_left_to_a_watch_cache_that_reaches_back_to_it() {
+    let world = World::new(1);
+    world.script.lock().oldest_resumed = 50;
+    world.script.lock().oldest_resumed_of_pods = 20;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    eventually("it is noted", || !world.memory.0.lock().own_keys.is_empty()).await;
+    assert!(!is_forwarded(&world, &gateway, 19).await);
+    assert!(is_forwarded(&world, &gateway, 20).await);
+    // Memory refuses what is below the floor.
+    for (revision, way) in [(19, "memory"), (20, &world.servers[0].url), (50, "memory")] {
+        let resume = format!("{PODS}?watch=1&resourceVersion={revision}");
+        assert_eq!(source(&get(&gateway, &ann, &resume, &[]).await), way);
+    }
+    set_note(&world, json!({"since": 30}));
+    assert!(!is_forwarded(&world, &gateway, 20).await);
+}
+
+#[tokio::test]
+async fn a_watch_cache_vouches_for_all_revisions_and_an_uncompacted_etcd_for_none() {
+    for has_watch_cache in [true, false] {
+        let world = World::new(1);
+        world.script.lock().oldest_resumed = 50;
+        world.script.lock().oldest_resumed_of_pods = has_watch_cache.into();
+        let gateway = world.ready_gateway().await;
+        eventually("it is noted", || !world.memory.0.lock().own_keys.is_empty()).await;
+        assert_eq!(is_forwarded(&world, &gateway, 7).await, has_watch_cache);
+    }
 }
 
 #[tokio::test]
@@ -79,8 +133,22 @@ async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_any_cache_has_found_it_ba
     })
     .await;
     assert!(is_forwarded(&world, &gateway, 7).await);
+    world.script.lock().revision_offset = 0;
     set_note(&world, json!({"since": REVISION + 1}));
     assert!(!is_forwarded(&world, &gateway, 7).await);
+}
+
+#[tokio::test]
+async fn a_return_at_another_kube_apiserver_expires_no_watch_at_one_that_keeps_the_override() {
+    let world = World::new(1);
+    world.script.lock().revision_offset = 30;
+    let gateway = world.ready_gateway().await;
+    get(&gateway, &world.certified("ann"), PODS, &[]).await;
+    eventually("it is noted", || note(&world)["is_elsewhere"] == true).await;
+    set_note(&world, json!({"since": REVISION + 1}));
+    assert!(is_forwarded(&world, &gateway, 7).await);
+    eventually("it is noted again", || note(&world)["is_elsewhere"] == true).await;
+    assert_eq!(note(&world)["since"], REVISION + 1, "the floor has risen");
 }
 
 #[tokio::test]
