@@ -8,6 +8,15 @@ Status: open.
 
 **Cause.** A note of 0.6.0 has no term, and `crates/mirror/src/restores/judge.rs:324` takes that for an etcd that has kept running. By reading, the same holds for a disk without a note. A first upgrade looks the same to a cache, so a fix would cost each upgrade a relist.
 
-**Why it is open.** The way to fix it is to take a missing note, or one of 0.6.0, for a restart. That was not built. Every first cache and every upgrade would then set a floor, so clients would relist with no fault at all, and such caches would [cancel watches from the future](watch_ahead_waits_after_rollback.md) for good. The fault takes a copy of the disks from before the first upgraded cache ran.
+**What was tried.** In `update_doubts`, `term != 0` became `term != 0 || reading.term > 2`. So a missing note, or one of 0.6.0, counted as a restart unless etcd still had its first leader.
+The script then passed. But a plain upgrade made the client relist, on an etcd that had only been restarted once before any cache ran. Nearly every etcd in use has had a second election, so nearly every upgrade and
+first start would set a floor, and its caches would [cancel watches from the future](restart_cancels_future_watches.md) for good. It was taken out again.
+
+**Why no fix spares those upgrades.** Take two runs. In the first, etcd restarts, and then a cache of 0.6.0 writes its note. In the second, the cache writes the note, the disk is copied, a history is lost, and etcd starts from the copy.
+Both then take the same writes, and a new cache gets a resume from the same revision. The note has no time, term or process, and etcd's API does not say in which term a revision was made. The note's Raft index is no help,
+since any entry without a revision shifts it as a restart does. So the cache cannot tell whether the restart came before the note, and must refuse both resumes or neither. With no note, it has even less to go by.
+
+etcd's counters of what the present process has applied do not settle it either. With a restart before the note, and with a crash just after it, etcd showed the same revision, index and term.
+`etcd_mvcc_put_total` differed by one in two runs and not at all in a third, presumably since etcd had applied the end of its log again. It also counts keys, and not revisions.
 
 **Test.** `bugs/scripts/rollback_to_before_upgrade_is_missed.py`, which is expected to fail.
