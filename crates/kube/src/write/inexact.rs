@@ -25,9 +25,14 @@ impl Inexact {
     /// For a body, which has been parsed already. Go and JavaScript write large floats without an
     /// exponent, so here a number may become another spelling of the same value.
     pub fn of_body(json: &[u8]) -> Result<Self, Defect> {
-        let mut found = Self::default();
-        found.find_numbers(&mut Scanner::new(json), keeps_value)?;
-        Ok(found)
+        Self::default().with_numbers_of_body(json)
+    }
+
+    /// Judges the numbers of `json` anew, as those of a body.
+    pub fn with_numbers_of_body(mut self, json: &[u8]) -> Result<Self, Defect> {
+        self.numbers.clear();
+        self.find_numbers(&mut Scanner::new(json), keeps_value)?;
+        Ok(self)
     }
 
     /// For a stored value, whose readers may rely on an integer staying one.

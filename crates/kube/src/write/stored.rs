@@ -102,7 +102,7 @@ impl Stored {
 }
 
 /// Skips a byte order mark.
-fn from_first_brace(json: &[u8]) -> &[u8] {
+pub(super) fn from_first_brace(json: &[u8]) -> &[u8] {
     &json[memchr::memchr(b'{', json).unwrap_or(0)..]
 }
 

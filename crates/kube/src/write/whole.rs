@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::body::make_whole_numbers_integers;
 use super::budget::Budget;
-use super::stored::{Stored, encoding_of};
+use super::stored::{Stored, encoding_of, from_first_brace};
 use super::{Body, Change, FieldValidation, MediaType, Write, WriteVerb, text};
 use crate::collection::Collection;
 use crate::decoded::{Decoded, Verdict, decode_stored, judge};
@@ -29,7 +29,12 @@ impl Change {
             inexact,
             ..
         } = Stored::load(&write.collection, key, value, &mut Budget(write.budget))?;
-        (inexact.require_none_in(&object))
+        let inexact = match encoding_of(value) {
+            Encoding::Json => inexact.with_numbers_of_body(from_first_brace(value)),
+            Encoding::Protobuf => Ok(inexact),
+        };
+        (inexact.map_err(|why| why.to_string()))
+            .and_then(|it| it.require_none_in(&object))
             .map_err(|why| Status::bad_request(format!("the value is refused: {why}")))?;
         make_whole_numbers_integers(&mut object);
         [write.namespace, write.name] = ["namespace", "name"].map(|it| text(&object, it).into());

@@ -135,6 +135,17 @@ fn a_put_stores_a_whole_float_as_an_integer() {
 }
 
 #[test]
+fn a_put_takes_a_large_number_only_if_a_float_holds_it() {
+    let tasks = Arc::clone(catalog().find("a.b", "v1", "tasks").unwrap());
+    let put = |number: &str| {
+        let value = format!(r#"{{"spec":{{"flops":{number}}}}}"#);
+        Change::put(tasks.clone(), b"/a.b/tasks/a/b", value.as_bytes(), 0)
+    };
+    assert!(put("100000000000000000000").is_ok());
+    assert!(put("100000000000000000001").is_err());
+}
+
+#[test]
 fn a_write_of_the_spec_adds_a_default_beside_it() {
     let outcome = patch("", r#"{"spec":{"image":"a"}}"#, &task(json!({})));
     assert_eq!(outcome.unwrap().object["tier"], 3);
