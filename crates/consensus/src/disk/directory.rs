@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstatvfs, openat, renameat, unlinkat};
 
 use super::{Disk, File, MayRest};
 
@@ -136,6 +136,16 @@ fn start_thread(name: &str, work: &Arc<Mutex<Option<BoxFuture<'static, ()>>>>) -
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let system = fstatvfs(self).ok().filter(|it| it.f_blocks > 0)?;
+        // Some blocks are reserved for root.
+        let blocks = match self.metadata().ok()?.uid() {
+            0 => system.f_bfree,
+            _ => system.f_bavail,
+        };
+        Some(blocks.saturating_mul(system.f_frsize))
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {

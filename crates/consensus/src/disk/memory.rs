@@ -37,6 +37,7 @@ struct State {
     synced_names: BTreeMap<String, Inode>,
     sync_delay: Duration,
     fault: Option<DiskFault>,
+    capacity: Option<u64>,
     /// Counts power losses, so that a sync begun before one cannot finish after it.
     boot: u64,
 }
@@ -85,6 +86,11 @@ impl MemoryDisk {
     /// Makes each sync take `delay`.
     pub fn set_sync_delay(&self, delay: Duration) {
         self.0.lock().sync_delay = delay;
+    }
+
+    /// Limits the bytes in all files together, or ends that limit.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity = bytes;
     }
 
     /// Starts or ends a fault.
@@ -203,6 +209,15 @@ impl File for MemoryFile {
         Ok(self.inode.lock().current.len() as u64)
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        let state = self.disk.0.lock();
+        let sizes = state
+            .names
+            .values()
+            .map(|it| it.lock().current.len() as u64);
+        Some(state.capacity?.saturating_sub(sizes.sum()))
+    }
+
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let contents = self.inode.lock();
         let data = contents
@@ -214,7 +229,9 @@ impl File for MemoryFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let full = self.disk.0.lock().fault == Some(DiskFault::Full);
+        let growth = (offset + data.len() as u64).saturating_sub(self.size()?);
+        let full = self.free_bytes().is_some_and(|free| free < growth)
+            || self.disk.0.lock().fault == Some(DiskFault::Full);
         let data = if full { &data[..data.len() / 2] } else { data };
         let (start, end) = (offset as usize, offset as usize + data.len());
         let contents = &mut *self.inode.lock();

@@ -46,6 +46,10 @@ pub trait Disk: Send + Sync + 'static {
 pub trait File: Send + Sync {
     /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
+    /// By how much it could still grow, if the file system tells.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
     /// Reads exactly `length` bytes.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
     /// Writes all of `data`, growing the file if need be.

@@ -352,6 +352,7 @@ async fn save(
     let mut writer = SnapshotWriter::create(disk, header, salt)?;
     let mut rested_at = Instant::now();
     for chunk in chunks {
+        writer.check_room_for(&chunk)?;
         writer.push(&chunk).await?;
         let worked = rested_at.elapsed();
         if worked >= MIN_REST {

@@ -15,6 +15,8 @@ const MORE: u64 = 0;
 const END: u64 = 1;
 /// A log sync can queue behind whatever else is dirty on the device, so little is left dirty.
 const SYNC_EVERY_BYTES: u64 = 2 << 20;
+/// Enough for the log until a snapshot that does not fit has been removed again.
+const ROOM_FOR_LOG_BYTES: u64 = 32 << 20;
 
 /// Writes a snapshot. Dropping it unfinished removes what it wrote.
 pub struct SnapshotWriter<'a> {
@@ -51,6 +53,16 @@ impl<'a> SnapshotWriter<'a> {
             size,
             synced_size: 0,
         })
+    }
+
+    /// Fails before `chunk` would fill the disk, since a member stops if it cannot write its log. A small
+    /// snapshot leaves only as much as it takes, so that a small disk can still have its log trimmed.
+    pub fn check_room_for(&self, chunk: &[u8]) -> io::Result<()> {
+        let needed = chunk.len() as u64 + self.size.min(ROOM_FOR_LOG_BYTES);
+        match self.file.file.free_bytes() {
+            Some(free) if free < needed => Err(io::ErrorKind::StorageFull.into()),
+            _ => Ok(()),
+        }
     }
 
     pub async fn push(&mut self, chunk: &[u8]) -> io::Result<()> {

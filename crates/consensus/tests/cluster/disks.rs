@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tidemark_consensus::{Disk, DiskFault, Fatal};
+use rand::RngExt;
+use tidemark_consensus::{Disk, DiskFault, Fatal, found};
 use tokio::time::sleep;
 
-use crate::harness::ledger::command;
+use crate::harness::ledger::{chunks, command};
 use crate::harness::{Cluster, seconds};
 
 fn flip_a_bit(cluster: &Cluster, member: usize, prefix: &str) {
@@ -187,5 +188,40 @@ async fn a_snapshot_that_failed_is_tried_again_without_further_writes() {
     disk.set_fault(None);
     assert!(cluster.files(0, "snapshot-").is_empty());
     let is_saved = || !cluster.files(0, "snapshot-").is_empty();
+    cluster.until("it is saved", is_saved).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_does_not_fit_leaves_room_for_the_log() {
+    let mut cluster = Cluster::stopped(1, 1);
+    let (config, disk) = (cluster.config(0), cluster.members[0].disk.clone());
+    found(&config, &disk, chunks(vec![0; 600_000]))
+        .await
+        .unwrap();
+    cluster.start_all();
+    cluster.settle().await;
+    let first = cluster.files(0, "snapshot-");
+    let used = disk.open(&first[0]).unwrap().size().unwrap();
+    // A snapshot is synced after 2 MiB, and would leave a quarter of one free meanwhile.
+    disk.set_capacity(Some(used + (9 << 18)));
+    disk.set_sync_delay(Duration::from_millis(300));
+    let node = cluster.node(0);
+    // This is little log but much to replay.
+    for _ in 0..100 {
+        node.propose(command(0, 1 << 20)).await.unwrap();
+    }
+    let snapshot_under_way = async {
+        while cluster.files(0, "tmp-snapshot-").is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    _ = tokio::time::timeout(seconds(20), snapshot_under_way).await;
+    let mut noise = vec![0; 1 << 19];
+    cluster.random.fill(&mut noise[..]);
+    node.propose(noise.into()).await.unwrap();
+
+    assert_eq!(cluster.files(0, "snapshot-"), first);
+    disk.set_capacity(None);
+    let is_saved = || cluster.files(0, "snapshot-") != first;
     cluster.until("it is saved", is_saved).await;
 }
