@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::Event;
+use super::members::binding_version;
 use crate::MemberId;
 use crate::node::Shared;
 use crate::parts::Joiner;
@@ -85,13 +86,16 @@ impl Link {
     }
 
     fn check_release(&self, report: &Report) -> Result<(), Status> {
+        let reached = binding_version(self.shared.status.borrow().lowest_version);
         let membership = self.shared.membership.lock();
         let least = membership
             .as_ref()
             .map_or(0, |it| it.least_version_of(self.peer));
         let release = match report.version {
             ..OLDEST_PROTOCOL => "a release before 0.5.0",
-            version if version < least => "an older release than the store had when it was added",
+            version if version < least.max(reached) => {
+                "an older release than all members had reached"
+            }
             _ => return Ok(()),
         };
         let name = &report.name;

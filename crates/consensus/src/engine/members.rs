@@ -19,6 +19,15 @@ const REMOVED_KEPT: usize = 8;
 /// Members of earlier versions drop [`MemberRecord::least_version`].
 const FIRST_RECORDED_VERSION: u32 = 4;
 
+/// The version below which no member may go once all have `reached` that one, or zero.
+pub(super) fn binding_version(reached: u32) -> u32 {
+    if reached >= FIRST_RECORDED_VERSION {
+        reached
+    } else {
+        0
+    }
+}
+
 #[derive(Default)]
 pub struct Changes {
     pub queue: VecDeque<(Body, ChangeReplier<MemberRecord>)>,
@@ -306,11 +315,9 @@ impl<R: Send + 'static> Engine<R> {
                 self.shared
                     .dial(&member.url)
                     .map_err(|status| ChangeError::Refused(status.message().to_owned()))?;
-                let reached =
-                    Some(self.lowest_version()).filter(|it| *it >= FIRST_RECORDED_VERSION);
                 let member = MemberRecord {
                     id: random_id(&mut self.random),
-                    least_version: reached.unwrap_or(0),
+                    least_version: binding_version(self.lowest_version()),
                     ..member
                 };
                 membership.members.push(member.clone());

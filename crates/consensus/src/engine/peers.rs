@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::link::Link;
+use super::members::binding_version;
 use super::{Engine, Exit, Restart};
 use crate::config::ELECTION_TICKS;
 use crate::recovery::Trust;
@@ -66,7 +67,8 @@ impl Peer {
 
     fn version(&self) -> u32 {
         let own_word = self.report.as_ref().map(|report| report.version);
-        own_word.unwrap_or(self.version_by_hearsay)
+        let hearsay = self.version_by_hearsay;
+        own_word.unwrap_or(hearsay).max(binding_version(hearsay))
     }
 
     /// The stream to its current incarnation.

@@ -9,7 +9,7 @@ use crate::harness::{Cluster, name, seconds};
 
 #[tokio::test(start_paused = true)]
 async fn a_member_that_restarts_learns_the_version_of_one_that_is_down() {
-    for version_of_absent in [OLDEST_PROTOCOL, PROTOCOL] {
+    for version_of_absent in OLDEST_PROTOCOL..=PROTOCOL {
         let mut cluster = Cluster::stopped(3, 1);
         cluster.members[2].version = version_of_absent;
         cluster.start_all();
@@ -24,7 +24,10 @@ async fn a_member_that_restarts_learns_the_version_of_one_that_is_down() {
             assert_eq!(cluster.status(member).lowest_version, version_of_absent);
         }
 
-        // What a member says of itself outweighs what the others remember.
+        // Until all are upgraded, what a member says of itself outweighs what the others remember.
+        if version_of_absent == PROTOCOL {
+            continue;
+        }
         cluster.members[2].version = OLDEST_PROTOCOL;
         cluster.boot(2);
         cluster.settle().await;
@@ -122,4 +125,27 @@ async fn an_added_member_never_lowers_the_version_that_all_have_reached() {
     assert_eq!(cluster.status(0).lowest_version, PROTOCOL);
     assert_eq!(cluster.status(0).outdated_members.len(), 1);
     assert_eq!(cluster.node(new).progress().logged, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_returns_with_an_older_release_than_all_had_is_refused() {
+    let mut cluster = Cluster::start(3, 1).await;
+    cluster.kill(2).await;
+    cluster.wipe(2);
+    cluster.settle().await;
+    cluster.members[2].version = PROTOCOL - 1;
+    cluster.boot(2);
+    sleep(seconds(10)).await;
+    cluster.write(0, 1).await;
+    for member in [0, 1] {
+        assert_eq!(cluster.status(member).lowest_version, PROTOCOL);
+        assert_eq!(cluster.status(member).outdated_members.len(), 1);
+    }
+    assert_eq!(cluster.node(2).progress().logged, 0);
+
+    cluster.kill(2).await;
+    cluster.members[2].version = PROTOCOL;
+    cluster.boot(2);
+    cluster.settle().await;
+    cluster.assert_holds_all_writes().await;
 }
