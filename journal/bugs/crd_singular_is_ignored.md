@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** Such a file has to be applied again.
 
-**Rejected, by reasoning.** Two new keys in the record would stop every server of 0.6.0 from serving that collection.
+**Rejected, by reasoning.** Two new keys in the record would stop every server of 0.6.0 from serving that collection. That holds for `listKind` alone too. Refusing such a CRD would stop a cache that starts with it today.

@@ -10,4 +10,8 @@ Two other steps of the manual failed as written, in one run each. After an overr
 
 **Cause.** An only voter must hear every learner that is not being removed (crates/consensus/src/recovery.rs:156), and an overrule keeps the lost members as learners. The order is looked at only after that poll (`reconsider_trust` in crates/consensus/src/engine/lifecycle.rs). So it is not enough in the case that an overrule is for.
 
+**The two other steps** are mended in the manual, and each worked in one run. It now says `tidemark member replace` after an overrule, and to remove an absent member while `found --from-disk` waits.
+
+**Tried and failed.** With the order, an only voter did without the learners that were silent. The script passed. But a copy of that disk looks the same after the learners have become voters. With such a copy, the others down, and an order from an operator who did not know, the member served without a confirmed write, and confirmed another under the same history. Today it waits. A second overrule is safer there, since it starts a new history, and members that hold more pause. So the manual asks for that.
+
 **Test.** `bugs/scripts/restart_after_overrule_ignores_order.py`, which is expected to fail.
