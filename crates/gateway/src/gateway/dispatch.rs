@@ -25,10 +25,11 @@ use crate::fallback::{
     takes_cached_state, wait_for_return,
 };
 use crate::form;
-use crate::forward::Errand;
+use crate::forward::{Errand, Forwarded};
 use crate::kinds::{Route, Way, current_revision};
 use crate::memory::{HistoryEnded, KindFailing, OwnToken};
 use crate::pages::with_their_token;
+use crate::passed_watch::Fence;
 use crate::reflection::NotProven;
 use crate::refusal::Refusal;
 use crate::route::{Finding, Next, Why, route};
@@ -148,27 +149,29 @@ impl Gateway {
         body: Body,
     ) -> Result<Response<Body>, Refusal> {
         let (peer, request, verb) = (visit.peer, visit.request, visit.verb());
-        if !why.is_denial() {
-            self.require_trusted_revision(visit).await?;
-        }
         // A check lets a token share connections. That is worth it for a fleet's watches, and
         // whenever the request would otherwise wait behind strangers.
         let watch = visit.watch;
         let is_known = (watch.is_some() || self.servers.is_crowded())
             && matches!(caller, Credential::Bearer(_))
             && (visit.user.is_some() || self.rights.reviews.is_accepted(caller).await);
-        let has_floors = !self.servers.is_api_only();
-        if has_floors && turn.is_none() {
-            Box::pin(await_new_floor(&self.routes, visit)).await;
-        }
-        let fence = has_floors.then(|| fence(&self.memory, &self.routes, visit));
-        let mut rewritten = match why.is_denial() {
-            true => self.continued(visit).await.unwrap_or_default(),
-            false => self.continued(visit).await?,
+        let unchanged = Errand {
+            peer,
+            caller,
+            judged_by: &visit.authorities,
+            request,
+            is_known,
+            watch,
+            resume: None,
+            fence: None,
         };
-        if rewritten.is_none() && !why.is_denial() && has_floors {
-            rewritten = Box::pin(self.leave_old_form(visit)).await?;
-        }
+        let (mut rewritten, fence) = match self.check_revision(visit, why, turn.is_none()).await {
+            Err(expiry) if expiry.expiry().is_some() && !visit.is_allowed => {
+                let denial = Box::pin(self.denial_of(visit, &unchanged)).await?;
+                return denial.ok_or(expiry);
+            }
+            checked => checked?,
+        };
         if rewritten.is_none() && why.stands_in_for_memory() {
             rewritten =
                 as_consistent_read(|it| self.has_reached(visit.read, it), request, verb).await?;
@@ -181,21 +184,12 @@ impl Gateway {
             }
         }
         let errand = Errand {
-            peer,
-            caller,
-            judged_by: &visit.authorities,
             request: rewritten.as_ref().unwrap_or(request),
-            is_known,
-            watch,
             resume: self.resume_points.resume_of(visit),
-            fence: fence.flatten(),
+            fence,
+            ..unchanged
         };
-        let forwarding = errand.forward(&self.servers, body);
-        let forwarded = self.cancellations.pace(caller.flow(), forwarding).await;
-        if let Err(Refusal::Unreachable(_)) = forwarded {
-            self.redirects.send_elsewhere(peer, request);
-        }
-        let (mut response, stream) = forwarded?;
+        let (mut response, stream) = self.send(&errand, body).await?;
         self.metrics
             .count_request(request, &response, Way::PassedOn.as_str(), why.label());
         if let Some(watch) = watch {
@@ -229,6 +223,62 @@ impl Gateway {
             });
         };
         Ok(response.map(|body| observed(body, count)))
+    }
+
+    /// Fails if the request may not go on from its revision. Otherwise it returns the request to forward
+    /// in its place, if any, and the fence of a watch.
+    async fn check_revision(
+        &self,
+        visit: &Visit<'_>,
+        why: Why,
+        may_wait: bool,
+    ) -> Result<(Option<Parts>, Option<Fence>), Refusal> {
+        if !why.is_denial() {
+            self.require_trusted_revision(visit).await?;
+        }
+        let has_floors = !self.servers.is_api_only();
+        if has_floors && may_wait {
+            Box::pin(await_new_floor(&self.routes, visit)).await;
+        }
+        let fence = has_floors.then(|| fence(&self.memory, &self.routes, visit));
+        let mut rewritten = match why.is_denial() {
+            true => self.continued(visit).await.unwrap_or_default(),
+            false => self.continued(visit).await?,
+        };
+        if rewritten.is_none() && !why.is_denial() && has_floors {
+            rewritten = Box::pin(self.leave_old_form(visit)).await?;
+        }
+        Ok((rewritten, fence.flatten()))
+    }
+
+    /// kube-apiserver's answer to a read, unless that shows the caller to have been authorized.
+    async fn denial_of(
+        &self,
+        visit: &Visit<'_>,
+        errand: &Errand<'_>,
+    ) -> Result<Option<Response<Body>>, Refusal> {
+        let (response, stream) = self.send(errand, Body::empty()).await?;
+        match response.status().as_u16() {
+            401 | 403 | 429 => {}
+            // An authorizer has failed. A list also gets this for a revision that etcd has lost.
+            500 if visit.watch.is_some() => {}
+            _ => return Ok(None),
+        }
+        let (way, why) = (Way::PassedOn.as_str(), Why::NotAllowed.label());
+        (self.metrics).count_request(visit.request, &response, way, why);
+        self.count_passed_on(visit, &response);
+        Ok(Some(
+            response.map(|body| observed(body, move |_| _ = &stream)),
+        ))
+    }
+
+    async fn send(&self, errand: &Errand<'_>, body: Body) -> Result<Forwarded, Refusal> {
+        let (flow, forwarding) = (errand.caller.flow(), errand.forward(&self.servers, body));
+        let forwarded = self.cancellations.pace(flow, forwarding).await;
+        if let Err(Refusal::Unreachable(_)) = forwarded {
+            self.redirects.send_elsewhere(errand.peer, errand.request);
+        }
+        forwarded
     }
 
     /// Whether the store of a read's kind has come as far as `revision`.

@@ -63,6 +63,8 @@ pub struct Script {
     pub refuses_streamed_lists: bool,
     pub denies: bool,
     pub reviews_fail: bool,
+    /// The status of every request that impersonates, unless those are allowed.
+    pub refuses_impersonation: Option<u16>,
     pub is_unready: bool,
     /// The cache's user has lost the right to its first request on a connection.
     pub hides_its_process: bool,
@@ -164,6 +166,14 @@ async fn answer(script: &Mutex<Script>, url: &str, request: Request) -> Response
     script.lock().seen.push(seen);
     if stalls || script.lock().frozen == url {
         return std::future::pending().await;
+    }
+    if let Some(status) = script.lock().refuses_impersonation
+        && request.headers.contains_key("impersonate-user")
+    {
+        return Response::builder()
+            .status(status)
+            .body("{}".into())
+            .unwrap();
     }
     let process = process_of(&mut script.lock(), &request);
     match request.uri.path() {

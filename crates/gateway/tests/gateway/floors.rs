@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use serde_json::{Value, json};
-use tidemark_gateway::Gateway;
+use tidemark_gateway::{Doubt, Gateway};
 
 use crate::apiserver::{CUSTOM_PODS, PODS};
 use crate::memory::REVISION;
@@ -78,6 +78,29 @@ async fn an_event_waits_only_for_the_survey_of_earlier_writes_to_its_crd() {
     events.unbounded_send(event_at(REVISION + 2)).unwrap();
     let later = tokio::time::timeout(std::time::Duration::from_secs(1), watch.next());
     assert!(later.await.is_err());
+}
+
+#[tokio::test]
+async fn only_a_caller_who_may_read_is_told_that_a_revision_is_too_old() {
+    let world = World::new(1);
+    set_note(&world, json!({"since": 50}));
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert!(!is_forwarded(&world, &gateway, 7).await);
+    let reused = Doubt {
+        why: "restored",
+        are_reused: true,
+    };
+    for (doubt, options, status) in [
+        (None, "watch=1&resourceVersion=7", 403),
+        (None, "watch=1&resourceVersion=7", 500),
+        (Some(reused), "watch=1&resourceVersion=70", 401),
+        (Some(reused), "limit=1&resourceVersion=70", 403),
+    ] {
+        world.memory.0.lock().doubt = doubt;
+        world.script.lock().refuses_impersonation = Some(status);
+        let answer = get(&gateway, &ann, &format!("{PODS}?{options}"), &AS_BOB).await;
+        assert_eq!(answer.status(), status, "{options}");
+    }
 }
 
 #[tokio::test]
