@@ -3,6 +3,7 @@ package suite
 import (
 	"context"
 	"encoding/pem"
+	"errors"
 	"io"
 	"log"
 	"net/http"
@@ -27,6 +28,8 @@ import (
 type cutOffProxy struct {
 	isCutOff            atomic.Bool
 	haveOthersRestarted atomic.Bool
+	// Whether a CRD is changing or has changed, and whether a bookmark past that has been sent.
+	isRedefining, isRedefined, hasSentLaterBookmark atomic.Bool
 }
 
 // silencedBody brings nothing more once its server is cut off, not even its end.
@@ -67,12 +70,24 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader 
 		}
 		// A short watch that is open across a CRD's change gets such a bookmark, but only by chance.
 		if request.URL.Query().Get("timeoutSeconds") == "3" && p.isCutOff.Load() {
+			isLater := p.isRedefined.Load()
 			// The cache goes on asking after the test's context has ended.
-			list := sure(reader.Get(cluster.URL() + "/api/v1/namespaces"))
+			list, err := reader.Get(cluster.URL() + "/api/v1/namespaces")
+			require.NoError(t, err)
 			defer list.Body.Close()
-			_, revision := partsOfList(t, string(sure(io.ReadAll(list.Body))))
+			body, err := io.ReadAll(list.Body)
+			require.NoError(t, err)
+			_, revision := partsOfList(t, string(body))
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = io.WriteString(w, `{"type":"BOOKMARK","object":{"kind":"Xnut","apiVersion":"example.com/v1","metadata":{"resourceVersion":"`+revision+`"}}}`+"\n")
+			if http.NewResponseController(w).Flush() == nil && isLater {
+				p.hasSentLaterBookmark.Store(true)
+			}
+			return
+		}
+		// Neither a survey nor a comparison may find the change, or the bookmark would have no chance to mislead.
+		if p.isRedefining.Load() && (strings.HasSuffix(request.URL.RequestURI(), "/customresourcedefinitions") || isExactList(request)) {
+			w.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
 		forwarder.ServeHTTP(w, request)
@@ -121,10 +136,13 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 		t.Run("a changed CRD", func(t *testing.T) {
 			const path = "/apis/example.com/v1/nuts"
 			create("nut")
+			// After this write of another kind, the first list needs no second look.
+			cluster.Kubectl("create namespace later")
 			var proxy cutOffProxy
 			reader := managedReader{t, client, proxy.startCache(t, cluster, client).HTTP}
 			reader.fromMemory(path)
 			proxy.isCutOff.Store(true)
+			proxy.isRedefining.Store(true)
 			kubectl(strings.NewReplacer("NAME", "nut", `"string"`, `"string","default":"large"`).Replace(definition), "apply -f -")
 			harness.Eventually(t, func() error {
 				if _, body := fetch(t, client, "GET", cluster.URL()+path, ""); !strings.Contains(body, `"large"`) {
@@ -132,8 +150,17 @@ func TestManagedClusterNoticesWhatItsCutOffWatchesMiss(t *testing.T) {
 				}
 				return nil
 			})
-			body, _ := reader.get(path)
-			assert.Contains(t, body, `"large"`)
+			proxy.isRedefined.Store(true)
+			// The last of these reads begins after the bookmark was sent.
+			harness.Eventually(t, func() error {
+				wasSent := proxy.hasSentLaterBookmark.Load()
+				body, _ := reader.get(path)
+				require.Contains(t, body, `"large"`)
+				if !wasSent {
+					return errors.New("the cache has got no bookmark past the CRD's change")
+				}
+				return nil
+			})
 		})
 
 		t.Run("a change that the others have forgotten", func(t *testing.T) {
