@@ -2,7 +2,7 @@
 
 A cache with only the API has its reviews made by a kube-apiserver that has just lost etcd, and still passes /readyz. A user's binding is
 deleted, and then a config map is written. No kube-apiserver shows it to that user: one says 403, and the other does not have it. The cache
-must not show it either, and nor must a second one that has a certificate in place of a token.
+must not show it either, and nor must a second one that has a certificate in place of a token, unless that refuses to start.
 CONTROL=1 leaves that kube-apiserver its etcd.
 """
 
@@ -24,8 +24,10 @@ def check(rig):
     start_cache(rig, CACHE, BALANCER)
     tls = ("--ca", "ca.crt", "--cert", "server.crt", "--key", "server.key")
     second = rig.spawn("second", TIDEMARK, "cache", "--listen", f"127.0.0.1:{CACHES[1]}", *tls, "--kubeconfig", rig.kubeconfig(BALANCER))
-    rig.wait_ready("second", second, lambda: read(rig, CACHES[1], "/readyz"))
-    caches = {CACHE: "a token", CACHES[1]: "a certificate"}
+    caches = {CACHE: "a token"}
+    if not (until(lambda: second.poll(), 10) and "needs a user with a token" in log(rig, "second")):
+        rig.wait_ready("second", second, lambda: read(rig, CACHES[1], "/readyz"))
+        caches[CACHES[1]] = "a certificate"
     time.sleep(3)
     # The connections for callers are made now, and that of the long watch later.
     servers[:] = [APIS[1]]

@@ -361,12 +361,29 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			})
 		}
 
-		run("no review counts from a process that has just lost etcd", func(t *testing.T, reader managedReader, proxy *processProxy) {
+		for name, status := range map[string]int{"has just lost etcd": http.StatusGatewayTimeout, "may not be checked": http.StatusForbidden} {
+			run("no review counts from a process that "+name, func(t *testing.T, reader managedReader, proxy *processProxy) {
+				const path = "/api/v1/pods?resourceVersion=0"
+				reader.fromMemory(path)
+				proxy.answer(func(request *http.Request) bool {
+					return request.Method == "GET" && strings.HasPrefix(request.URL.Path, "/apis/") && !request.URL.Query().Has("resourceVersion")
+				}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+				_, isFromMemory := reader.get(path)
+				assert.False(t, isFromMemory)
+			})
+		}
+
+		run("a review is checked while the cache's health check fails", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			const path = "/api/v1/pods?resourceVersion=0"
 			reader.fromMemory(path)
+			var checks atomic.Int64
 			proxy.answer(func(request *http.Request) bool {
-				return request.Method == "GET" && strings.HasPrefix(request.URL.Path, "/apis/") && !request.URL.Query().Has("resourceVersion")
-			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) })
+				if request.URL.Query().Has("exclude") {
+					checks.Add(1)
+				}
+				return request.URL.Path == "/readyz" || strings.HasSuffix(request.URL.Path, "/apiservices/v1.")
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) })
+			require.Eventually(t, func() bool { return checks.Load() > 1 }, harness.Patience, time.Millisecond)
 			_, isFromMemory := reader.get(path)
 			assert.False(t, isFromMemory)
 		})

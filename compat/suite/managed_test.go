@@ -116,6 +116,8 @@ func TestManagedClusterNeedsOnlyTheRightsToListAndWatch(t *testing.T) {
 			kubectl("", "create serviceaccount narrow")
 			kubectl("", "create clusterrole narrow --verb=list,watch --resource=secrets")
 			kubectl("", "create clusterrolebinding narrow --clusterrole=narrow --serviceaccount=default:narrow")
+			kubectl("", "create clusterrole check-reviews --verb=get --resource=apiservices --resource-name=v1.")
+			kubectl("", "create clusterrolebinding check-reviews --clusterrole=check-reviews --serviceaccount=default:narrow")
 			cache.Crash()
 			cache.Argv[slices.Index(cache.Argv, "--kubeconfig")+1] = harness.TokenKubeconfig(t, cluster.Balancer, cluster.File("ca.crt"), kubectl("", "create token narrow"))
 			cache.Argv = append(cache.Argv, "--cache-secrets")
@@ -126,6 +128,12 @@ func TestManagedClusterNeedsOnlyTheRightsToListAndWatch(t *testing.T) {
 			assert.Contains(t, items, "asked-for")
 			_, isFromMemory := reader.get("/api/v1/pods")
 			assert.False(t, isFromMemory)
+		})
+
+		run("a cache that could check no review does not start", func(t *testing.T, _ managedReader, cache *harness.Server, _ func(string, string) string) {
+			cache.Crash()
+			cache.Argv[slices.Index(cache.Argv, "--kubeconfig")+1] = kubeconfig
+			cache.Launch().AwaitOutput("needs a user with a token")
 		})
 
 		run("callers keep their own rights", func(t *testing.T, _ managedReader, cache *harness.Server, kubectl func(string, string) string) {

@@ -1,6 +1,6 @@
 # With only the API, a revoked user is shown newer objects for a second after the reviewing kube-apiserver loses etcd
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -11,14 +11,18 @@ tried.
 
 **Cause.** `crates/gateway/src/apiservers/health.rs:67` lets a `/readyz` from before the review count for 1 s. The journal admits this, and the manual does not.
 
-**Fix.** Narrowed. After the review of a read, the cache gets one APIService over the same connection with its own token. kube-apiserver answers that from etcd,
-and the review counts only then. That closes the case for the shipped deployment. Asking `/readyz` anew would not do, since kube-apiserver repeats its last
-check of etcd while the next one hangs.
+**Fix.** After the review of a read, the cache gets one APIService over the same connection with its own token. kube-apiserver answers that from etcd, and the
+review counts only then. Otherwise the read is forwarded or gets 429. A cache with only a client certificate cannot ask on a caller's connection, so it does not start.
 
-**What is left.** A cache with only a client certificate cannot ask on a caller's connection, which shows none. Nor can one that may not get APIServices. Those
-still go by `/readyz`. The script now has a second cache, with a certificate.
+**What failed.** The first fix went by `/readyz` where the cache had no token or no right to that get. It also checked nothing while the cache's own health check
+failed, although a watch at another process may then still bring objects. Asking `/readyz` anew would not do, since kube-apiserver repeats its last check of etcd
+while the next one hangs.
 
-**Cost.** One more round trip to etcd for each read, which the reviews on a connection share. The manifests have to be applied again.
+**Not covered.** By reading, a balancer that ends TLS can give the review and the get to two processes, until its own check drops the one without etcd.
 
-**Test.** `TestManagedClusterListsBesideItsWatch` ("no review counts from a process that has just lost etcd"), which fails without the fix, and
-`bugs/scripts/revocation_missed_until_readyz_fails.py`, which is expected to fail.
+**Cost.** One more round trip to etcd for each read, which the reviews on a connection share. While etcd is down, no new read comes from memory, not even one at
+revision 0. The manifests have to be applied before the upgrade, and a certificate replaced by a token.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("no review counts from a process that ...", "a review is checked while the cache's health check fails"), which fail
+without the fix, `TestManagedClusterNeedsOnlyTheRightsToListAndWatch` ("a cache that could check no review does not start"), and
+`bugs/scripts/revocation_missed_until_readyz_fails.py`.

@@ -70,23 +70,22 @@ impl ApiServers {
             needs_http1: false,
             is_repeatable: true,
         };
+        // A process that has lost etcd goes on allowing what has been revoked since, while memory may have
+        // newer objects from another. The reviews of a token or of a path show nobody any object.
+        let must_reach_etcd = self.is_api_only()
+            && (query.body).is_some_and(|it| it["spec"]["resourceAttributes"].is_object());
         let asking = async {
             for _ in 0..=EXTRA_ATTEMPTS {
                 let sent = request.send(self, own_message(&query)?.into_body()).await?;
-                // A process that has lost etcd goes on allowing what has been revoked since.
-                if let (Some(connection), Some(token)) =
-                    (&sent.1, request.head.headers.get(AUTHORIZATION))
-                    && sent.0.status().is_success()
-                    && self.checks_each_connection()
-                    && (self.is_ready_at(connection, token).await != Some(true)
-                        // A review of a token alone shows nobody any object.
-                        || is_known && self.has_lost_etcd_at(connection).await)
+                let connection = sent.1.as_ref().expect("it does not need HTTP/1.1");
+                if !must_reach_etcd
+                    || !sent.0.status().is_success()
+                    || self.reaches_etcd_at(connection).await?
                 {
-                    continue;
+                    return Ok(sent);
                 }
-                return Ok(sent);
             }
-            bail!("no kube-apiserver that answered is known to be ready")
+            bail!("no kube-apiserver that answered is known to reach etcd")
         };
         read_whole(asking).await
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use rustls::ClientConfig;
@@ -77,10 +77,14 @@ impl Credentials {
                 .context("the token of --kubeconfig is not one line")?;
             bearer.set_sensitive(true);
             own_headers.insert(AUTHORIZATION, bearer);
+        } else if contents.proxy.is_none() {
+            // It checks each review on the caller's connection, which must show no certificate.
+            bail!(
+                "with no --upstream, --kubeconfig needs a user with a token, such as a service account's. A client certificate is not enough"
+            );
         } else if own.is_none() {
             // The front proxy can be anybody already, and kubeadm renews its certificate.
-            let proxy = contents.proxy.as_ref();
-            own = Some(proxy.context("with no --upstream, --kubeconfig needs a user with a token or a client certificate")?);
+            own = contents.proxy.as_ref();
             own_headers.extend([AS_FRONT_PROXY]);
         }
         let front_proxy = client_config(&authorities, contents.proxy.as_ref())

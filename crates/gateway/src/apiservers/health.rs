@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use http::header::{AUTHORIZATION, STRICT_TRANSPORT_SECURITY};
 use http::uri::PathAndQuery;
 use http::{HeaderValue, StatusCode, Uri};
@@ -39,8 +39,8 @@ pub(super) struct Readiness {
     uri: Uri,
     /// Whoever asks holds the lock, and the others share its answer.
     latest: tokio::sync::Mutex<Option<(Instant, bool)>>,
-    gets: Rounds<(), bool>,
-    is_get_forbidden: AtomicBool,
+    gets: Rounds<(), Option<StatusCode>>,
+    has_warned: AtomicBool,
 }
 
 impl Readiness {
@@ -49,14 +49,14 @@ impl Readiness {
             uri: server.uri(PathAndQuery::from_static(READYZ.path)),
             latest: None.into(),
             gets: Rounds::default(),
-            is_get_forbidden: false.into(),
+            has_warned: false.into(),
         }
     }
 }
 
 impl ApiServers {
     /// Whether callers' connections need a check of their own. While no server is ready, no better
-    /// connection could be had, and memory has nothing that an unready server lacks.
+    /// connection could be had.
     pub(super) fn checks_each_connection(&self) -> bool {
         self.is_api_only() && !self.by_version().is_empty()
     }
@@ -90,15 +90,12 @@ impl ApiServers {
         Some(is_ready)
     }
 
-    /// Whether the process at the end of a caller's `connection` fails to reach etcd after this call.
-    /// Its `/readyz` goes on passing for up to 3 s.
+    /// Whether the process at the end of a caller's `connection` is seen to reach etcd after this call.
+    /// Its `/readyz` would go on passing for up to 3 s without.
     ///
-    /// The connection shows no certificate, so only a cache with a token can ask.
-    pub(super) async fn has_lost_etcd_at(&self, connection: &Connection) -> bool {
+    /// The connection shows no certificate, so this needs the cache's token.
+    pub(super) async fn reaches_etcd_at(&self, connection: &Connection) -> anyhow::Result<bool> {
         let (readiness, credentials) = (&connection.readiness, self.credentials.load());
-        if credentials.own_headers.is_empty() || readiness.is_get_forbidden.load(Relaxed) {
-            return false;
-        }
         let getting = async {
             let (mut request, mut uri) =
                 (own_message(&FROM_ETCD)?, readiness.uri.clone().into_parts());
@@ -107,15 +104,19 @@ impl ApiServers {
             (request.headers_mut()).extend(credentials.own_headers.clone());
             anyhow::Ok(exchange(&connection.sender, request).await?.status)
         };
-        let ask = async |()| match timeout(CHECK_TIMEOUT, Box::pin(getting)).await {
-            Ok(Ok(StatusCode::OK | StatusCode::NOT_FOUND)) => false,
-            Ok(Ok(StatusCode::FORBIDDEN)) => {
-                readiness.is_get_forbidden.store(true, Relaxed);
-                false
+        let ask = async |()| timeout(CHECK_TIMEOUT, Box::pin(getting)).await.ok()?.ok();
+        let status = readiness.gets.share((), std::future::ready(()), ask).await;
+        if status == Some(StatusCode::FORBIDDEN) {
+            let why = "the cache may not get APIServices, which deploy/kubernetes/cache/permissions.yaml allows";
+            if !readiness.has_warned.swap(true, Relaxed) {
+                tracing::warn!(why, "cannot check reviews, so reads are passed on");
             }
-            _ => true,
-        };
-        readiness.gets.share((), std::future::ready(()), ask).await
+            bail!(why);
+        }
+        Ok(matches!(
+            status,
+            Some(StatusCode::OK | StatusCode::NOT_FOUND)
+        ))
     }
 }
 
