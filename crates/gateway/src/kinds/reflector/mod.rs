@@ -98,8 +98,7 @@ impl Reflector {
         let (routes, servers) = (self.shared.routes.clone(), self.shared.servers.clone());
         // The first read may come long after the change, from a client that has listed at another cache.
         if self.definition.is_some() && self.defined_at.is_none() {
-            let now = timeout(WARMING_TIMEOUT, current_revision(&servers, &definitions())).await;
-            self.defined_at = now.ok().and_then(Result::ok);
+            self.defined_at = self.revision_before_use().await;
         }
         routes.wait_for_use(&self.kind).await;
         let share = self.api_only.share_of_links();
@@ -124,6 +123,27 @@ impl Reflector {
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// The store's revision, as early as it can be had. The kind's first read waits only a moment for it.
+    async fn revision_before_use(&self) -> Option<i64> {
+        let (servers, definitions) = (&self.shared.servers, definitions());
+        let probing = async {
+            loop {
+                match timeout(CHECK_TIMEOUT, current_revision(servers, &definitions)).await {
+                    Ok(Ok(revision)) => return revision,
+                    _ => sleep(RETRY).await,
+                }
+            }
+        };
+        let read_has_waited = async {
+            self.shared.routes.wait_for_use(&self.kind).await;
+            sleep(WARMING_TIMEOUT).await;
+        };
+        tokio::select! {
+            revision = probing => Some(revision),
+            () = read_has_waited => None,
         }
     }
 
