@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,12 +55,32 @@ func (p *processProxy) answer(wants func(*http.Request) bool, handler http.Handl
 	p.intercept.Store(&intercept)
 }
 
+// noteLister returns the function that closes the connection of the latest list.
+func (p *processProxy) noteLister() func() {
+	var lister atomic.Value
+	p.answer(func(request *http.Request) bool {
+		if isExactList(request) {
+			lister.Store(request.Context().Value(connectionKey{}))
+		}
+		return false
+	}, nil)
+	return func() { _ = lister.Load().(proxiedConnection).Close() }
+}
+
 func isLongWatch(request *http.Request) bool {
 	return request.URL.Query().Get("timeoutSeconds") == "31536000"
 }
 
 func isExactList(request *http.Request) bool {
 	return request.URL.Query().Get("resourceVersionMatch") == "Exact"
+}
+
+// awaitWatchCache returns once kube-apiserver has begun the watch cache that a custom kind's first request calls for.
+func awaitWatchCache(t *testing.T, client *http.Client, url string) {
+	require.Eventually(t, func() bool {
+		_, body := fetch(t, client, "GET", url+"?watch=true&resourceVersion=0&timeoutSeconds=1", "")
+		return strings.Contains(body, `"ADDED"`)
+	}, harness.Patience, 20*time.Millisecond)
 }
 
 func TestManagedClusterListsBesideItsWatch(t *testing.T) {
@@ -165,22 +187,68 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			}, harness.Patience, 100*time.Millisecond)
 		})
 
-		run("a compacted list expires no watcher", func(t *testing.T, reader managedReader, proxy *processProxy) {
+		run("a compacted list expires no watcher while the watch stays", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "screw", "a")
+			breakLister := proxy.noteLister()
 			_, revision := reader.fromMemory(path)
 			next := reader.watch(path+"?", revision)
 			var wasRefused atomic.Bool
-			proxy.answer(isExactList, func(w http.ResponseWriter, _ *http.Request) {
-				w.WriteHeader(http.StatusGone)
-				wasRefused.Store(true)
-			})
-			proxy.breakLongWatches()
+			proxy.answer(func(request *http.Request) bool {
+				return isExactList(request) && !request.URL.Query().Has("limit") && !wasRefused.Swap(true)
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+			breakLister()
 			require.Eventually(t, wasRefused.Load, harness.Patience, time.Millisecond)
 			create("b")
 			assert.Contains(t, next(), "ADDED")
-			proxy.intercept.Store(nil)
 			items, _ := reader.fromMemory(path)
 			assert.Contains(t, items, `"name":"b"`)
+		})
+
+		run("nothing is taken from a new watch whose start is compacted", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "spike", "a")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			proxy.leadTo(oddProcess{refusesConnections: true})
+			proxy.breakLongWatches()
+			create("b")
+			_, list := fetch(t, client, "GET", cluster.URL()+path, "")
+			_, compacted := partsOfList(t, list)
+			proxy.answer(func(request *http.Request) bool {
+				return isExactList(request) && sure(strconv.Atoi(request.URL.Query().Get("resourceVersion"))) < sure(strconv.Atoi(compacted))
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+			proxy.leadTo(oddProcess{})
+			assert.Contains(t, next(), `"code":410`)
+			items, _ := reader.fromMemory(path)
+			assert.Contains(t, items, `"name":"b"`)
+			assert.Contains(t, reader.watch(path+"?", revision)(), `"code":410`)
+		})
+
+		run("a failed probe after a CRD's change expires no later list", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "clasp", "a")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			// A survey probes before it fetches the changed CRD, so the probes fail only after that one.
+			var isSurveyed atomic.Bool
+			proxy.answer(func(request *http.Request) bool {
+				selector := request.URL.Query().Get("fieldSelector")
+				if selector == "metadata.name=clasps.example.com" && request.Header.Get("Accept") == "application/json" {
+					isSurveyed.Store(true)
+				}
+				return request.URL.Path == definitions && selector == "metadata.name=tidemark.probe" && isSurveyed.Load()
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+			cluster.Kubectl(`patch crd clasps.example.com --type=merge -p {"spec":{"names":{"shortNames":["cl"]}}}`)
+			require.Regexp(t, `^$|"code":410`, next())
+			// A new definition settles for a second.
+			time.Sleep(3 * time.Second)
+			proxy.intercept.Store(nil)
+			later, _ := define(t, "latch", "a")
+			reader.fromMemory(later)
+			awaitWatchCache(t, client, cluster.URL()+path)
+			_, list := fetch(t, client, "GET", cluster.URL()+path, "")
+			_, revision = partsOfList(t, list)
+			create("missed")
+			define(t, "hinge")
+			assert.Contains(t, reader.watch(path+"?", revision)(), `"missed"`)
 		})
 
 		run("the first watch does not wait for the list", func(t *testing.T, reader managedReader, proxy *processProxy) {
@@ -255,17 +323,11 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("only the process that listed is replaced", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, _ := define(t, "hook", "old-form")
-			var lister atomic.Value
-			proxy.answer(func(request *http.Request) bool {
-				if isExactList(request) {
-					lister.Store(request.Context().Value(connectionKey{}))
-				}
-				return false
-			}, nil)
+			breakLister := proxy.noteLister()
 			_, revision := reader.fromMemory(path)
 			next := reader.watch(path+"?", revision)
 			proxy.leadTo(oddProcess{from: "old-form", to: "new-form"})
-			_ = lister.Load().(proxiedConnection).Close()
+			breakLister()
 			assert.Contains(t, next(), `"code":410`)
 			items, _ := reader.fromMemory(path)
 			assert.Contains(t, items, "new-form")

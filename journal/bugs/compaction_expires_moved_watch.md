@@ -1,6 +1,6 @@
 # With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them
 
-Status: fixed.
+Status: open.
 
 **Found by** a model tester of caches with only the Kubernetes API.
 
@@ -11,10 +11,14 @@ and etcd was compacted at that revision. kube-apiserver still resumed the watche
 **Cause.** The comparison lists exactly at the position, which etcd has compacted. `crates/gateway/src/kinds/reflector/feed.rs:146` counts that as a process
 that cannot resume, and twelve of them end the run.
 
-**Fix.** The long watch no longer waits for any list. Lists have a connection of their own. After a 410 the changes are published, and the comparison is made again
-at a newer position. See [the rule for connections](../api-only.md#each-connection-stands-alone).
+**Fix.** Taken back. After a 410 the changes were published, and the comparison was made at a newer position. That
+[hid a restore of etcd](compaction_hides_etcd_restore.md), and a wrong answer is worse than a relist. A compaction still expires nobody while the watch stays.
 
-**Cost.** One more connection for each kind in use, with one empty watch every 10 s.
+**Why no fix is safe.** A cache holds an object at revision *r* and loses its watch. In one run the object is then updated, and etcd is compacted. In another, etcd is
+restored with another version of that object, passes *r*, and gets the same update and compaction. In both, a watch from *r* shows that update and not what it
+replaced, a list at *r* gets 410, and all later lists are equal. The second run needs 410, so the first gets it too.
 
-**Test.** `TestManagedClusterListsBesideItsWatch` ("a compacted list expires no watcher"), which fails without the fix, and
-`bugs/scripts/compaction_expires_moved_watch.py`.
+**Not built.** If each object's first change after *r* is its creation, as in the script, a later list does show the state at *r*. One update or deletion defeats that.
+
+**Test.** `bugs/scripts/compaction_expires_moved_watch.py`, which is expected to fail. `TestManagedClusterListsBesideItsWatch` ("a compacted list expires no watcher
+while the watch stays") has the part that holds.

@@ -1,6 +1,6 @@
 # With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction
 
-Status: open.
+Status: fixed.
 
 **Found by** reading, during the fix of [the same bug without a compaction](later_write_hides_etcd_restore.md).
 
@@ -10,7 +10,9 @@ right.
 
 **Cause.** Nothing can be listed where the new watch began, so `crates/gateway/src/kinds/reflector/lister.rs` publishes its changes and compares at the head.
 
-**Fix.** None. Starting over there would close it, but would bring back [410 after a mere compaction](compaction_expires_moved_watch.md). We found nothing in the API
-that tells the two apart.
+**Fix.** If the revision at which a new watch began is compacted, the kind starts over. Nothing of that watch is published, and no earlier revision resumes.
 
-**Test.** `bugs/scripts/compaction_hides_etcd_restore.py`, which is expected to fail.
+**Cost.** It brings back [410 after a mere compaction](compaction_expires_moved_watch.md), since nothing in the API tells the two apart.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("nothing is taken from a new watch whose start is compacted"), which fails without the fix, and
+`bugs/scripts/compaction_hides_etcd_restore.py`.

@@ -34,6 +34,8 @@ const SILENCE: Duration = Duration::from_secs(10);
 pub enum Unlisted {
     /// A list has differed from the cache's objects.
     Differs,
+    /// etcd has compacted the revision at which a new watch began, so nothing shows whose history that has.
+    Compacted,
     Failed,
 }
 
@@ -99,8 +101,7 @@ impl KindUpstream {
             failing_since = outcome
                 .is_err()
                 .then(|| failing_since.unwrap_or_else(Instant::now));
-            // Nothing can be compared at a compacted seam, and kube-apiserver itself has resumed there.
-            if matches!(outcome, Ok(Outcome::Equal { .. } | Outcome::Compacted))
+            if matches!(outcome, Ok(Outcome::Equal { .. }))
                 && seam.is_some_and(|it| self.seams.close(it))
             {
                 _ = self.news.send(News::Compared).await;
@@ -137,7 +138,8 @@ impl KindUpstream {
                 }
                 Ok(Outcome::Differs) => return Unlisted::Differs,
                 _ if first.is_some() => break,
-                // A proof brings the position up to date.
+                Ok(Outcome::Compacted) if seam.is_some() => return Unlisted::Compacted,
+                // The watch has stayed, so any later revision will do. A proof brings the position up to date.
                 Ok(Outcome::Compacted) => _ = prover.pass().await,
                 Err(_) => {}
             }

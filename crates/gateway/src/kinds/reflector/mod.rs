@@ -297,6 +297,7 @@ impl Reflector {
                 why = upstream.feed(connection) => why,
                 unlisted = upstream.keep_listing(revision) => match unlisted {
                     Unlisted::Differs => return ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
+                    Unlisted::Compacted => return ("its watch has moved at a revision that is compacted, so a restore of etcd cannot be ruled out", true),
                     Unlisted::Failed => "no kube-apiserver of the same release lists it",
                 },
             };
