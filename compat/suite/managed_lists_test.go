@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -271,6 +272,40 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			reader.fromMemory(path)
 			items, _ := reader.fromMemory(path)
 			assert.Contains(t, items, `"name":"b"`)
+		})
+
+		t.Run("the changes that wait for a list are bounded in bytes", func(t *testing.T) {
+			t.Parallel()
+			path, _ := define(t, "anchor", "a")
+			proxy := new(processProxy)
+			cache := proxy.startCache(t, cluster)
+			cache.Crash()
+			cache.Argv = append(cache.Argv, "--window-bytes=1MiB")
+			cache.Launch().Await()
+			// The sockets between hold far less than these 64 MiB.
+			const changes, size = 1024, 64 << 10
+			outcome := make(chan error, 1)
+			var hasWatched atomic.Bool
+			proxy.answer(func(request *http.Request) bool {
+				return isExactList(request) || isLongWatch(request)
+			}, func(w http.ResponseWriter, request *http.Request) {
+				if isLongWatch(request) && !hasWatched.Swap(true) {
+					w.Header().Set("Content-Type", "application/json")
+					var err error
+					for sent := 0; sent < changes && err == nil; sent++ {
+						_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(3 * time.Second))
+						_, err = fmt.Fprintf(w, `{"type":"ADDED","object":{"metadata":{"name":"a%d","resourceVersion":"%s"},"text":"%*s"}}`+"\n",
+							sent, request.URL.Query().Get("resourceVersion"), size, "")
+					}
+					outcome <- err
+				}
+				<-t.Context().Done()
+			})
+			require.Eventually(t, func() bool {
+				go statusOf(client, cache.HTTP+path+"?resourceVersion=0")
+				return len(outcome) > 0
+			}, harness.Patience, time.Second)
+			assert.ErrorIs(t, <-outcome, os.ErrDeadlineExceeded)
 		})
 
 		run("the last deletions outlast a late reading of their CRD", func(t *testing.T, reader managedReader, proxy *processProxy) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::showing::{List, Replayed, Unfetched, WatchCache};
 
@@ -17,8 +17,21 @@ pub struct Reflection {
     pub minor_release: Option<u32>,
     /// Those objects, and every later change in order.
     pub news: mpsc::Receiver<News>,
+    /// How many more bytes of changes may wait to be published. The cache gives room at first, and back
+    /// for each change that it publishes. The watch is not read while there is none.
+    pub room: watch::Sender<isize>,
     /// For what the news does not bring.
     pub upstream: Arc<dyn Upstream>,
+}
+
+impl Replayed {
+    /// What it takes of [`Reflection::room`].
+    pub fn room_taken(&self) -> isize {
+        match self {
+            Self::Change(change) => change.version.object.len() as isize,
+            Self::Through(_) | Self::TooOld => 0,
+        }
+    }
 }
 
 /// The next thing that is known about a kind.

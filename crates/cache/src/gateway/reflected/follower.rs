@@ -51,6 +51,7 @@ async fn write(
     Reflection {
         start,
         mut news,
+        room,
         upstream,
         ..
     }: Reflection,
@@ -64,6 +65,8 @@ async fn write(
     let (mut watched, mut asked, mut listable) = (Vec::new(), Vec::new(), Revision(0));
     // The news of each watch whose start has yet to be compared.
     let mut held_back = VecDeque::<Vec<Replayed>>::new();
+    // The window could not keep any more of them.
+    room.send_modify(|it| *it = it.saturating_add_unsigned(settings.window_limit(0)));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let give_up_below = |revision: Revision| kind.lowest.send_modify(|it| *it = revision.max(*it));
     loop {
@@ -111,7 +114,9 @@ async fn write(
                     }
                 }
                 if writer.history.draft().has_state {
+                    let freed = watched.iter().map(Replayed::room_taken).sum();
                     apply(kind, &mut writer, std::mem::take(&mut watched))?;
+                    room.send_modify(|it| *it = it.saturating_add(freed));
                     kind.listable.send_replace(listable);
                     for (revision, answer) in asked.drain(..) {
                         let (view, admitter) = (kind.history.view(), admitter.clone());

@@ -128,6 +128,7 @@ impl Followed {
             defined_at,
             minor_release: None,
             news,
+            room: Default::default(),
             upstream: model.clone(),
         };
         let settings = <crate::Settings as clap::Parser>::parse_from(["cache"]).mirror;

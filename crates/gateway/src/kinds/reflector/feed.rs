@@ -171,6 +171,8 @@ impl KindUpstream {
                 }
             };
             mark = mark.after(&news);
+            _ = self.room.subscribe().wait_for(|it| *it >= 0).await;
+            self.room.send_modify(|it| *it -= news.room_taken());
             // In this order, so that no position is announced ahead of a change below it.
             _ = self.news.send(News::Watched(news)).await;
             let lags = self.prover.with_barrier(|it| {

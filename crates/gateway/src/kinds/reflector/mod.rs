@@ -21,7 +21,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::{OptionFuture, join_all};
 use http::header::WARNING;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::definition::Definition;
@@ -275,6 +275,7 @@ impl Reflector {
                 revision,
             )),
             news: sender,
+            room: watch::Sender::new(0),
             seams: Arc::default(),
             lacks_bookmarks: Arc::default(),
             unanswered_replays: Arc::default(),
@@ -288,6 +289,7 @@ impl Reflector {
             defined_at,
             minor_release: upstream.release.minor_release(),
             news,
+            room: upstream.room.clone(),
             upstream: upstream.clone(),
         };
         let reflecting = memory.reflect(kind, reflection);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::RETRY;
@@ -41,6 +41,8 @@ pub struct KindUpstream {
     pub lacks_bookmarks: Arc<AtomicBool>,
     pub seams: Arc<Seams>,
     pub news: mpsc::Sender<News>,
+    /// See [`crate::Reflection::room`].
+    pub room: watch::Sender<isize>,
 }
 
 impl KindUpstream {
