@@ -9,23 +9,17 @@ use crate::body_source::BodySource;
 
 const DEPARTURE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
-/// What hyper's reads and writes have shown of a connection's client.
+/// What hyper's writes have shown of a connection's client.
 #[derive(Default)]
 pub(crate) struct Http1Client {
     /// Of the latest answer.
     pub source: BodySource,
     /// Since when the socket has taken nothing.
     blocked_since: Option<Instant>,
-    /// hyper reads no further, and so sees no close, while it holds bytes that came behind a request.
-    is_unheard: bool,
     next_check: Option<Instant>,
 }
 
 impl Http1Client {
-    pub fn note_read(&mut self, is_waiting: bool) {
-        self.is_unheard = !is_waiting;
-    }
-
     pub fn note_write(&mut self, is_waiting: bool) {
         self.blocked_since = is_waiting.then(|| self.blocked_since.unwrap_or_else(Instant::now));
     }
@@ -38,9 +32,7 @@ impl Http1Client {
                 false => connection.wake_at(since + stall_limit),
             }
         }
-        if !self.is_unheard {
-            return self.next_check = None;
-        }
+        // hyper sees a close only while it reads, and does not say when it has stopped.
         let now = Instant::now();
         if self.next_check.take_if(|due| *due <= now).is_some() && connection.has_peer_left() {
             connection.abort();

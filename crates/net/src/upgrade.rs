@@ -126,9 +126,7 @@ impl<T: Io> AsyncRead for Lent<T> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let start = buffer.filled().len();
-        let outcome = Pin::new(&mut self.io).poll_read(cx, buffer);
-        (self.takeover.0.lock().client).note_read(outcome.is_pending());
-        ready!(outcome)?;
+        ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
         if !std::mem::replace(&mut self.takeover.0.lock().is_within_request, true) {
             raw_target::escape_request_line(buffer, start);
         }

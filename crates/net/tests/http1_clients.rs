@@ -50,6 +50,13 @@ async fn one_that_sent_a_byte_too_many_and_left_is_noticed() {
 }
 
 #[tokio::test]
+async fn one_that_left_before_sending_its_body_is_noticed() {
+    let (client, dropped) = ask("GET / HTTP/1.0\r\ncontent-length: 9\r\n\r\n", 0).await;
+    drop(client);
+    timeout(PATIENCE, dropped.cancelled()).await.unwrap();
+}
+
+#[tokio::test]
 async fn one_that_leaves_a_forwarded_answer_unread_is_reset() {
     let (_client, dropped) = ask("GET / HTTP/1.1\r\nhost: localhost\r\n\r\n", 1000).await;
     timeout(PATIENCE, dropped.cancelled()).await.unwrap();
