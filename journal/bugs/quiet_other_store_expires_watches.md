@@ -13,5 +13,13 @@ In its own store the cache then makes a new revision, and for events it writes a
 
 **Test.** `bugs/scripts/quiet_other_store_expires_watches.py`, which is expected to fail.
 
-**Tried and failed.** Nothing was built. [Replaying that revision, or marking a list's revision](../counting-a-resume.md), would send deletions twice or break the form of revisions.
-Remembering who has listed would rest a right answer on what a connection did before.
+**Why a cache cannot close it with its present rights.** While the store stands at R, every consistent list bears R, and so does each of the three deletions. The two clients send the same request, so both get one answer. Nothing was built, since each answer fails one of them:
+
+| Answer | Outcome |
+| --- | --- |
+| The events after R | The client whose watch broke keeps two objects that are gone |
+| The events of R too | The client that listed gets deletions of objects that it never had, and the other gets one twice |
+| Nothing until the store moves on, and then 410 | The first outcome, for as long as the store is quiet |
+| 410 or 429 | No answer is wrong, and nobody watches |
+
+So the requests have to differ. [Marking a revision](../counting-a-resume.md) breaks its form, and misses clients that come from kube-apiserver itself. Remembering who has listed fails for two informers on one connection. That leaves a new revision, which takes a write to that store. The cache reaches it only through kube-apiserver, and would need the right to write whichever resource lies there, such as secrets. That right is worse than the relists.

@@ -12,3 +12,14 @@ By reading, the same holds if a kube-apiserver has heard of the change but takes
 **Cause.** The [floor](../floors.md) rises only for a lateness that some cache has seen. An informer that moves between two kube-apiservers has the same fault.
 
 **Test.** `bugs/scripts/resume_from_unreached_late_apiserver.py`, which is expected to fail.
+
+**Why a cache cannot close it.** In one run, the late kube-apiserver listed the object without its default at revision 221. The prompt one and the cache listed it with the default, also at 221. A resume from any of these is the same request. Applying a CRD writes nothing to etcd, so a run in which that kube-apiserver was prompt looks the same in all that a cache can read. Nothing bounds how late it is, so no floor is high enough. A cache that is always right must refuse every resume of a kind whose CRD has ever changed, for as long as such a kube-apiserver may exist.
+
+| Option, none built | Why it fails |
+| --- | --- |
+| Find unreached kube-apiservers by their leases in `kube-system` | A lease shows that one runs, and not what it has applied. Informers of the kind would have no watch until it restarts |
+| Resume only from revisions that a cache has given out | The cache gave out 221 too |
+| Send the older objects again at each resume | Every informer would get versions twice, and out of order |
+| Wait longer before the floor rises | It only moves the guess |
+
+Naming every kube-apiserver in `--apiservers` leaves only the case of one that is slow to apply what it has heard.
