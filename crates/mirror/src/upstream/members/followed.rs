@@ -26,7 +26,7 @@ use crate::timing::PROBE_TIMEOUT;
 /// How many earlier histories a cache remembers.
 const REPLACED_KEPT: usize = 16;
 
-/// What the cache has seen of a history.
+/// The revisions that a history is known to have issued, also before the cache began to follow it.
 #[derive(Clone)]
 struct Seen {
     identity: HistoryId,
@@ -39,7 +39,7 @@ pub struct Followed {
     pub identity: HistoryId,
     /// The newest ends at the highest revision of any answer. Only a change of the list wakes anybody.
     timelines: Option<watch::Sender<Timelines>>,
-    /// Its revision when the cache took it on.
+    /// Its revision when the cache took it on. [`crate::phase::Course::oldest`] guards the earlier ones.
     since: Revision,
     /// The histories before it, latest first.
     replaced: Vec<Seen>,
@@ -57,9 +57,10 @@ impl Followed {
 
     /// The history that takes the place of this one.
     pub fn replaced_by(&self, era: Era, identity: HistoryId, timelines: Option<Timelines>) -> Self {
-        let seen = self.position().map(|position| Seen {
+        let oldest = self.read(|all| all.iter().next()).flatten();
+        let seen = oldest.zip(self.position()).map(|(oldest, position)| Seen {
             identity: self.identity,
-            revisions: self.since..=position.revision,
+            revisions: Revision(oldest.first)..=position.revision,
         });
         let replaced = seen.iter().chain(&self.replaced).take(REPLACED_KEPT);
         let newest = timelines.as_ref().and_then(Timelines::newest);

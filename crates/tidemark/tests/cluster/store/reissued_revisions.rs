@@ -32,6 +32,15 @@ async fn a_restarted_lone_store_and_its_cache_let_a_watch_wait_for_its_revision(
 
 #[tokio::test]
 async fn a_cache_refuses_a_revision_that_it_has_seen_two_restores_issue() {
+    check_two_restores(false).await;
+}
+
+#[tokio::test]
+async fn a_cache_refuses_a_reissued_revision_from_before_its_own_start() {
+    check_two_restores(true).await;
+}
+
+async fn check_two_restores(restarts_cache: bool) {
     let cluster = Cluster::builder().counting_from_one().start().await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
     let file = back_up(&cluster).await;
@@ -52,6 +61,10 @@ async fn a_cache_refuses_a_revision_that_it_has_seen_two_restores_issue() {
     };
     restore_and_put("lost").await;
     put_until(1050).await;
+    if restarts_cache {
+        put_until(1060).await;
+        cache.restart().await;
+    }
     restore_and_put("new").await;
     put_until(1100).await;
     assert_eq!(resume(cache, 1050).await["object"]["code"], 410);
