@@ -5,8 +5,8 @@ connection, so a member behind a thin link passes them. Five bugs came of that: 
 [stayed at a late one](bugs/edge_stays_with_late_member.md), [stayed at a deaf one](bugs/edge_stays_at_member_that_hears_nothing.md), [kept returning](bugs/edge_returns_to_thin_link.md) or
 [fetched slices from one that lagged](bugs/lagging_member_holds_up_slices.md).
 
-**The rule.** A stream leaves a member that keeps it waiting, if there is another that is connected and not sick, slow, failing or a stray. The member then counts as slow for five minutes, and
-the feed, the lanes, the copy and the probes all avoid it. Forwarded calls follow the probes.
+**The rule.** A stream leaves a member that keeps it waiting, if there is another that is connected and not sick, failing or a stray. For five minutes, the feed, the lanes and the copy then prefer
+the others, and among marked members the one that was slow longest ago. Probes ignore the marks, and forwarded calls follow the probes.
 
 | Who waits | For what | Limit, beside five round trips |
 | --- | --- | --- |
@@ -14,7 +14,11 @@ the feed, the lanes, the copy and the probes all avoid it. Forwarded calls follo
 | An edge's feed | The same | 2.5 s |
 | Any stream of slices | Any answer to its joins | 5 s |
 
-A cache cannot tell its own thin link from a member's. It finds out by trying each member once. The last one is never marked, and is kept as long as before.
+A cache cannot tell its own thin link from a member's. It finds out by trying each member once, and keeps the last one as long as before. The feed may try all again once it has caught up,
+and joins after the 15 s for which a reader waits.
+
+**What failed.** At first a mark ruled a member out for the whole five minutes, also for probes. So one burst [kept an edge at a member that became late](bugs/burst_keeps_edge_at_late_member.md)
+afterwards, and [sent probes round a ring of caches](bugs/burst_slows_reads_in_ring_of_caches.md).
 
 **Options that were not built.**
 
@@ -22,5 +26,5 @@ A cache cannot tell its own thin link from a member's. It finds out by trying ea
 - *Lower an edge's limit always.* An edge with one member would start each large object again.
 - *Never return.* Caches would gather on fewer members for good.
 
-**Cost.** A burst that is slow everywhere moves a cache once for each other member, and what was on its way is sent again. Its slices and its next copy then come from one member for five minutes.
+**Cost.** Every burst that is slow everywhere moves a cache once for each other member, and what was on its way is sent again. Its slices and its next copy then come from one member for five minutes.
 That was not timed.

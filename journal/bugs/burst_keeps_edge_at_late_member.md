@@ -1,6 +1,6 @@
 # After a burst on its own link, an edge stays with a late member and refuses reads for minutes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of how caches and edges choose their upstream.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** The burst leaves all members but one marked as slow for five minutes, and nothing clears a mark. `alternative_to` (`crates/mirror/src/upstream/members/spread.rs:53`) then finds none. So `crates/mirror/src/upstream/lag.rs:128` allows a lag of 5 s, while a read waits 3 s. By reading, `crates/mirror/src/slices/streams/stream.rs:396` keeps a deaf or lagging member for the same reason, and with two upstreams one earlier mark is enough.
 
-**Fix.** None has been tried. A marked member could count as an alternative if the feed has caught up since the mark, or if the present member fails its probes.
+**Fix.** [A mark now only orders the members](../slow-members.md). One from before the feed last caught up keeps it nowhere, and it goes to the member that was slow longest ago. For joins, a mark stops counting after 15 s.
 
-**Test.** `bugs/scripts/burst_keeps_edge_at_late_member.py`, which is expected to fail.
+**Test.** `an_edge_leaves_a_member_that_is_slow_now_for_one_that_was_slow_before` in `crates/tidemark/tests/cluster/slow_members.rs` for joins, and `bugs/scripts/burst_keeps_edge_at_late_member.py` for the feed.
+
+**Cost.** A cache whose own link is too thin tries each member once in every burst, where it did so once in five minutes.

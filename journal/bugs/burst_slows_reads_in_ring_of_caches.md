@@ -1,6 +1,6 @@
 # After a burst, two caches that name each other take 60 ms longer for consistent reads
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of how caches and edges choose their upstream.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** Both have marked the inner cache as slow. So `crates/mirror/src/upstream/members/probing.rs:57` sends each probe first to the other cache, which asks back. The inner cache is asked only after `HEDGE_DELAY`, although it keeps winning.
 
-**Fix.** None has been tried. A mark could end when the feed has returned to that member and caught up.
+**Fix.** Probes [no longer heed the marks](../slow-members.md). They stay with whoever answers first.
 
-**Test.** `bugs/scripts/burst_slows_reads_in_ring_of_caches.py`, which is expected to fail.
+**Test.** `probes_stay_with_the_member_that_answers_first_although_a_stream_has_left_it` in `crates/tidemark/tests/cluster/slow_members.rs`, and `bugs/scripts/burst_slows_reads_in_ring_of_caches.py`.
+
+**Cost.** Forwarded calls follow the probes. So they stay with a member behind a thin link while it answers within 50 ms, as in 0.6.0.
+
+**Not built.** A mark could end once the feed is back at that member. But while nobody writes, two caches can feed each other, and neither would return.

@@ -49,7 +49,7 @@ pub const FEED_SILENCE: Duration = Duration::from_millis(300);
 pub const TRICKLE_FACTOR: u32 = 5;
 /// But while another member may be quicker, it gets no longer than this at first.
 pub const LONGEST_TRICKLE: Duration = Duration::from_millis(2_500);
-/// For so long a member that was left for being slow is used only for want of another. Its probes may
+/// For so long, streams prefer the other members to one that was left for being slow. Its probes may
 /// be quick, so only a return shows whether it has recovered, and each return delays clients.
 pub const SLOWNESS_MEMORY: Duration = Duration::from_secs(300);
 /// If no other member is quicker, the fault is probably the cache's own. The last one gets this many.

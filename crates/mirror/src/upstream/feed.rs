@@ -315,10 +315,13 @@ impl Feed<'_> {
             let probed = probed.max(is_hopeless.then_some(self.announced));
             let is_suspect = matches!(link, Link::Watch(_))
                 && self.failures.count() == 0
-                && !std::ptr::eq(self.member, &**members.preferred());
+                && !std::ptr::eq(self.member, &**members.preferred())
+                && !members.preferred().was_slow();
             // Segments that crowd a thin link give way to one watch, and a hopeless watch to a refill.
             self.lag.has_better_way = matches!(link, Link::CatchUp(_)) || is_hopeless;
-            self.lag.has_alternative = members.alternative_to(self.member).is_some();
+            // Each member is tried once whenever the feed falls behind, whatever it did before.
+            let is_past = |slow_at| self.lag.slow_since.is_none_or(|since| slow_at < since);
+            self.lag.has_alternative = members.has_alternative_to(self.member, is_past);
             let step = (self.lag).step(Instant::now(), probed.unwrap_or_default(), is_suspect);
             let until = match step {
                 Step::WaitForProbe => None,
@@ -402,7 +405,7 @@ impl Feed<'_> {
             next = sources.choose(next, now).unwrap_or(next);
         }
         // After a second failure in a row, a slow member may be the only one that works.
-        if self.failures.count() == 1 && members.at(next).was_slow() {
+        if (self.failures.count() == 1 || self.member.was_slow()) && members.at(next).was_slow() {
             let better = members.alternative_to(self.member);
             next = better.map_or(next, |it| it.position);
         }

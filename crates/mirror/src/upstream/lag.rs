@@ -53,12 +53,12 @@ pub struct Lag {
     /// Grows with each member that is left, and is reset once the feed has caught up.
     pub patience: Duration,
     first_patience: Duration,
-    /// Whether it has left a member that was delivering, and has not caught up since.
-    has_left_slow_member: bool,
+    /// When it first left a member that was delivering, unless it has caught up since.
+    pub slow_since: Option<Instant>,
     /// Whether the feed would catch up in another way if it were opened again. It is then left
     /// whoever is to blame.
     pub has_better_way: bool,
-    /// Whether there is another member that is not known to be as slow.
+    /// Whether there is another member that has not been left as slow since then.
     pub has_alternative: bool,
     /// What the link adds to each wait.
     pub round_trip: Duration,
@@ -72,7 +72,7 @@ impl Lag {
             position,
             patience: silence,
             first_patience: silence,
-            has_left_slow_member: false,
+            slow_since: None,
             has_better_way: false,
             has_alternative: false,
             round_trip: Duration::ZERO,
@@ -111,7 +111,7 @@ impl Lag {
                 *last_heard = now.min(*last_heard + own_delay);
                 let is_first_wait = self.patience == self.first_patience;
                 // On a bad link of our own, any member may lose a probe.
-                let is_suspect = is_suspect && is_first_wait && !self.has_left_slow_member;
+                let is_suspect = is_suspect && is_first_wait && self.slow_since.is_none();
                 let divisor = if is_suspect { SUSPECT_DIVISOR } else { 1 };
                 if now - *last_heard > PROGRESS_RETRY {
                     *idle += PROGRESS_RETRY;
@@ -121,7 +121,7 @@ impl Lag {
                 let since = if self.has_better_way { shown } else { since };
                 let is_link_full = is_busy && !self.has_better_way;
                 let factor =
-                    match is_link_full && self.has_left_slow_member && !self.has_alternative {
+                    match is_link_full && self.slow_since.is_some() && !self.has_alternative {
                         true => SECOND_TRICKLE_FACTOR,
                         false => TRICKLE_FACTOR,
                     };
@@ -131,7 +131,7 @@ impl Lag {
                 };
                 let is_silent = now - *last_heard > self.patience / divisor + self.round_trip;
                 if is_silent || now - *since > allowed + self.round_trip * factor {
-                    self.has_left_slow_member |= !is_silent;
+                    self.slow_since = self.slow_since.or((!is_silent).then_some(now));
                     // One member's thin link says nothing about the next one's.
                     if is_silent || !is_link_full || !self.has_alternative {
                         self.patience = doubled(self.patience);
@@ -167,12 +167,12 @@ impl Lag {
     }
 
     fn note_caught_up(&mut self) {
-        (self.patience, self.has_left_slow_member) = (self.first_patience, false);
+        (self.patience, self.slow_since) = (self.first_patience, None);
     }
 
     /// Whether it has given up on a member since it last caught up.
     pub fn has_left_a_member(&self) -> bool {
-        self.patience > self.first_patience || self.has_left_slow_member
+        self.patience > self.first_patience || self.slow_since.is_some()
     }
 
     /// A new watch owes nothing yet.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use http_body_util::{BodyStream, StreamBody};
+use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -185,4 +186,100 @@ async fn an_edge_leaves_a_member_that_gets_none_of_its_joins_and_does_not_return
         sleep(Duration::from_secs(1)).await;
     }
     assert_eq!(streams.load(SeqCst), before);
+}
+
+/// Two addresses that lead to one server. Each field but the last names an address, or neither.
+#[derive(Default)]
+struct TwoAddresses {
+    /// Its streams of slices pass on no request after the first.
+    deaf: Mutex<Option<usize>>,
+    /// Its probes take a second.
+    distant: Mutex<Option<usize>>,
+    /// The address and the method of each call.
+    calls: Mutex<Vec<(usize, String)>>,
+}
+
+impl TwoAddresses {
+    /// Returns a value for `--upstream`.
+    async fn lead_to(self: &Arc<Self>, cluster: &Cluster, server: &Node) -> String {
+        let mut urls = Vec::new();
+        for nth in 0..2 {
+            let (both, channel) = (self.clone(), server.patient_etcd().channel);
+            let url = go_between(cluster, move |request| {
+                let (both, channel) = (both.clone(), channel.clone());
+                let method = request.uri().path().rsplit('/').next().unwrap().to_owned();
+                let is_distant = method == "Probe" && *both.distant.lock() == Some(nth);
+                let is_stream = method == "Follow";
+                both.calls.lock().push((nth, method));
+                let request = request.map(|body| {
+                    let heard = BodyStream::new(body)
+                        .enumerate()
+                        .filter_map(move |(at, frame)| {
+                            let is_lost = is_stream && at > 0 && *both.deaf.lock() == Some(nth);
+                            std::future::ready((!is_lost || frame.is_err()).then_some(frame))
+                        });
+                    Body::new(StreamBody::new(heard))
+                });
+                let answer = sleep(Duration::from_secs(is_distant.into()))
+                    .then(|()| channel.oneshot(request));
+                Break(
+                    answer
+                        .map(|it| it.unwrap_or_else(|_| Status::unavailable("").into_http()))
+                        .boxed(),
+                )
+            });
+            urls.push(url.await);
+        }
+        urls.join(",")
+    }
+
+    fn count(&self, address: usize, method: &str) -> usize {
+        let calls = self.calls.lock();
+        calls
+            .iter()
+            .filter(|it| it.0 == address && it.1 == method)
+            .count()
+    }
+
+    /// Starts an edge, and has it leave its first address as slow. Returns that address.
+    async fn slow_down_edge(self: &Arc<Self>, cluster: &mut Cluster) -> usize {
+        cluster.stores[0].etcd().put_pod("a", "n1").await;
+        let urls = self.lead_to(cluster, &cluster.stores[0]).await;
+        let edge = cluster.add_edge_of(&urls, &[]);
+        edge.start();
+        edge.ready().await;
+        let first = eventually("the feed", async || {
+            Some(self.calls.lock().iter().rfind(|it| it.1 == "Follow")?.0)
+        })
+        .await;
+        *self.deaf.lock() = Some(first);
+        assert_eq!(names_once_served(edge).await, ["a"]);
+        first
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_leaves_a_member_that_is_slow_now_for_one_that_was_slow_before() {
+    let (mut cluster, both) = (Cluster::start(1, 0).await, Arc::<TwoAddresses>::default());
+    let first = both.slow_down_edge(&mut cluster).await;
+    *both.deaf.lock() = Some(1 - first);
+    until("a new slice", async || {
+        cluster.caches[0].http().get(&pods_on(1)).await.status == 200
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn probes_stay_with_the_member_that_answers_first_although_a_stream_has_left_it() {
+    let (mut cluster, both) = (Cluster::start(1, 0).await, Arc::<TwoAddresses>::default());
+    let other = 1 - both.slow_down_edge(&mut cluster).await;
+    *both.distant.lock() = Some(other);
+    until("reads that do not wait for the other", async || {
+        let before = both.count(other, "Probe");
+        for _ in 0..3 {
+            names_once_served(&cluster.caches[0]).await;
+        }
+        both.count(other, "Probe") == before
+    })
+    .await;
 }

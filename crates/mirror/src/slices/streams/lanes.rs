@@ -107,11 +107,11 @@ async fn serve(
     let opening = SliceStream::open(upstream, slices, start, source, start.revision, route);
     let mut stream = patience.wait(opening).await?;
     let (mut heard, mut needed) = (Instant::now(), (0, Instant::now()));
-    let is_slow = || upstream.members.at(member).was_slow();
-    let is_last_resort = is_slow();
+    let choice = || upstream.members.well_from(member);
+    let first_choice = choice();
     loop {
-        // Another stream has found that out. This one would otherwise hold up readers until it has too.
-        if stream.asks() == 0 && !is_last_resort && is_slow() {
+        // If another stream has found the member slow, this one would hold up readers until it has too.
+        if stream.total_asks() > 0 && stream.asks() == 0 && choice() != first_choice {
             return Ok(());
         }
         let was_owed = stream.asks() > 0;

@@ -27,6 +27,7 @@ use crate::barrier::Probed;
 use crate::change::Change;
 use crate::index::{Index, Record, View, admit_as};
 use crate::slices::{Ask, Refusal, Route, SliceHistory, Slices, max_bytes, name_bytes};
+use crate::timing::{REFILL_TIMEOUT, duration_of};
 use crate::upstream::Patience;
 use crate::upstream::Upstream;
 use crate::upstream::{Batch, Compacted, Followed, ReplacedVersions};
@@ -331,7 +332,8 @@ impl SliceStream {
             Route::Lane => 64,
             // Only the lanes to one member go on meanwhile, with one slice each.
             Route::WideLane if self.do_nodes_wait() => {
-                usize::from(self.member == self.upstream.members.preferred().position)
+                let members = &self.upstream.members;
+                usize::from(self.member == members.well_from(members.preferred().position))
             }
             Route::WideLane => 16,
         }
@@ -392,8 +394,10 @@ impl SliceStream {
         let (member, round_trip) = (members.at(self.member), members.round_trip());
         // The feed judges its member's position itself, whether or not joins are out.
         let is_behind = self.route != Route::Feed && self.overdue.is_behind(round_trip);
+        // If all members are slow, going round them more than once would get a reader no answer.
+        let is_past = |slow_at: Instant| slow_at.elapsed() > duration_of(REFILL_TIMEOUT);
         if (is_behind || self.overdue.is_unanswered(round_trip))
-            && members.alternative_to(member).is_some()
+            && members.has_alternative_to(member, is_past)
         {
             member.note_slowness();
             bail!("it does not answer the requests for slices");

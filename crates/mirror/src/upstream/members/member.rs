@@ -173,24 +173,25 @@ impl Member {
         self.is_stray.load(Relaxed) || self.has_diverged.load(Relaxed)
     }
 
-    /// Notes that a stream leaves it for being slow or behind. All that choose a member then avoid it.
+    /// Notes that a stream leaves it for being slow or behind. Streams then prefer the others.
     pub fn note_slowness(&self) {
         *self.slow_at.lock() = Some(Instant::now());
     }
 
-    /// Whether that has happened lately.
+    /// When that last happened, unless it was long ago.
+    pub(super) fn slow_at(&self) -> Option<Instant> {
+        (*self.slow_at.lock()).filter(|at| at.elapsed() < SLOWNESS_MEMORY)
+    }
+
     pub fn was_slow(&self) -> bool {
-        (self.slow_at.lock()).is_some_and(|at| at.elapsed() < SLOWNESS_MEMORY)
+        self.slow_at().is_some()
     }
 
     pub(super) fn is_well(&self) -> bool {
-        !(self.is_failing.load(Relaxed)
-            || self.is_sick.load(Relaxed)
-            || self.is_stray()
-            || self.was_slow())
+        !(self.is_failing.load(Relaxed) || self.is_sick.load(Relaxed) || self.is_stray())
     }
 
-    /// Whether it is connected, and not known to be sick, slow, failing or a stray.
+    /// Whether it is connected, and not known to be sick, failing or a stray.
     pub(super) fn is_usable(&self) -> bool {
         self.is_well() && self.control.lock().is_some()
     }

@@ -183,11 +183,11 @@ impl Members {
         self.all.iter().cycle().skip(self.preferred.load(Relaxed))
     }
 
-    /// Deals turns out to the members, alike on every mirror. One that fails is stood in for.
+    /// Deals turns out to the members, alike on every mirror. One that fails or was slow is stood in for.
     pub fn in_turn(&self, turn: usize) -> &Arc<Member> {
         let member = &self.all[self.by_url[turn % self.all.len()]];
         match member.is_well() {
-            true => member,
+            true => self.or_better(member),
             false => self.instead_of(member),
         }
     }
@@ -278,8 +278,8 @@ impl Members {
         loop {
             self.recall.notified().await;
             let preferred = self.preferred.load(Relaxed);
-            let is_better = preferred == self.home().position || member.is_sick.load(Relaxed);
-            if member.position != preferred && is_better {
+            let is_home_back = preferred == self.home().position && !self.home().was_slow();
+            if member.position != preferred && (is_home_back || member.is_sick.load(Relaxed)) {
                 return;
             }
         }

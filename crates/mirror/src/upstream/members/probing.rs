@@ -53,8 +53,8 @@ impl Members {
     pub async fn probe(&self, probe: Probe) -> Result<Answer, Unsuitable> {
         let is_first = probe.era == Era::NONE;
         let mut order = Vec::from_iter(self.rotation().take(self.count()));
-        // Another member takes a sick or slow one's place only by answering, since it may be frozen.
-        if order[0].is_sick.load(Relaxed) || order[0].was_slow() {
+        // Another member takes a sick one's place only by answering, since it may be frozen.
+        if order[0].is_sick.load(Relaxed) {
             order.sort_by_cached_key(|member| !member.is_usable());
         }
         let mut replies = select_all((0..).zip(&order).map(|(turn, member)| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::connection::greet_as;
 use super::{Member, Members};
@@ -45,21 +45,32 @@ impl Members {
     pub fn for_edge_instead_of(&self, failed: &Member) -> &Arc<Member> {
         let has_lost_home = failed.position == self.home().position;
         let others = (self.in_url_order())
-            .filter(|it| has_lost_home && it.position != failed.position && it.is_usable());
+            .filter(|it| has_lost_home && it.position != failed.position)
+            .filter(|it| it.is_usable() && !it.was_slow());
         (self.home_or_share(others)).unwrap_or(self.instead_of(failed))
     }
 
-    /// The next member after `member` that nothing speaks against.
+    /// The next usable member after `member` that has not been slow, or else the one that was longest ago.
     pub fn alternative_to(&self, member: &Member) -> Option<&Arc<Member>> {
         let following = self.all.iter().cycle().skip(member.position + 1);
-        following.take(self.count() - 1).find(|it| it.is_usable())
+        let usable = following.take(self.count() - 1).filter(|it| it.is_usable());
+        usable.min_by_key(|it| it.slow_at())
     }
 
-    /// The position of the member whose `turn` it is, or of a better one.
+    /// Whether there is an alternative to `member` whose slowness, if any, `is_past`.
+    pub fn has_alternative_to(&self, member: &Member, is_past: impl Fn(Instant) -> bool) -> bool {
+        (self.alternative_to(member)).is_some_and(|it| it.slow_at().is_none_or(is_past))
+    }
+
+    /// `member`, or its alternative if that is better.
+    pub(super) fn or_better<'a>(&'a self, member: &'a Arc<Member>) -> &'a Arc<Member> {
+        let is_better = |it: &&Arc<Member>| !member.is_well() || it.slow_at() < member.slow_at();
+        (self.alternative_to(member).filter(is_better)).unwrap_or(member)
+    }
+
+    /// The position of the member from which the lane with this `turn` fetches slices.
     pub fn well_from(&self, turn: usize) -> usize {
-        let member = &self.all[turn % self.count()];
-        let better = self.alternative_to(member).filter(|_| !member.is_well());
-        better.unwrap_or(member).position
+        self.or_better(&self.all[turn % self.count()]).position
     }
 
     /// The edges whose home is not among `candidates` are spread evenly over those.
