@@ -1,6 +1,6 @@
 # Resumes stall behind two caches that name each other
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of how caches and edges choose their upstream.
 
@@ -10,6 +10,10 @@ It is worse once both have [left the inner cache as slow](burst_slows_reads_in_r
 
 **Cause.** A cache that lacks a past asks its upstream (`crates/etcd/src/slices/older.rs:77`), over a lane to any address. The other cache may ask the first in turn. That join waits at `crates/mirror/src/source/earlier_past.rs:42` for the very ask that led to it. Only a timeout ends the wait. The edge may meanwhile mark its healthy cache as slow, and move all its slices.
 
-**Fix.** None has been tried. Such an ask could go only to the member that carries the feed.
+**Fix.** A full cache behind other caches asks for slices and for the past of all keys only the one that answers its probes, unless that fails. A probe is answered only by way of the store, so that choice forms no lasting ring. The feed's member would not do, since two caches can feed each other while nobody writes.
 
-**Test.** `bugs/scripts/ring_of_caches_stalls_resumes.py`, which is expected to fail. The length of a stall varies, so it may pass now and then.
+**Test.** `a_chained_cache_asks_for_the_past_where_its_probes_are_answered` in `crates/tidemark/tests/cluster/slow_members.rs`, and `bugs/scripts/ring_of_caches_stalls_resumes.py`.
+
+**Cost.** A starting chained cache takes its slices from one upstream. Its copy still comes from all, as do an edge's slices. That was not timed.
+
+**What failed.** At first only the opening of a lane followed that rule, and the script still failed in 1 run of 3. By reading, a lane could stay at the other cache once it was there, and went there on a mere "not yet".

@@ -144,15 +144,15 @@ impl Backfill {
                 plain_attempts: 0,
                 space: Space::InWindow { at_once },
             };
-            let turn = number as usize % self.upstream.members.count();
+            let members = &self.upstream.members;
+            let turn = number as usize % members.count();
             let mut source = match self.idle.iter().position(|(own, _)| *own == turn) {
                 Some(position) => self.idle.swap_remove(position).1,
-                None => Source::new(
-                    &self.upstream,
-                    self.start,
-                    self.upstream.members.in_turn(turn),
-                ),
+                None => Source::new(&self.upstream, self.start, members.in_turn(turn)),
             };
+            if let Some(member) = members.only_source_of_past() {
+                source.move_to(member.clone());
+            }
             let reading = async move { (segment.read(&mut source).await, turn, source) };
             (self.reading).push_back(AbortOnDropHandle::new(tokio::spawn(reading)));
         }

@@ -193,7 +193,7 @@ async fn an_edge_leaves_a_member_that_gets_none_of_its_joins_and_does_not_return
 struct TwoAddresses {
     /// Its streams of slices pass on no request after the first.
     deaf: Mutex<Option<usize>>,
-    /// Its probes take a second.
+    /// Its probes take 300 ms.
     distant: Mutex<Option<usize>>,
     /// The address and the method of each call.
     calls: Mutex<Vec<(usize, String)>>,
@@ -220,7 +220,7 @@ impl TwoAddresses {
                         });
                     Body::new(StreamBody::new(heard))
                 });
-                let answer = sleep(Duration::from_secs(is_distant.into()))
+                let answer = sleep(Duration::from_millis(300) * is_distant.into())
                     .then(|()| channel.oneshot(request));
                 Break(
                     answer
@@ -282,4 +282,38 @@ async fn probes_stay_with_the_member_that_answers_first_although_a_stream_has_le
         both.count(other, "Probe") == before
     })
     .await;
+}
+
+/// Any other might name this cache as its own upstream.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chained_cache_asks_for_the_past_where_its_probes_are_answered() {
+    let (mut cluster, both) = (Cluster::start(1, 1).await, Arc::<TwoAddresses>::default());
+    let store = cluster.stores[0].etcd();
+    let held = store.put_pod("a", "other").await;
+    for node in 0..9 {
+        store
+            .put_pod(&format!("p{node}"), &format!("n{node}"))
+            .await;
+    }
+    // So that no resume shares the past of all keys.
+    let large = Alphanumeric.sample_string(&mut rand::rng(), 500_000);
+    store.put("/registry/other/large", large).await;
+    *both.distant.lock() = Some(1);
+    let urls = both.lead_to(&cluster, &cluster.caches[0]).await;
+    let chained = cluster.add_cache(&urls, &[]);
+    chained.start();
+    chained.ready().await;
+    names_once_served(chained).await;
+    both.calls.lock().clear();
+    for node in 0..9 {
+        let path = format!("{}&watch=true&resourceVersion={held}", pods_on(node));
+        assert_eq!(
+            chained.http().watch(&path).await.next_change().await["type"],
+            "ADDED"
+        );
+    }
+    // A lane to the distant address would open only after a probe there.
+    sleep(Duration::from_secs(3)).await;
+    // A lane that finds its source silent for a second, as on a busy machine, tries the other.
+    assert!(both.count(1, "Follow") < 4, "{:?}", both.calls.lock());
 }

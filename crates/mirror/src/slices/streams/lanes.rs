@@ -102,16 +102,16 @@ async fn serve(
     member: usize,
     patience: &mut Patience,
 ) -> anyhow::Result<()> {
+    let is_best = || upstream.members.well_from(member) == member;
+    let is_stand_in = !is_best();
     let connecting = upstream.connect(upstream.members.at(member), start.era, patience);
     let source = (member, connecting.await?);
     let opening = SliceStream::open(upstream, slices, start, source, start.revision, route);
     let mut stream = patience.wait(opening).await?;
     let (mut heard, mut needed) = (Instant::now(), (0, Instant::now()));
-    let choice = || upstream.members.well_from(member);
-    let first_choice = choice();
     loop {
-        // If another stream has found the member slow, this one would hold up readers until it has too.
-        if stream.total_asks() > 0 && stream.asks() == 0 && choice() != first_choice {
+        // It may hold up readers if it stays. But a stand-in first takes those for whom it was opened.
+        if stream.asks() == 0 && (!is_stand_in || stream.total_asks() > 0) && !is_best() {
             return Ok(());
         }
         let was_owed = stream.asks() > 0;

@@ -465,6 +465,9 @@ impl SliceStream {
 
     /// Notes that the member cannot cut a slice yet, and says whether another is worth asking.
     fn gives_way(&self) -> bool {
+        if self.upstream.members.only_source_of_past().is_some() {
+            return false;
+        }
         let (mut sources, now) = (self.upstream.members.sources.lock(), Instant::now());
         sources.note(self.member, Decline::NotYet, now);
         sources.choose(self.member, now).is_ok()

@@ -70,7 +70,14 @@ impl Members {
 
     /// The position of the member from which the lane with this `turn` fetches slices.
     pub fn well_from(&self, turn: usize) -> usize {
-        self.or_better(&self.all[turn % self.count()]).position
+        let in_turn = || self.or_better(&self.all[turn % self.count()]);
+        self.only_source_of_past().unwrap_or_else(in_turn).position
+    }
+
+    /// Behind other caches, a full cache asks for older events only the one that answers its probes,
+    /// which leads to the store. Another may name this cache, ask it in turn, and wait for itself.
+    pub fn only_source_of_past(&self) -> Option<&Arc<Member>> {
+        Some(self.preferred()).filter(|it| !self.is_edge && it.is_cache.load(Relaxed))
     }
 
     /// The edges whose home is not among `candidates` are spread evenly over those.
