@@ -1,6 +1,6 @@
 # Unread namespace lists take memory
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of caches, chains and edges.
 
@@ -12,6 +12,12 @@ Status: open.
 
 **Narrowed.** Namespaces now [take the usual path of a read](namespace_watch_resumes_inside_batch.md). So a list is written out as its client reads, and all lists of one revision share their objects.
 
-**What is left,** by reading. Lists of different revisions each make their own objects, which nothing counts.
+**What was left.** Lists of different revisions each made their own objects, which nothing counted.
 
-**Test.** `bugs/scripts/unread_namespace_lists_take_memory.py` lists at one revision, and passes now.
+**Fix.** `crates/mirror/src/source/namespaces/listed.rs` counts them. While unfinished lists hold over 150,000, a list of a further revision gets 429.
+
+**Test.** `unread_lists_of_different_revisions_are_bounded_and_finished_ones_do_not_count` in `crates/tidemark/tests/cluster/http_api/namespaces.rs`, and `bugs/scripts/unread_namespace_lists_take_memory.py` with its case `revisions`.
+
+**Cost.** With 10,000 namespaces, 16 stalled readers keep others from listing namespaces at that cache until they are dropped. No other kind is affected.
+
+**Not built.** Lists could share objects across revisions. But an object carries its list's revision, so two caches would then give different answers for one revision.

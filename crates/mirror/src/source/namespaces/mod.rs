@@ -5,20 +5,22 @@
 //! every cache gives the same events the same revisions, and a watch resumes at any of them.
 
 mod derive;
+mod listed;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_history::{Cursor, Flow, History, KeyRange, Origin, Reader, Revision};
+use tidemark_history::{Cursor, Flow, History, KeyRange, Reader, Revision};
 use tidemark_kube::{Catalog, Collection, Expiry, Read, Verb};
 use tokio::time::sleep;
 
 use self::derive::{Transition, names_in, namespace, transitions};
+pub use self::listed::ListedNamespaces;
 use super::full_copy::FullCopy;
 use super::{Abilities, Age, Past, Refusal, Source, State};
 use crate::barrier::Wants;
-use crate::index::{Note, group_of};
+use crate::index::group_of;
 use crate::selection::{matches, watch_topic};
 use crate::{Hold, Index, Mirror, Record, Snapshot, Unproven, View, Watch};
 
@@ -45,10 +47,6 @@ struct Window {
     /// How far the mirror's events have been looked at. It ends when the mirror's other watchers do.
     cursor: Option<Cursor<Index>>,
 }
-
-/// The namespaces that were listed last, which all lists of that revision share.
-#[derive(Default)]
-pub struct ListedNamespaces(Mutex<Option<(Origin<Note>, Snapshot)>>);
 
 impl Mirror {
     /// What answers one read of `namespaces`, which the catalog [implies](Catalog::implies).
@@ -169,14 +167,10 @@ impl ImpliedNamespaces {
             let name = str::from_utf8(read.collection().name_of(&read.keys.start).name);
             Snapshot::from_sorted(revision, name.ok().and_then(record))
         } else {
-            let listed = &mut *self.mirror.listed_namespaces.0.lock();
-            listed.take_if(|(origin, it)| *origin != view.origin() || it.revision != revision);
-            let (_, snapshot) = listed.get_or_insert_with(|| {
+            (self.mirror.listed_namespaces).get_or_make(view.origin(), revision, || {
                 let names = names_in(&view.indexes.catalog, &objects.snapshot);
-                let records = names.into_iter().filter_map(record);
-                (view.origin(), Snapshot::from_sorted(revision, records))
-            });
-            snapshot.clone()
+                Snapshot::from_sorted(revision, names.into_iter().filter_map(record))
+            })?
         };
         let history = History::new(view.identity, snapshot, self.index_for(view));
         State::latest(Arc::new(history.draft().clone()))

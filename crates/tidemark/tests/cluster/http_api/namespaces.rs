@@ -123,11 +123,39 @@ async fn a_list_of_over_8_mib_passes_an_edge() {
     let mut cluster = Cluster::start(1, 1).await;
     cluster.add_edge(1, &[]).start();
     cluster.ready().await;
-    let store = cluster.stores[0].etcd();
+    put_8_mib_of_namespaces(&cluster.stores[0].etcd()).await;
+    let names = cluster.caches[1].http().names(NAMESPACES).await;
+    assert_eq!(names.len(), 16_001);
+}
+
+#[tokio::test]
+async fn unread_lists_of_different_revisions_are_bounded_and_finished_ones_do_not_count() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    put_8_mib_of_namespaces(&store).await;
+    let mut unread = Vec::new();
+    loop {
+        store.put(&key("a"), "{}").await;
+        let list = cache.http().try_send("GET", NAMESPACES).await.unwrap();
+        if list.status() == 429 {
+            break;
+        }
+        unread.push(list);
+        assert!(unread.len() < 30);
+    }
+    drop(unread);
+    for _ in 0..12 {
+        store.put(&key("a"), "{}").await;
+        until("a list", async || {
+            cache.http().get(NAMESPACES).await.status == 200
+        })
+        .await;
+    }
+}
+
+async fn put_8_mib_of_namespaces(store: &Etcd) {
     for batch in 0..160 {
         let pair = |nth| (key(&format!("{batch:0>240}-{nth}")), "{}".into());
         store.put_all((0..100).map(pair)).await;
     }
-    let names = cluster.caches[1].http().names(NAMESPACES).await;
-    assert_eq!(names.len(), 16_001);
 }
