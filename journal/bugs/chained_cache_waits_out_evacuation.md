@@ -22,4 +22,7 @@ A cache that compaction has overtaken sends old resumes elsewhere for 3 s. A cac
 **Fix.** None. A follower that has tried all its upstreams could start over at once. But it cannot tell one cache from a balancer that keeps choosing the emptied one until its health check fails.
 Behind that, the 3 s save it a new copy and its watchers their move. Comparing the two ends' socket addresses would tell, which seemed too much mechanism for 3 s.
 
+A second look, by reading, found no plain rule either. The upstream could tell every cache "compacted" at once, but a follower with another upstream would then start over needlessly. A follower with one address could ask for that,
+but `--etcd-advertise-urls` provides for a balancer there. Either way its clients would list again, since the store has compacted their events, to save 3 s in another layout.
+
 **Test.** `bugs/scripts/chained_cache_waits_out_evacuation.py`, which is expected to fail. It used to run that seed, which other changes have since made pass.
