@@ -14,4 +14,4 @@ Status: fixed.
 
 **Test.** `each_event_has_the_revision_of_its_cause_also_at_a_restarted_cache` in `crates/tidemark/tests/cluster/http_api/namespaces.rs`, and `bugs/scripts/namespace_watch_resumes_inside_batch.py`.
 
-**Cost.** Each watch of namespaces looks through the events of all objects, ten times a second. A list with a `limit` now comes in pages, whose tokens expire with the window.
+**Cost.** Each watch of namespaces looks through the events of all objects, ten times a second. That [stalled caches](namespace_watchers_stall_cache.md), and is now done once for all. The pages were [taken back](old_cache_repeats_namespaces.md).

@@ -112,7 +112,12 @@ impl HttpApi {
         {
             read.selector = read.selector.of_owner(node);
         }
-        let source = match attempt.definitions.catalog.implies(read.collection()) {
+        let is_implied = attempt.definitions.catalog.implies(read.collection());
+        // The store has no old state of implied namespaces, and a cache of 0.6.0 would misread a token.
+        if is_implied && let Verb::List { limit, .. } = &mut read.verb {
+            *limit = None;
+        }
+        let source = match is_implied {
             true => (self.store.clone().implied_namespaces(read.collection()))
                 .ok_or_else(Status::unknown_path)?,
             false => self.source.clone(),

@@ -64,7 +64,7 @@ async fn no_read_is_answered_from_before_the_revision_that_it_names() {
 }
 
 #[tokio::test]
-async fn pages_share_a_snapshot_and_an_idle_list_can_be_followed_from_before_the_window() {
+async fn a_list_has_one_page_and_an_idle_one_can_be_followed_from_before_the_window() {
     let builder = Cluster::builder().stores(1).caches(1);
     let cluster = builder.cache_args(&["--window-age", "3s"]).start().await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
@@ -72,9 +72,8 @@ async fn pages_share_a_snapshot_and_an_idle_list_can_be_followed_from_before_the
     store.put(&key("a"), "{}").await;
     let first = http.json(&format!("{NAMESPACES}?limit=1")).await;
     let b = store.put(&key("b"), "{}").await;
-    let token = first["metadata"]["continue"].as_str().unwrap();
-    let rest = format!("{NAMESPACES}?continue={token}");
-    assert_eq!(http.names(&rest).await, ["default"]);
+    assert_eq!(first["items"].as_array().unwrap().len(), 2);
+    assert!(first["metadata"]["continue"].is_null());
 
     until("the window to move on", async || {
         store.put("/registry/minions/n1", "{}").await;
