@@ -21,7 +21,7 @@ use crate::past_sharing::PastSharing;
 use crate::proof::Prefix;
 use crate::reach::Reach;
 use crate::slices::Slices;
-use crate::source::ListedNamespaces;
+use crate::source::{KnownTransitions, ListedNamespaces};
 use crate::timing::{HEARTBEAT, duration_of};
 use crate::trimmed::Trimmed;
 use crate::upstream::{OldStates, Upstream, versions_at};
@@ -42,6 +42,7 @@ pub struct Mirror {
     /// The writes that this cache has confirmed, over either API.
     pub acknowledged: Arc<tidemark_etcd::Acknowledged>,
     old_states: Arc<OldStates>,
+    pub(crate) known_transitions: KnownTransitions,
     pub(crate) listed_namespaces: ListedNamespaces,
     first_run_id: u64,
 }
@@ -69,6 +70,7 @@ impl Mirror {
             slices,
             first_run_id: SmallRng::seed_from_u64(!seed).random(),
             old_states: Arc::new(OldStates::new(upstream.clone())),
+            known_transitions: KnownTransitions::default(),
             listed_namespaces: ListedNamespaces::default(),
             upstream,
             exchange: Exchange::default(),

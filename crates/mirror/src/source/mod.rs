@@ -14,7 +14,7 @@ pub use tidemark_slices::Slice;
 
 pub use self::earlier_past::EarlierOutcome;
 use self::full_copy::FullCopy;
-pub(crate) use self::namespaces::ListedNamespaces;
+pub(crate) use self::namespaces::{KnownTransitions, ListedNamespaces};
 use self::only_slices::OnlySlices;
 use crate::{Hold, Index, Mirror, Snapshot, Unproven, View, Watch};
 

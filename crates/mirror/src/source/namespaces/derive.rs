@@ -13,6 +13,7 @@ use crate::{Record, Snapshot, View};
 const DEFAULT: &str = "default";
 
 /// A namespace has got its first object, or has lost its last.
+#[derive(Clone)]
 pub struct Transition {
     /// Its revision is that of the change.
     pub namespace: Arc<Record>,

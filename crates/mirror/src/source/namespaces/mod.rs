@@ -5,17 +5,19 @@
 //! every cache gives the same events the same revisions, and a watch resumes at any of them.
 
 mod derive;
+mod known;
 mod listed;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_history::{Cursor, Flow, History, KeyRange, Reader, Revision};
+use tidemark_history::{Cursor, History, KeyRange, Reader, Revision};
 use tidemark_kube::{Catalog, Collection, Expiry, Read, Verb};
 use tokio::time::sleep;
 
-use self::derive::{Transition, names_in, namespace, transitions};
+use self::derive::{Transition, names_in, namespace};
+pub use self::known::KnownTransitions;
 pub use self::listed::ListedNamespaces;
 use super::full_copy::FullCopy;
 use super::{Abilities, Age, Past, Refusal, Source, State};
@@ -24,7 +26,7 @@ use crate::index::group_of;
 use crate::selection::{matches, watch_topic};
 use crate::{Hold, Index, Mirror, Record, Snapshot, Unproven, View, Watch};
 
-/// A watch has to look at the events of all objects, so it does that in batches.
+/// The events of all objects have to be looked at, so watches catch up in batches.
 const CATCH_UP_PERIOD: Duration = Duration::from_millis(100);
 /// A watcher that falls further behind than this, some 50,000 events, has to list again.
 const MAX_WINDOW_BYTES: usize = 16 << 20;
@@ -42,9 +44,8 @@ struct ImpliedNamespaces {
 struct Window {
     namespaces: Arc<Collection>,
     history: History<Index>,
-    /// The mirror's own history.
-    objects: Reader<Index>,
-    /// How far the mirror's events have been looked at. It ends when the mirror's other watchers do.
+    mirror: Arc<Mirror>,
+    /// It is never read, and only tells when the mirror's other watchers end.
     cursor: Option<Cursor<Index>>,
 }
 
@@ -59,7 +60,7 @@ impl Mirror {
         let window = Arc::new(Mutex::new(Window {
             namespaces: namespaces.clone(),
             history,
-            objects: self.history().clone(),
+            mirror: self.clone(),
             cursor: None,
         }));
         tokio::spawn(keep_up(Arc::downgrade(&window)));
@@ -85,17 +86,19 @@ async fn keep_up(window: Weak<Mutex<Window>>) {
 
 impl Window {
     fn catch_up(&mut self) {
-        let Some(cursor) = &mut self.cursor else {
+        let Some(cursor) = &self.cursor else {
             return;
         };
         // The view is taken first, so a cursor that still works shows that it continues the last one.
-        let objects = self.objects.view();
-        match cursor.read_through(objects.revision(), |_| Flow::More) {
-            Ok(_) if objects.has_state => self.extend_to(&objects),
-            _ => {
-                self.cursor = None;
-                self.history.orphan(|_| true);
-            }
+        let (objects, position) = (
+            self.mirror.history().view(),
+            self.history.draft().revision(),
+        );
+        if objects.has_state && objects.floor <= position && !cursor.is_orphaned() {
+            self.extend_to(&objects);
+        } else {
+            self.cursor = None;
+            self.history.orphan(|_| true);
         }
     }
 
@@ -106,7 +109,7 @@ impl Window {
         for Transition {
             namespace,
             is_added,
-        } in transitions(&self.namespaces, objects, after)
+        } in (self.mirror.known_transitions).after(after, &self.namespaces, objects)
         {
             if is_added {
                 self.history.pass_on(namespace, None, false);
@@ -156,7 +159,8 @@ impl ImpliedNamespaces {
             latest.indexes.era == objects.indexes.era
                 && Arc::ptr_eq(&latest.indexes.catalog, &objects.indexes.catalog)
         };
-        window.cursor = Some((window.objects).watch_keys(self.mirror.keys(), head, continues));
+        window.cursor =
+            Some((self.mirror.history()).watch_keys(self.mirror.keys(), head, continues));
         self.reader.view()
     }
 
@@ -226,7 +230,7 @@ impl Source for ImpliedNamespaces {
             return false;
         }
         let after = (revision - 1).clamp(objects.floor, objects.revision());
-        let all = transitions(read.collection(), &objects, after);
+        let all = (self.mirror.known_transitions).after(after, read.collection(), &objects);
         let mut missed = (all.iter().map(|it| &it.namespace))
             .filter(|it| it.mod_revision <= view.floor && matches(&read.selector, it));
         missed.next().is_none_or(|it| it.mod_revision == revision) && missed.next().is_none()
