@@ -1,6 +1,6 @@
 # Upgrade walks specless versions
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the tests and the design.
 
@@ -10,6 +10,10 @@ Status: open.
 
 **The same mistake elsewhere.** In front of etcd, 50,000 such versions hold all reads for 14 s, in 0.5.0 as well (seen). By reading, also a kind that gets its `owner` after its objects were written.
 
-**Fix.** None has been tried.
+**Fix.** From the second step of a search on, the answer to `Replaced` also carries up to 256 earlier versions of the key. The cache judges them as before, so no answer changes. Earlier releases ignore both new fields.
 
-**Test.** `bugs/scripts/upgrade_walks_specless_versions.py`, which is expected to fail.
+**Test.** `many_partial_versions_that_the_store_has_not_judged_take_few_calls` in `crates/tidemark/tests/cluster/http_api/overwritten.rs`, and `bugs/scripts/upgrade_walks_specless_versions.py`.
+
+**What is left.** Each version is still decoded while the stream waits. In front of etcd, or of a member that has not been upgraded, each still takes a call, as in every release.
+
+**Not built.** `notes_lost_specs` could come back. But an import, or a kind that gets its `owner` late, leaves damage without a note, and that would look deleted again.

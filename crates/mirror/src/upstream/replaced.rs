@@ -10,7 +10,7 @@ use tidemark_history::Key;
 use tidemark_kube::{Decoded, LOST_VERSION, note_of};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::tidemark::v1::ReplacedRequest;
+use tidemark_proto::tidemark::v1::{ReplacedRequest, ReplacedResponse};
 
 use super::source::Source;
 use super::{Upstream, is_compacted};
@@ -133,19 +133,28 @@ impl ReplacedVersions {
         mut previous: Option<Arc<Record>>,
         partial: &mut Option<Arc<Record>>,
     ) -> anyhow::Result<Replaced> {
-        for _ in 0..MAX_STEPS_BACK {
+        let mut earlier = Vec::new().into_iter();
+        for step in 0..MAX_STEPS_BACK {
             // Such a version has been completed, as far as that was possible.
             if let Some(before) = previous.take().or_else(|| self.held(&version, 1)) {
                 return Ok(as_replaced(&before));
             }
-            // A note that came with the value has been of no use.
-            if version.value.replaced().is_none()
-                && let Some(note) = self.noted_upstream(&version).await?
-                && !could_be_anybodys(&self.replacing(&version, Some(note.clone())))
-            {
-                return Ok(Some(note));
+            // A note that came with the value has been of no use. Of `earlier`, only the last can have one.
+            if version.value.replaced().is_none() && earlier.len() == 0 {
+                // Most searches end after one step.
+                let answer = self.ask_upstream(&version, step > 0).await?;
+                if let Some(note) = answer.value.map(|it| Arc::from(&it[..]))
+                    && !could_be_anybodys(&self.replacing(&version, Some(Arc::clone(&note))))
+                {
+                    return Ok(Some(note));
+                }
+                earlier = answer.earlier.into_iter();
             }
-            let Some(before) = self.read_before(&version).await? else {
+            let before = match earlier.next() {
+                Some(sent) => Some(admit(&self.source.upstream.catalog(), (&sent).into())),
+                None => self.read_before(&version).await?,
+            };
+            let Some(before) = before else {
                 // It was created and changed in one revision.
                 return Ok(Some(Arc::default()));
             };
@@ -175,17 +184,23 @@ impl ReplacedVersions {
         both.find(is_wanted).cloned()
     }
 
-    async fn noted_upstream(&mut self, version: &Record) -> anyhow::Result<Replaced> {
+    /// etcd has no such call, which gives an empty answer.
+    async fn ask_upstream(
+        &mut self,
+        version: &Record,
+        wants_earlier: bool,
+    ) -> anyhow::Result<ReplacedResponse> {
         let request = ReplacedRequest {
             key: version.key.to_vec().into(),
             mod_revision: version.mod_revision.0,
+            wants_earlier,
         };
         let call = (self.source).call(|mut client| async move { client.replaced(request).await });
         let Some(answer) = call.await? else {
-            return Ok(None);
+            return Ok(ReplacedResponse::default());
         };
         self.source.followed.revision_in(answer.header.as_ref())?;
-        Ok(answer.value.map(|value| value[..].into()))
+        Ok(answer)
     }
 
     async fn read_before(&mut self, version: &Record) -> anyhow::Result<Option<Arc<Record>>> {

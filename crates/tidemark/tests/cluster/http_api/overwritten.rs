@@ -1,6 +1,8 @@
 //! Every cache and edge agrees on whom it concerns when an object is overwritten with something else.
 
 use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use tidemark_kube::own_keys::listing_key;
 use tidemark_proto::etcdserverpb::PutRequest;
@@ -264,4 +266,36 @@ async fn an_edge_is_not_sent_one_nodes_damaged_pods_for_another_node() {
     expect_status(&http.get(&on_node(5)).await, 500);
     store.delete(&pod_key("large")).await;
     assert!(http.names(&on_node(5)).await.is_empty());
+}
+
+#[tokio::test]
+async fn many_partial_versions_that_the_store_has_not_judged_take_few_calls() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let keys = ["default/emptied", "other/waiting"].map(|it| format!("/registry/workloads/{it}"));
+    store.put(&keys[0], r#"{"spec":{"nodeName":"n1"}}"#).await;
+    for _ in 0..300 {
+        store
+            .put_all(keys.clone().map(|key| (key, "{}".into())))
+            .await;
+    }
+    let (file, calls) = (
+        declare(&cluster, &pods_under("workloads")),
+        Arc::new(AtomicUsize::new(0)),
+    );
+    let counted = calls.clone();
+    start_cache_behind(&mut cluster, &["--collections", &file], move |request| {
+        counted.fetch_add(request.uri().path().ends_with("/Replaced").into(), SeqCst);
+        Continue(request)
+    })
+    .await;
+    cluster.ready().await;
+    let http = cluster.caches[0].http();
+    assert!(expect_status(&http.get(&on_node(1)).await, 500).contains(&keys[0]));
+    assert!(http.names(&on_node(2)).await.is_empty());
+    assert_eq!(
+        http.names("/api/v1/namespaces/other/pods").await,
+        ["waiting"]
+    );
+    assert!(calls.load(SeqCst) < 100, "{calls:?}");
 }
