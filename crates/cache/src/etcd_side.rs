@@ -116,6 +116,10 @@ impl Backend for EtcdSide {
         self.mirror.reach_back(revision).await;
     }
 
+    fn has_failed_to_fetch(&self, revision: Revision) -> bool {
+        self.mirror.has_failed_to_fetch(revision)
+    }
+
     fn reach(&self) -> Revision {
         self.mirror.oldest()
     }

@@ -77,6 +77,11 @@ pub trait Backend: Send + Sync + 'static {
         self.history().wait_until(|it| !it.awaits_replacement).await;
     }
 
+    /// Whether that has fallen short of `revision` only for now, so that another attempt may get there.
+    fn has_failed_to_fetch(&self, _revision: Revision) -> bool {
+        false
+    }
+
     /// [`Backend::reach_back`] does nothing for a revision below this, as far as it has found out.
     fn reach(&self) -> Revision {
         Revision(0)

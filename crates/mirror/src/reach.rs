@@ -7,7 +7,7 @@
 //! | It may be of a replaced history | `first` | Everybody, for the whole era |
 //! | Upstream has compacted it, or its past is too large to fetch | `oldest` | Only those who need the events of all keys |
 //! | The window has no room for it | `is_extensible` | The same |
-//! | The attempts to fetch it failed | `failures` | Only those who were waiting for them |
+//! | The attempts to fetch it failed | `failures` | Only those who were waiting for them, who may ask again |
 
 use tidemark_history::Revision;
 use tokio::sync::watch;

@@ -76,6 +76,12 @@ impl Mirror {
         }
     }
 
+    /// Whether the window lacks the events after `revision` only because fetching them has failed. Ask
+    /// after [`Mirror::reach_back`]. Upstream has not refused them, so their reader is not "too old".
+    pub fn has_failed_to_fetch(&self, revision: Revision) -> bool {
+        revision < self.history().view().floor && self.why_too_old(revision) == Expiry::FetchFailed
+    }
+
     /// The window will not reach back beyond this revision, as far as the mirror has found out.
     pub fn oldest(&self) -> Revision {
         let reach = self.reach.extent();

@@ -58,9 +58,9 @@ impl<B: Backend> OlderPasts<B> {
         self.answered.remove(&id)
     }
 
-    /// The join `id`, which was too old, if it now waits for another try. If not, `from` is lowered to
-    /// where fetching could help a later one.
-    pub fn try_again(&mut self, id: SliceId, from: &mut Revision) -> Option<Join> {
+    /// The join `id`, which was too old, if it now waits for another try. If not, `refusal` is corrected
+    /// by what fetching could still do for a later one.
+    pub fn try_again(&mut self, id: SliceId, refusal: &mut Refusal) -> Option<Join> {
         let join = self.considered.remove(&id)?;
         let (after, reach) = (join.after?, self.backend.reach());
         if self.deferred.remove(&id).is_none() && reach <= after {
@@ -68,7 +68,11 @@ impl<B: Backend> OlderPasts<B> {
             self.waiting.entry(after).or_default().insert(id);
         } else if self.backend.store_kind().is_etcd() {
             // etcd cuts no slices.
-            if after < reach {
+            if self.backend.has_failed_to_fetch(after) {
+                *refusal = Refusal::NotYet;
+            } else if let Refusal::TooOld(from) = refusal
+                && after < reach
+            {
                 *from = reach.min(*from);
             }
             return None;

@@ -431,7 +431,7 @@ impl<B: Backend> Stream<B> {
                 self.older.forget(contents.id);
                 true
             }
-            Err((id, Refusal::TooOld(from))) => !self.defer(*id, from),
+            Err((id, refusal @ Refusal::TooOld(_))) => !self.defer(*id, refusal),
             Err(_) => true,
         });
         if answers.is_empty() {
@@ -460,9 +460,9 @@ impl<B: Backend> Stream<B> {
         self.put(message, frame).await
     }
 
-    /// Has a join whose past begins at `from` wait for older events, if there is hope of them.
-    fn defer(&mut self, id: SliceId, from: &mut Revision) -> bool {
-        let Some(join) = self.older.try_again(id, from) else {
+    /// Has a join that is too old wait for older events, if there is hope of them.
+    fn defer(&mut self, id: SliceId, refusal: &mut Refusal) -> bool {
+        let Some(join) = self.older.try_again(id, refusal) else {
             return false;
         };
         self.undo_join(id);

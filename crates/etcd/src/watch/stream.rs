@@ -139,6 +139,7 @@ impl<B: Backend> WatchStream<B> {
         let Some(watch) = self.watches.get(&id) else {
             return Ok(None);
         };
+        let awaited = (watch.source.is_reaching_back()).then(|| watch.source.position());
         let sent = match watch.sharing_group() {
             None => self.read_and_send(id, limit.unwrap_or(NO_LIMIT)).await,
             Some(group) => match group.next(watch.source.position(), limit) {
@@ -151,6 +152,12 @@ impl<B: Backend> WatchStream<B> {
             Ok(()) => {}
             // The store may still have its events. If the client resumes here, that watch waits for them.
             Err(Ending::TooOld(_)) if self.call.front.view().awaits_replacement => {
+                return Err(Error::Unhealthy.into());
+            }
+            // Upstream has not refused those events, so the client should ask again.
+            Err(Ending::TooOld(_))
+                if awaited.is_some_and(|it| self.call.front.backend.has_failed_to_fetch(it)) =>
+            {
                 return Err(Error::Unhealthy.into());
             }
             Err(Ending::TooOld(mut oldest)) => {

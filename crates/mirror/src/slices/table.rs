@@ -272,8 +272,10 @@ impl Table {
 
     /// Takes the answer to `ask`. `since` is where the feed began to follow it, if it was to.
     pub fn joined(&mut self, ask: &Ask, contents: SliceHistory, since: Option<Revision>) {
-        // What is already on its way may go beyond the limit, but only so far.
-        let is_overfull = !self.make_room() && self.bytes() / 2 > self.max_bytes;
+        // What is already on its way may go beyond the limit, but only so far. If no other slice is
+        // held, no later attempt would find more room.
+        let is_overfull =
+            !self.make_room() && self.bytes() / 2 > self.max_bytes && !self.evictable.is_empty();
         let is_needless = ask.with_state && self.has_copy;
         let (window, filled) = (self.window.view(), self.next_serial());
         let Some(entry) = self.answered(ask) else {

@@ -12,7 +12,7 @@ use super::{Abilities, Age, Past, Refusal, Source, State};
 use crate::barrier::Wants;
 use crate::timing::{BACKFILL_TIMEOUT, SHARED_PAST_PATIENCE};
 use crate::views::IfNotYet;
-use crate::{Hold, Index, Mirror, View, Watch, slices};
+use crate::{Hold, Index, Mirror, Unproven, View, Watch, slices};
 
 pub struct FullCopy(pub Arc<Mirror>);
 
@@ -84,11 +84,11 @@ impl FullCopy {
             Wants::State => IfNotYet::AskAgain,
             Wants::Window => IfNotYet::GiveUp,
         };
-        let mut is_slice_coming = false;
+        let mut no_slice = None;
         if tries_slice && past.may_use_slice {
             match slice(if_not_yet).await? {
                 Ok(view) => return Ok(view),
-                Err(why) => is_slice_coming = why == slices::Refusal::NotYet,
+                Err(why) => no_slice = Some(why),
             }
         }
         // The widest slice is everything, whose past goes into the mirror's own window.
@@ -99,16 +99,25 @@ impl FullCopy {
             true => Box::pin(mirror.while_in_touch(mirror.reach_back(revision).map(Ok))).await?,
             false => mirror.history().view(),
         })?;
-        // Upstream has not refused these events, so the reader must not be told that they are gone.
-        if is_slice_coming
-            && view.floor > revision
-            && mirror.why_too_old(revision) != Expiry::Compacted
-        {
-            drop(view);
-            let outcome = slice(IfNotYet::AskAgain).await?;
-            return outcome.or_else(|_| mirror.checked(mirror.history().view()));
+        if view.floor <= revision || mirror.why_too_old(revision) == Expiry::Compacted {
+            return Ok(view);
         }
-        Ok(view)
+        // Upstream has not refused these events, so the reader is not "too old" while they may come.
+        drop(view);
+        if no_slice == Some(slices::Refusal::NotYet) {
+            match slice(IfNotYet::AskAgain).await? {
+                Ok(view) => return Ok(view),
+                Err(why) => no_slice = Some(why),
+            }
+        }
+        let is_refused = matches!(no_slice, Some(slices::Refusal::TooOld(_)));
+        if no_slice == Some(slices::Refusal::Full) {
+            Err(Unproven::Full.into())
+        } else if !is_refused && mirror.has_failed_to_fetch(revision) {
+            Err(Refusal::NotYet("the cache could not fetch older events"))
+        } else {
+            mirror.checked(mirror.history().view())
+        }
     }
 }
 

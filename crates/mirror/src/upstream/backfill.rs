@@ -35,7 +35,7 @@ use crate::upstream::Upstream;
 /// etcd sends a watch that is catching up this many revisions at a time, ten times a second.
 pub const SEGMENT_REVISIONS: i64 = 1000;
 pub const SEGMENTS_AT_ONCE: usize = 12;
-/// etcd loads a segment whole for every attempt, so after this many its readers are told "too old".
+/// etcd loads a segment whole for every attempt, so after this many its readers have to ask again.
 const MAX_PLAIN_ATTEMPTS: u32 = 3;
 
 /// The events after `floor`, up to the floor of the piece before.

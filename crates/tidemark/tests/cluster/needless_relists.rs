@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
@@ -510,7 +511,8 @@ async fn a_chained_cache_does_not_take_failed_attempts_upstream_for_a_compaction
     check_second_attempt_for_older_events(true).await;
 }
 
-async fn check_second_attempt_for_older_events(is_chained: bool) {
+/// A cache as if on etcd, a revision from before its start, and a switch that fails its new watches.
+async fn start_with_failing_past() -> (Cluster, i64, Arc<AtomicBool>) {
     let mut cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
     let held = store.put_pod("a", "n1").await;
@@ -527,6 +529,14 @@ async fn check_second_attempt_for_older_events(is_chained: bool) {
     })
     .await;
     cluster.ready().await;
+    store.put_pod("c", "n1").await;
+    cluster.caches[0].http().names(PODS).await;
+    (cluster, held, is_failing)
+}
+
+async fn check_second_attempt_for_older_events(is_chained: bool) {
+    let (mut cluster, held, is_failing) = start_with_failing_past().await;
+    let store = cluster.stores[0].etcd();
     if is_chained {
         // With no room for a slice, a resume needs the past of all keys.
         start_cache(&mut cluster, Some(0), &["--slice-bytes=1"]).await;
@@ -535,12 +545,64 @@ async fn check_second_attempt_for_older_events(is_chained: bool) {
     store.put_pod("c", "n1").await;
     cache.http().names(PODS).await;
     is_failing.store(true, SeqCst);
-    assert_too_old(cache, PODS, held).await;
+    let path = format!("{PODS}watch=true&resourceVersion={held}");
+    assert_eq!(cache.http().get(&path).await.status, 429);
     is_failing.store(false, SeqCst);
-    until("a resume", async || {
-        resumed(cache, PODS, held).await["type"] == "ADDED"
-    })
+    assert_resumes(cache, PODS, held, "b").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_over_etcd_v3_is_not_told_that_events_which_failed_to_come_are_compacted() {
+    let (cluster, held, is_failing) = start_with_failing_past().await;
+    is_failing.store(true, SeqCst);
+    let mut watch = cluster.caches[0]
+        .etcd()
+        .watch("/registry/pods/", held)
+        .await;
+    assert_eq!(
+        watch.try_next().await.unwrap_err().code(),
+        tonic::Code::Unavailable
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_is_not_too_old_while_other_readers_fill_the_memory_for_slices() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let held = store.put_pod("first", "other").await;
+    for _ in 0..12 {
+        store.put_all([padded("busy", "other", 200_000)]).await;
+    }
+    // Each node's past is more than the sockets hold, and three are more than the limit.
+    for nth in 0..5 * 11 {
+        let mut pod = pod(&format!("p{nth}"), &format!("n{}", nth % 5));
+        pod["pad"] = Alphanumeric
+            .sample_string(&mut rand::rng(), 1_000_000)
+            .into();
+        store.put(&pod_key(&name_of(&pod)), pod.to_string()).await;
+    }
+    start_cache(
+        &mut cluster,
+        None,
+        &["--window-bytes=1MiB", "--slice-bytes=24MiB"],
+    )
     .await;
+    let mut unread = Vec::new();
+    for node in 0..5 {
+        let path =
+            format!("{PODS}fieldSelector=spec.nodeName=n{node}&watch=true&resourceVersion={held}");
+        unread.push(
+            cluster.caches[0]
+                .http()
+                .try_send("GET", &path)
+                .await
+                .unwrap(),
+        );
+    }
+    assert_eq!(unread[4].status(), 429);
+    drop(unread);
+    let last = ON_N1.replace("n1", "n4");
+    assert_resumes(&cluster.caches[0], &last, held, "p4").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -50,7 +50,7 @@ pub enum Past {
     Forgotten(Revision),
     /// Below this revision, objects may have had another form.
     Unlike(Revision),
-    /// kube-apiserver did not answer, so those who still wait have to ask again.
+    /// kube-apiserver or the store did not answer, so those who still wait have to ask again.
     Unanswered,
 }
 
@@ -153,7 +153,9 @@ impl Sources {
         let mut asked = Some(wanted);
         let (floor, events, shown) = match witness {
             Witness::Store => {
-                let (mut floor, mut events) = self.in_store(wanted, through).await;
+                let Some((mut floor, mut events)) = self.in_store(wanted, through).await else {
+                    return Past::Unanswered;
+                };
                 let (shown, is_unanswered) = self.show(&events, max_bytes).await;
                 // Their fetches would keep the readers waiting for minutes, and a list takes seconds.
                 let forgotten = events.len().saturating_sub(shown.raw.len());
@@ -183,7 +185,9 @@ impl Sources {
             Witness::Gap => {
                 let after = lowest.max(wanted - GAP_MARGIN_REVISIONS);
                 let reading = self.mirror.read_gap(&self.keys, after, through, max_bytes);
-                let (floor, events) = reading.await;
+                let Some((floor, events)) = reading.await else {
+                    return Past::Unanswered;
+                };
                 (floor, events, ShownVersions::default())
             }
         };
@@ -198,7 +202,12 @@ impl Sources {
         }
     }
 
-    async fn in_store(&self, wanted: Revision, through: Revision) -> (Revision, Vec<Event>) {
+    /// `None` if the store has failed to send them.
+    async fn in_store(
+        &self,
+        wanted: Revision,
+        through: Revision,
+    ) -> Option<(Revision, Vec<Event>)> {
         let (mirror, mut asked) = (&self.mirror, wanted);
         let view = loop {
             let (view, oldest) = (mirror.reach_back(asked).await, mirror.oldest());
@@ -208,10 +217,13 @@ impl Sources {
             }
             asked = oldest;
         };
+        if mirror.has_failed_to_fetch(asked) {
+            return None;
+        }
         let floor = view.floor.clamp(wanted, through);
         let events = view.events_on(Topic::of_range(&self.keys), floor, through);
         let events = events.filter(|event| self.keys.contains(&event.record.key));
-        (floor, events.cloned().collect())
+        Some((floor, events.cloned().collect()))
     }
 
     /// As many of the versions that the store's `events` wrote as kube-apiserver still replays, and
