@@ -54,7 +54,7 @@ async fn assert_too_old(cache: &Node, read: &str, revision: i64) {
 }
 
 /// Writes until the window of `cache` has left `revision` behind.
-async fn outlast(store: &Etcd, cache: &Node, revision: i64) {
+pub async fn outlast(store: &Etcd, cache: &Node, revision: i64) {
     until("the window to move on", async || {
         store.put("/registry/busy/a", "").await;
         cache.metric("tidemark_cache_window_floor").await > revision as f64

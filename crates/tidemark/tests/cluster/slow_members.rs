@@ -17,6 +17,7 @@ use tonic::body::Body;
 use tower::ServiceExt;
 
 use crate::harness::*;
+use crate::needless_relists::outlast;
 use crate::strays::names_once_served;
 
 fn pods_on(node: impl std::fmt::Display) -> String {
@@ -295,14 +296,13 @@ async fn a_chained_cache_asks_for_the_past_where_its_probes_are_answered() {
             .put_pod(&format!("p{node}"), &format!("n{node}"))
             .await;
     }
-    // So that no resume shares the past of all keys.
-    let large = Alphanumeric.sample_string(&mut rand::rng(), 500_000);
-    store.put("/registry/other/large", large).await;
     *both.distant.lock() = Some(1);
     let urls = both.lead_to(&cluster, &cluster.caches[0]).await;
-    let chained = cluster.add_cache(&urls, &[]);
+    let chained = cluster.add_cache(&urls, &["--window-age=1s"]);
     chained.start();
     chained.ready().await;
+    // So that each resume needs its slice.
+    outlast(&store, chained, store.revision().await).await;
     names_once_served(chained).await;
     both.calls.lock().clear();
     for node in 0..9 {
@@ -314,6 +314,7 @@ async fn a_chained_cache_asks_for_the_past_where_its_probes_are_answered() {
     }
     // A lane to the distant address would open only after a probe there.
     sleep(Duration::from_secs(3)).await;
+    assert!(both.count(0, "Follow") > 0);
     // A lane that finds its source silent for a second, as on a busy machine, tries the other.
     assert!(both.count(1, "Follow") < 4, "{:?}", both.calls.lock());
 }
