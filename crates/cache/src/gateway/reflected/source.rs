@@ -141,12 +141,15 @@ impl Reflected {
         let reached = self
             .ended
             .run_until_cancelled(timeout(BACKFILL_TIMEOUT, reaching));
-        let late = Refusal::NotYet("the cache is still fetching older events");
-        reached.await.ok_or(ENDED)?.or(Err(late))?;
+        let is_late = reached.await.ok_or(ENDED)?.is_err();
+        // kube-apiserver may well have those changes. It also sends no bookmark while etcd stands still.
+        let may_pass_on = revision >= self.defined_at
+            && (self.upstream.as_ref()).is_some_and(|it| it.lacks_bookmarks());
+        if is_late && !may_pass_on {
+            return Err(Refusal::NotYet("the cache is still fetching older events"));
+        }
         let view = self.view(Age::Any).await?;
-        // kube-apiserver may well have those changes.
-        let lacks_bookmarks = (self.upstream.as_ref()).is_some_and(|it| it.lacks_bookmarks());
-        match lacks_bookmarks && (self.defined_at..view.floor).contains(&revision) {
+        match may_pass_on && revision < view.floor {
             true => Err(Refusal::PassOn),
             false => Ok(view),
         }

@@ -26,6 +26,7 @@ const START: i64 = 1000;
 struct Model {
     remembers_from: i64,
     compacted_below: i64,
+    lacks_bookmarks: bool,
     lists: AtomicUsize,
 }
 
@@ -57,6 +58,9 @@ fn list(revision: i64) -> List {
 
 impl WatchCache for Model {
     fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        if self.lacks_bookmarks {
+            return futures::stream::pending().boxed();
+        }
         let refusal = (after < self.remembers_from).then_some(Replayed::TooOld);
         let changes = (after / 10 + 1..=START / 10).map(|nth| written(nth % 3, nth * 10));
         futures::stream::iter(
@@ -83,7 +87,7 @@ impl Upstream for Model {
     }
 
     fn lacks_bookmarks(&self) -> bool {
-        false
+        self.lacks_bookmarks
     }
 
     async fn pass_barrier(&self) -> Option<i64> {
@@ -212,6 +216,28 @@ async fn a_read_that_is_not_proven_is_left_to_kube_apiserver() {
     } = Followed::new(Model::default(), 0);
     assert!(kind.position(Age::Any).await.is_ok());
     assert_eq!(kind.position(Age::Fresh).await.err(), Some(Refusal::PassOn));
+}
+
+#[tokio::test]
+async fn a_resume_that_waits_in_vain_for_a_bookmark_is_left_to_kube_apiserver() {
+    let model = Model {
+        lacks_bookmarks: true,
+        ..Model::default()
+    };
+    let followed = Followed::new(model, 900);
+    let refusal = async |from: i64| {
+        let past = Past {
+            revision: Revision(from - 1),
+            may_use_slice: false,
+        };
+        followed
+            .kind
+            .changes(&followed.read, Some(past))
+            .await
+            .err()
+    };
+    assert_eq!(refusal(950).await, Some(Refusal::PassOn));
+    assert_eq!(refusal(899).await, None, "it is too old for the definition");
 }
 
 #[tokio::test]
