@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 
+use super::ApiServers;
 use super::credentials::Credentials;
 use super::health::release_in;
 use super::server::{Answer, JSON, Query};
@@ -24,7 +25,7 @@ impl Process {
 
     /// The 34 of v1.34.3, if it is named by its release.
     pub(super) fn minor_release(&self) -> Option<u32> {
-        self.0.strip_prefix('v')?.split('.').nth(1)?.parse().ok()
+        minor_of(&self.0)
     }
 
     pub(super) fn of(credentials: &Credentials, answer: &Answer) -> anyhow::Result<Self> {
@@ -42,4 +43,17 @@ impl Process {
         let started = started.context("/metrics/slis lacks process_start_time_seconds")?;
         Ok(Self(started.to_owned()))
     }
+}
+
+impl ApiServers {
+    /// Whether a proof that a quiet kind is fresh has to wait for etcd's own notice of progress, which can
+    /// take minutes. Only from 1.31 on does a probe make kube-apiserver ask for one.
+    pub fn is_slow_to_prove(&self) -> bool {
+        let is_old = |release: &str| minor_of(release).is_some_and(|it| it < 31);
+        self.is_api_only() && self.reports.borrow().iter().any(|it| is_old(&it.version))
+    }
+}
+
+fn minor_of(release: &str) -> Option<u32> {
+    release.strip_prefix('v')?.split('.').nth(1)?.parse().ok()
 }

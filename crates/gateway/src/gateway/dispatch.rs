@@ -327,12 +327,16 @@ impl Gateway {
         caller: &Credential,
         read: &Attributes,
     ) -> Result<Outcome, Refusal> {
-        let may_fall_back = is_urgent(read) || is_persons_list(caller, read);
+        let is_impatient = is_urgent(read)
+            || read.verb == Verb::List
+                && !takes_cached_state(visit.request, read.verb)
+                && self.servers.is_slow_to_prove();
+        let may_fall_back = is_impatient || is_persons_list(caller, read);
         let was_starting = self.servers.is_none_ready();
         let take_turn = || Box::pin(self.fallback.turn(caller.flow(), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
-            while !is_urgent(read) && !self.routes.awaits_large_list(read) {
+            while !is_impatient && !self.routes.awaits_large_list(read) {
                 sleep(URGENT_PATIENCE / 4).await;
             }
             take_turn().await
