@@ -368,6 +368,56 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			assert.Contains(t, items, "new-form")
 		})
 
+		run("a changed service does not wait for the fetch of the one before", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			const path = "/api/v1/namespaces/default/services"
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?labelSelector=fetched&", revision)
+			fetchingSecond := make(chan struct{})
+			noteSecond := sync.OnceFunc(func() { close(fetchingSecond) })
+			proxy.answer(func(request *http.Request) bool {
+				selector := request.URL.Query().Get("fieldSelector")
+				if selector == "metadata.name=second" {
+					noteSecond()
+				}
+				return selector == "metadata.name=first"
+			}, func(w http.ResponseWriter, request *http.Request) {
+				select {
+				case <-fetchingSecond:
+					forwarder.ServeHTTP(w, request)
+				case <-t.Context().Done():
+				}
+			})
+			for _, name := range []string{"first", "second"} {
+				write(t, "POST", path, `{"metadata":{"name":"`+name+`","labels":{"fetched":""}},"spec":{"type":"ExternalName","externalName":"example.com"}}`)
+			}
+			require.Contains(t, next(), `"first"`)
+			assert.Contains(t, next(), `"second"`)
+		})
+
+		t.Run("before 1.31 a list is passed on before its proof fails", func(t *testing.T) {
+			t.Parallel()
+			const path = "/api/v1/pods"
+			proxy := new(processProxy)
+			cache := proxy.startCache(t, cluster)
+			reader := managedReader{t, client, cache.HTTP}
+			proxy.answer(func(request *http.Request) bool {
+				isProof := request.URL.Path == "/api/v1/namespaces/default/pods" && request.ProtoMajor == 2
+				return isProof || request.URL.Path == "/version"
+			}, func(w http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != "/version" {
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				_, _ = io.WriteString(w, `{"gitVersion":"v1.30.0"}`)
+			})
+			cache.AwaitOutput("v1.30.0")
+			reader.fromMemory(path + "?resourceVersion=0")
+			_, isFromMemory := reader.get(path)
+			assert.False(t, isFromMemory)
+			_, metrics := fetch(t, sure(cluster.Certificates.HTTPClient()), "GET", reader.url+"/metrics", "")
+			assert.Contains(t, metrics, "tidemark_cache_staleness_seconds 0.0\n")
+		})
+
 		run("an APIService takes a built-in group", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			const path = "/apis/policy/v1/poddisruptionbudgets"
 			reader.fromMemory(path)

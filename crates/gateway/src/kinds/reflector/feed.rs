@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::stream::{FuturesOrdered, StreamExt};
 use http::Response;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -28,6 +29,8 @@ const FIRST_STALL: Duration = Duration::from_millis(500);
 const LONGEST_STALL: Duration = Duration::from_secs(4);
 /// A new watch starts behind, so it moves for its lag only after this many of those times.
 const STALLS_TO_CATCH_UP: u32 = 20;
+/// Each change of a service or claim is fetched. With a round trip of 50 ms, this allows 320 a second.
+const FETCHES_AT_ONCE: usize = 16;
 
 /// The long watch, and the revision after which it begins.
 type Opened = (Response<Incoming>, i64);
@@ -135,40 +138,30 @@ impl KindUpstream {
             })
         }));
         let (began, mut was_behind, mut mark) = (Instant::now(), false, Mark::whole(start));
+        let (mut completing, mut has_ended) = (FuturesOrdered::new(), false);
         loop {
             has_new_bytes.store(false, Relaxed);
-            let Ok(next) = timeout(stall, wire.replayed()).await else {
-                if was_behind && !has_new_bytes.load(Relaxed) {
-                    return End::Stalled;
+            let may_read = !has_ended && completing.len() < FETCHES_AT_ONCE;
+            let completed = tokio::select! {
+                biased;
+                Some(completed) = completing.next() => completed,
+                next = timeout(stall, wire.replayed()), if may_read => {
+                    if let Ok(next) = next {
+                        has_ended = matches!(next, None | Some(Replayed::TooOld));
+                        completing.push_back(self.complete(next));
+                    } else if completing.is_empty() {
+                        if was_behind && !has_new_bytes.load(Relaxed) {
+                            return End::Stalled;
+                        }
+                        was_behind = (self.prover).with_barrier(|it| it.take_stranding() || it.is_behind());
+                    }
+                    continue;
                 }
-                was_behind = self
-                    .prover
-                    .with_barrier(|it| it.take_stranding() || it.is_behind());
-                continue;
             };
             was_behind = false;
-            let news = match next {
-                None => return End::Closed,
-                Some(Replayed::TooOld) => return End::TooOld,
-                Some(Replayed::Through(revision)) => Replayed::Through(revision),
-                Some(Replayed::Change(mut change)) => {
-                    let Version {
-                        namespace,
-                        name,
-                        revision,
-                        ..
-                    } = &change.version;
-                    if !change.is_deletion && !self.archive.kind.is_shown_by_watches() {
-                        match self.archive.fetch(namespace, name, *revision).await {
-                            Ok(version) if version.revision == *revision => {
-                                change.version = version
-                            }
-                            Err(crate::Unfetched::Failed) => return End::Stalled,
-                            _ => return End::TooOld,
-                        }
-                    }
-                    Replayed::Change(change)
-                }
+            let news = match completed {
+                Ok(news) => news,
+                Err(end) => return end,
             };
             mark = mark.after(&news);
             _ = self.room.subscribe().wait_for(|it| *it >= 0).await;
@@ -183,6 +176,30 @@ impl KindUpstream {
             if lags && began.elapsed() > STALLS_TO_CATCH_UP * stall {
                 return End::Stalled;
             }
+        }
+    }
+
+    /// Puts what the watch has brought into the form that lists show, for kinds where that differs.
+    async fn complete(&self, next: Option<Replayed>) -> Result<Replayed, End> {
+        match next.ok_or(End::Closed)? {
+            Replayed::TooOld => Err(End::TooOld),
+            Replayed::Change(mut change)
+                if !change.is_deletion && !self.archive.kind.is_shown_by_watches() =>
+            {
+                let Version {
+                    namespace,
+                    name,
+                    revision,
+                    ..
+                } = &change.version;
+                change.version = match self.archive.fetch(namespace, name, *revision).await {
+                    Ok(version) if version.revision == *revision => version,
+                    Err(crate::Unfetched::Failed) => return Err(End::Stalled),
+                    _ => return Err(End::TooOld),
+                };
+                Ok(Replayed::Change(change))
+            }
+            news => Ok(news),
         }
     }
 }
