@@ -18,8 +18,13 @@ connection leads to several processes. By reading, the release is not asked agai
 its defaults stay until the watch next ends. The script now deals requests in that way in a second round.
 
 **Rejected.** Nothing shows such a balancer for certain, so it cannot be refused: it can ask for a client certificate as kube-apiserver does, and all processes
-can advertise one address. Listing every kind every few minutes would only bound the time. Comparing whenever the holders of kube-apiserver's identity leases
-change was not tried.
+can advertise one address. Listing every kind every few minutes would only bound the time.
+
+**A second attempt failed.** The cache listed kube-apiserver's identity leases every 2 s, and compared every kind when a holder was replaced or had not renewed for
+12 s. That passed a test with made-up leases, and failed the script. On 1.34, a second process on the host renewed the first one's lease under the first one's
+identity, also after that had been killed. So the leases show no replacement on one host. Every cluster would also have paid a list of each kind for each late renewal.
+
+**Not tried.** From 1.34 on, the long watch could bring the objects too, as a streamed list. One request reaches one process, whatever the balancer does.
 
 **Cost.** A watch that kube-apiserver ends for lagging now costs a list too.
 
