@@ -121,7 +121,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Applying what `collections show` printed does not take a status subresource away again](shown_file_keeps_status_subresource.md)
 - [In a list with keys, a patch of one member of an item deletes a field that the schema has dropped](new_list_key_loses_dropped_field.md)
 - [In a list without keys, an item that one write moves and changes loses a field that the schema has dropped](keyless_item_loses_dropped_field.md)
-- [One of two equal items loses a field that the schema has dropped, if a write moves and changes it](twin_item_loses_dropped_field.md) (**open**)
+- [One of two equal items loses a field that the schema has dropped, if a write moves and changes it](twin_item_loses_dropped_field.md)
+- [An eviction or a binding is forwarded while a cache refuses every other write with a precondition](eviction_passes_refused_revisions.md)
 
 ## Wrong answer
 
@@ -334,9 +335,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer keeps the old form if it listed at a late kube-apiserver that no cache has asked](resume_from_unreached_late_apiserver.md) (**open**)
 - [A forwarded informer keeps the old form if the only cache is killed within a second of a change to the CRD](killed_cache_leaves_floor_unraised.md)
 - [`collections move` takes a prefix that declares pods otherwise, and the pods vanish](move_changes_default_kind.md)
-- [After a restore by a slow clock, a cache that saw both histories still serves a resume from the first](restarted_cache_serves_reissued_revision.md) (**open**)
+- [After a restore by a slow clock, a cache that saw both histories still serves a resume from the first](restarted_cache_serves_reissued_revision.md)
 - [A watch that resumes late at a lone store on an old disk skips changes](late_resume_at_old_lone_disk_skips_changes.md) (**open**)
-- [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md) (**open**)
+- [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md)
+- [During the upgrade, a paged list of namespaces holds some twice](old_cache_repeats_namespaces.md)
 
 ## Security
 
@@ -420,7 +422,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A proxy that named no client could write](visible_proxy_may_write.md)
 - [A cache that had lost its rights kept trusting a dropped authority](unbound_cache_keeps_dropped_authority.md)
 - [With `--goaway-chance` at kube-apiserver, a revoked user's watch of secrets outlives `--min-request-timeout`](goaway_prolongs_revoked_watch.md)
-- [With only the API, a revoked user is shown newer objects for a second after the reviewing kube-apiserver loses etcd](revocation_missed_until_readyz_fails.md) (**open**)
+- [With only the API, a revoked user is shown newer objects for a second after the reviewing kube-apiserver loses etcd](revocation_missed_until_readyz_fails.md)
 - [Eight paused readers of a forwarded RangeStream take 1.5 GiB of a cache's memory](forwarded_range_streams_fill_memory.md)
 - [A replaced CA with no probe stays trusted while kube-apiserver cannot publish its successor](unprobed_authority_outlives_replacement.md)
 - [In front of etcd, a writer that had lost its permission kept renewing a guarded object's lease](overlapping_renewals_outlive_right.md)
@@ -429,8 +431,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Counts of compressed bytes told a node whether it had guessed another node's value](compressed_list_counts_confirm_guess.md)
 - [Behind a cache without TLS in front of etcd, a writer that has lost its permission keeps renewing](chained_renewal_outlives_right.md)
 - [A transaction that also writes shows a plain writer the secrets of a newly recorded prefix](writing_txn_shows_new_secret.md)
-- [A paused cache sends a plain reader the secrets of a new prefix inside its own](paused_cache_shows_inner_secrets.md) (**open**)
-- [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md) (**open**)
+- [A paused cache sends a plain reader the secrets of a new prefix inside its own](paused_cache_shows_inner_secrets.md)
+- [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md)
+- [While etcd is slow to list a lease's keys, any writer can renew that lease](slow_list_lets_any_writer_renew.md) (**open**)
 
 ## Outage or memory
 
@@ -622,7 +625,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Gets that a client left unread took gigabytes](unread_gets_take_gigabytes.md)
 - [Stranger writes to audit log](stranger_writes_to_audit_log.md)
 - [Writers in line never win](writers_in_line_never_win.md)
-- [Unread namespace lists take memory](unread_namespace_lists_take_memory.md) (**open**)
+- [Unread namespace lists take memory](unread_namespace_lists_take_memory.md)
 - [Edge resumes at cut off cache](edge_resumes_at_cut_off_cache.md)
 - [Lagging member holds up slices](lagging_member_holds_up_slices.md)
 - [Edge stays with late member](edge_stays_with_late_member.md)
@@ -643,7 +646,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md)
 - [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
 - [New owner fails running caches](new_owner_fails_running_caches.md)
-- [Upgrade walks specless versions](upgrade_walks_specless_versions.md) (**open**)
+- [Upgrade walks specless versions](upgrade_walks_specless_versions.md)
 - [Label redirects without authority](label_redirects_without_authority.md)
 - [The container image could not be built](image_lacks_included_file.md)
 - [An operator's limit slowed another cache's feed](limit_slows_other_caches_feed.md)
@@ -692,7 +695,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An upgraded member takes several times `--history-bytes`, far past the sizing rule](upgrade_inflates_history.md)
 - [After an export, an object that the store served fails every list of its kind](export_makes_good_object_unreadable.md)
 - [A member whose disk stalls while it is cut off keeps its watches open and silent, and a lock is never passed on](cut_off_and_stalled_member_keeps_watches.md)
-- [A member that needs a snapshot does not notice its stalled disk, and a third of all direct writes time out](stall_during_snapshot_goes_unnoticed.md) (**open**)
+- [A member that needs a snapshot does not notice its stalled disk, and a third of all direct writes time out](stall_during_snapshot_goes_unnoticed.md)
 - [A cache under steady writes took a minute to stop](busy_cache_stops_late.md)
 - [Many gets silenced their connection's watch](many_gets_silence_watch.md)
 - [A raised limit left watches paused](raised_limit_leaves_watches_paused.md)
@@ -702,9 +705,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A client that sent writes and read nothing filled a server's memory](unacknowledged_writes_fill_memory.md)
 - [While etcd answers in over a second, a plain reader's forwarded watch gets one message for each round trip](slow_etcd_starves_readers_watch.md)
 - [Once a lone store has restarted, its caches cancel watches from the present, and `etcdctl lock` fails](restarted_lone_store_cancels_current_watch.md)
-- [After a burst on its own link, an edge stays with a late member and refuses reads for minutes](burst_keeps_edge_at_late_member.md) (**open**)
-- [Resumes stall behind two caches that name each other](ring_of_caches_stalls_resumes.md) (**open**)
-- [While controllers fight over a CRD's annotation, forwarded watches of its kind get no events](busy_crd_holds_forwarded_events.md) (**open**)
+- [After a burst on its own link, an edge stays with a late member and refuses reads for minutes](burst_keeps_edge_at_late_member.md)
+- [Resumes stall behind two caches that name each other](ring_of_caches_stalls_resumes.md)
+- [While controllers fight over a CRD's annotation, forwarded watches of its kind get no events](busy_crd_holds_forwarded_events.md)
+- [A snapshot that does not fit takes the log's room, and stops members whose disks are not full](failing_snapshot_stops_members.md)
+- [With only the API, the changes that wait to be published are not bounded in bytes](held_back_changes_are_unbounded.md)
+- [Idle watchers of namespaces stall a cache for seconds after a large deletion](namespace_watchers_stall_cache.md)
+- [A watcher over HTTP/1.0 that announces a body and leaves without sending it keeps its seat](watcher_with_unsent_body_keeps_its_seat.md)
 
 ## Needless "too old"
 
@@ -786,7 +793,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When a renewed cache's old certificate expires, its clients lose their places at locks, and their forwarded watches](renewed_certificate_drops_lock_waiter.md)
 - [One reset connection expired a quiet kind's resumes](unanswered_look_back_expires_quiet_kind.md)
 - [After an interrupted `collections move`, the next start of a cache made resumes fail with 410](interrupted_move_expires_watches.md)
-- [With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them](compaction_expires_moved_watch.md)
+- [With only the API, a compaction during a short loss of connections gives watchers 410, where kube-apiserver resumes them](compaction_expires_moved_watch.md) (**open**)
 - [When etcd and one cache restart together, the clients of a cache that kept running have to list again](starting_cache_expires_witnessed_revisions.md)
 - [With kubeadm's etcd certificate on Tidemark's store, a watch from a list is too old](kubeadm_certificate_stops_advance.md)
 - [A stalled disk cancels the watches of Go clients that have every member's address](stalled_disk_cancels_go_watches.md)
@@ -796,13 +803,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a plain restart of etcd and its cache, those who wait for a lock or an election fail](restart_fails_lock_waiters.md)
 - [On Kubernetes 1.29, after a plain restart every watch from a new passed-on list of a quiet kind is too old](restart_loops_passed_on_lists.md)
 - [A new watch at a member without a leader ended its client's other watches](new_watch_ends_open_watches.md)
-- [While only some kube-apiservers have dropped an etcd override, informers of that resource keep relisting](half_removed_override_expires_every_watch.md) (**open**)
+- [While only some kube-apiservers have dropped an etcd override, informers of that resource keep relisting](half_removed_override_expires_every_watch.md)
 - [A cache that loses etcd for 3 s ends `kubectl get -w`, and its forwarded watches deliver nothing](cut_off_cache_stops_forwarded_watches.md)
-- [Upgrading a cache from 0.6.0 expires resumes of quiet resources if namespaces have changed often](first_floor_expires_quiet_resume.md) (**open**)
-- [While a member reads a snapshot, it calls revisions compacted that the store has never compacted](catching_up_cancels_recent_resume.md) (**open**)
-- [A member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](snapshot_cancels_quiet_prefix_watch.md) (**open**)
+- [Upgrading a cache from 0.6.0 expires resumes of quiet resources if namespaces have changed often](first_floor_expires_quiet_resume.md)
+- [While a member reads a snapshot, it calls revisions compacted that the store has never compacted](catching_up_cancels_recent_resume.md)
+- [A member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](snapshot_cancels_quiet_prefix_watch.md)
 - [After a plain restart of etcd, a cache cancels watches from a future revision](restart_cancels_future_watches.md) (**open**)
 - [A resume gets 410 if the replay of its past takes longer than `--window-age`](slow_past_outlasts_window.md)
+- [A resume was "too old" although upstream had only failed to send its events](failed_fetch_expires_resume.md)
+- [With only the API, one failed probe after a CRD's change gives a later resume 410](failed_probe_expires_resume_after_changed_crd.md)
+- [A later page of namespaces gets 410 although the store still has its revision](namespace_token_expires_early.md)
 
 ## Smaller
 
@@ -952,15 +962,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a plain restart of etcd, a leader that guards its writes by its key's revision can neither write nor resign](restart_breaks_fence_for_good.md)
 - [Given a cache's etcd port, status calls every member of a healthy etcd unreachable](status_through_cache_fails_for_etcd.md)
 - [With only the API and no watch cache, a list with `resourceVersion=0` lacks the latest change until there is another](list_without_watch_cache_stays_behind.md)
-- [After a restore of etcd without the bump, a cache behind another refuses a free lock](chained_cache_refuses_locks_after_restore.md) (**open**)
-- [Many locks at once on one lease cost etcd many writes each](locks_on_one_lease_flood_etcd.md) (**open**)
+- [After a restore of etcd without the bump, a cache behind another refuses a free lock](chained_cache_refuses_locks_after_restore.md)
+- [Many locks at once on one lease cost etcd many writes each](locks_on_one_lease_flood_etcd.md)
 - [In front of etcd, a writer's transaction over two prefixes has less room than the manual says](txn_over_two_prefixes_has_less_room.md) (**open**)
 - [A full cache's 429, and a 431, leave no audit event](full_cache_refuses_unaudited.md) (**open**)
 - [An export takes an Event that was written through a cache for a lock](export_refuses_events.md)
-- [After a burst, two caches that name each other take 60 ms longer for consistent reads](burst_slows_reads_in_ring_of_caches.md) (**open**)
+- [After a burst, two caches that name each other take 60 ms longer for consistent reads](burst_slows_reads_in_ring_of_caches.md)
 - [With an inherited socket, a stopping cache in front of kube-apiserver gives new clients 429](stopping_cache_refuses_despite_socket.md) (**open**)
-- [Given a member of etcd and then a cache's etcd port, status misses a dead member and exits with 0](status_with_cache_port_hides_dead_member.md) (**open**)
-- [`collections move` refuses a prefix that declares pods with just their default settings](move_refuses_same_default_kind.md) (**open**)
+- [Given a member of etcd and then a cache's etcd port, status misses a dead member and exits with 0](status_with_cache_port_hides_dead_member.md)
+- [`collections move` refuses a prefix that declares pods with just their default settings](move_refuses_same_default_kind.md)
+- [After the upgrade, an idle store refuses part of one client's burst of puts](burst_of_puts_is_refused.md)
+- [After the upgrade, `delete --prefix` fails while its objects are being written](busy_prefix_is_never_deleted.md)
+- [A cache wrote a deleted note of etcd's history twice](deleted_note_is_written_twice.md)
+- [After the upgrade, a member that returns with 0.6.0 aborts, and writers can revoke no lease](emptied_old_member_aborts.md)
+- [A user who may not watch gets 200 and "too old" in place of 403](forbidden_watch_gets_too_old.md)
+- [`tidemark put` refuses a large float that a write over HTTP takes](put_refuses_large_float.md)
+- [A ready cache refuses a list with 429 at the moment when kube-apiserver's old defaults end](read_meets_end_of_history.md)
 
 ## Tests
 
