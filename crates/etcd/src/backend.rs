@@ -282,6 +282,11 @@ pub trait Store: Send + Sync + 'static {
         false
     }
 
+    /// Whether it hears a leader. A stalled member does unless it is cut off, though it can prove nothing.
+    fn hears_leader(&self) -> bool {
+        false
+    }
+
     /// The other members, for a renewal that this one cannot get to the leader.
     fn other_members(&self) -> Option<Arc<dyn Upstream>> {
         None

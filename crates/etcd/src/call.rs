@@ -90,6 +90,7 @@ impl<B: Backend> Call<B> {
             && depends_on_leader(&front, &method)
             && !*front.backend.has_leader().borrow()
             && front.substitutes(method.kind).is_none()
+            && !passes_renewals_on(&front, &method, &route)
         {
             return Err(not_taken(leaderless_refusal(&front)));
         }
@@ -294,6 +295,8 @@ impl<B: Backend> Call<B> {
         F: Future<Output = Result<A, Status>>,
     {
         self.may_wait_for_ever = true;
+        // A client may repeat a refused call elsewhere, but not one that was interrupted.
+        self.authority()?;
         tokio::select! {
             biased;
             status = self.interruption() => Err(status),
@@ -435,6 +438,13 @@ impl<B: Backend> Call<B> {
 /// only means that it has no proof of freshness, which a renewal does not need.
 fn depends_on_leader<B: Backend>(front: &Front<B>, method: &Method) -> bool {
     method.kind != Kind::Health && !(front.is_cache() && method.path == crate::renewals::KEEP_ALIVE)
+}
+
+/// A stalled member does that for its own clients. If it is cut off too, they had better try another.
+fn passes_renewals_on<B: Backend>(front: &Front<B>, method: &Method, route: &Route) -> bool {
+    method.path == crate::renewals::KEEP_ALIVE
+        && route.hops == 0
+        && matches!(&front.authority, Authority::Local(it) if it.is_stalled() && it.hears_leader())
 }
 
 /// etcd's Go client ends its watches after "no leader", and resumes them elsewhere after the other words.

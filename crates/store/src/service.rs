@@ -197,6 +197,10 @@ impl Store for Requests {
         self.member.status.borrow().phase == Phase::Stalled
     }
 
+    fn hears_leader(&self) -> bool {
+        self.member.status.borrow().leader.is_some()
+    }
+
     fn history_id(&self) -> u64 {
         self.member.status.borrow().history
     }

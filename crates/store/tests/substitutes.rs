@@ -7,16 +7,21 @@ use tidemark_consensus::{Config, Disk, MemoryDisk};
 use tidemark_mvcc::Machine;
 use tidemark_net::{Listener, Security, SecurityArgs};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
-use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
+use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::{
+    LeaseGrantRequest, LeaseKeepAliveRequest, PutRequest, RangeRequest,
+};
 use tidemark_proto::tidemark::v1::OrderRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
 use tidemark_proto::tidemark::v1::order_request::Order;
+use tidemark_proto::v3lockpb::LockRequest;
+use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tidemark_store::{Limits, assemble};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::Status;
 use tonic::transport::Channel;
+use tonic::{Code, Status};
 
 const LIMITS: Limits = Limits {
     history_age: Duration::from_secs(600),
@@ -118,4 +123,81 @@ async fn a_member_that_keeps_another_history_takes_no_write_that_is_passed_on() 
     let outcome = timeout(Duration::from_secs(1), restored.put()).await;
     assert!(!matches!(outcome, Ok(Ok(()))), "it was acknowledged");
     assert!(!stranger.holds_the_write().await);
+}
+
+fn needing_leader<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request
+        .metadata_mut()
+        .insert("hasleader", "true".parse().unwrap());
+    request
+}
+
+/// Three members, a connection to one whose disk has long been stalled, and a lease.
+async fn with_stalled_member() -> ([Member; 3], Channel, i64) {
+    let [(a, url_a), (b, url_b), (c, url_c)] = [(); 3].map(|()| listen());
+    let mut listed = [("a", &*url_a), ("b", &url_b), ("c", &url_c)];
+    let disks = [(); 3].map(|()| MemoryDisk::default());
+    let members = [(0, a), (1, b), (2, c)].map(|(nth, port)| {
+        let member = Member::start(port, config(&listed, nth as u64), disks[nth].clone());
+        listed.rotate_left(1);
+        member
+    });
+    for member in &members {
+        member.holds_the_write().await;
+    }
+    let stalled = plain_text().dialer().channel(&url_a).unwrap();
+    let lease = 7;
+    let is_leaderless = async {
+        let mut leases = LeaseClient::new(stalled.clone());
+        let grant = LeaseGrantRequest {
+            ttl: 600,
+            id: lease,
+        };
+        while (leases.lease_grant(grant).await).is_err_and(|it| it.code() == Code::Unavailable) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        disks[0].set_sync_delay(Duration::from_secs(600));
+        loop {
+            _ = members[1].put().await;
+            let mut kv = members[0].kv.clone();
+            // It has no key, so only `hasleader` makes the member mention its disk.
+            match kv.range(needing_leader(RangeRequest::default())).await {
+                Err(why) if why.message().contains("its disk has stalled") => break,
+                _ => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    timeout(Duration::from_secs(60), is_leaderless)
+        .await
+        .unwrap();
+    (members, stalled, lease)
+}
+
+#[tokio::test]
+async fn a_stalled_member_takes_a_new_stream_of_renewals_that_needs_a_leader() {
+    let (_members, stalled, id) = with_stalled_member().await;
+    let mut leases = LeaseClient::new(stalled);
+    // The others may be between two leaders.
+    for _ in 0..100 {
+        let renewals = needing_leader(futures::stream::iter([LeaseKeepAliveRequest { id }]));
+        if let Ok(answers) = leases.lease_keep_alive(renewals).await
+            && let Ok(Some(answer)) = answers.into_inner().message().await
+        {
+            return assert_eq!(answer.ttl, 600);
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("every stream was refused");
+}
+
+#[tokio::test]
+async fn a_stalled_member_refers_a_new_lock_call_to_the_others() {
+    let (_members, stalled, lease) = with_stalled_member().await;
+    let request = LockRequest {
+        name: "free".into(),
+        lease,
+    };
+    let refusal = LockClient::new(stalled).lock(request).await.unwrap_err();
+    assert!(tidemark_net::is_referral(&refusal), "{refusal}");
 }
