@@ -1,12 +1,10 @@
-"""Right: a program that worked with 0.6.0 keeps working, unless CHANGELOG.md gives a step.
+"""Right: a program that worked with 0.6.0 keeps working.
 
 One client starts 2,000 puts of 60,000 bytes on one connection to an idle store. Like gRPC's Go library, it gives each stream a frame in
-turn, keeps to flow control and acknowledges pings. Every put must succeed, if need be after the changelog's step.
-CONTROL=1 runs the store of $RELEASED_0_6.
+turn, keeps to flow control and acknowledges pings. Every put must succeed. CONTROL=1 runs the store of $RELEASED_0_6.
 """
 
 import os
-from pathlib import Path
 
 from alone import STORE, main, need, until
 from etcdrig import pb
@@ -37,8 +35,6 @@ def check(rig):
 
     need(not send(1), "a single put failed")
     refused = send(PUTS)
-    if refused and "64 MiB of writes under way" in Path("CHANGELOG.md").read_text():
-        refused = send((64 << 20) // len(body))
     return [f"an idle store refused {refused} of {PUTS} puts that one client began together"] * bool(refused)
 
 

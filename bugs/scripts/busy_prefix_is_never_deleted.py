@@ -1,7 +1,7 @@
-"""Right: a command that worked with 0.6.0 keeps working, unless CHANGELOG.md gives a step.
+"""Right: a command that worked with 0.6.0 keeps working, so `delete --prefix` refuses only for a finalizer or an unreadable value.
 
-Clients keep rewriting 50 leases, none of which has a finalizer, while an operator 25 ms away deletes their prefix. That must succeed,
-if need be after the changelog's step. CONTROL=1 runs the command of $RELEASED_0_6.
+Clients keep rewriting 50 leases, none of which has a finalizer, while an operator 25 ms away deletes their prefix. That must succeed.
+CONTROL=1 runs the command of $RELEASED_0_6.
 """
 
 import contextlib
@@ -11,7 +11,6 @@ import socket
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 from alone import BASE, STORE, TIDEMARK, main, need, until, url
 from etcdrig import pb
@@ -63,8 +62,6 @@ def check(rig):
     done = subprocess.run([PROGRAM, "delete", "--prefix", PREFIX, "--endpoints", url(RELAY)], capture_output=True, text=True, timeout=80)
     print(done.stdout + done.stderr)
     need(done.returncode == 0 or "keep writing" in done.stderr, done.stderr)
-    if done.returncode and "`tidemark delete --prefix` fails if others keep writing" in Path("CHANGELOG.md").read_text():
-        done = subprocess.run([*done.args, "--force"], capture_output=True, text=True, timeout=80)
     return [done.stderr.strip()] * (done.returncode != 0)
 
 

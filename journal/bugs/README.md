@@ -123,6 +123,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In a list without keys, an item that one write moves and changes loses a field that the schema has dropped](keyless_item_loses_dropped_field.md)
 - [One of two equal items loses a field that the schema has dropped, if a write moves and changes it](twin_item_loses_dropped_field.md)
 - [An eviction or a binding is forwarded while a cache refuses every other write with a precondition](eviction_passes_refused_revisions.md)
+- [A member whose disk has stalled refuses the Go client's new renewal streams, and the lease ends](stalled_member_refuses_new_renewals.md)
 
 ## Wrong answer
 
@@ -712,6 +713,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, the changes that wait to be published are not bounded in bytes](held_back_changes_are_unbounded.md)
 - [Idle watchers of namespaces stall a cache for seconds after a large deletion](namespace_watchers_stall_cache.md)
 - [A watcher over HTTP/1.0 that announces a body and leaves without sending it keeps its seat](watcher_with_unsent_body_keeps_its_seat.md)
+- [With only the API, a cache takes one change of a claim or a service for each round trip, and falls behind](busy_claims_fall_behind.md)
 
 ## Needless "too old"
 
@@ -813,6 +815,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A resume was "too old" although upstream had only failed to send its events](failed_fetch_expires_resume.md)
 - [With only the API, one failed probe after a CRD's change gives a later resume 410](failed_probe_expires_resume_after_changed_crd.md)
 - [A later page of namespaces gets 410 although the store still has its revision](namespace_token_expires_early.md)
+- [A burst of writes makes idle watches of namespaces "too old"](burst_expires_idle_namespace_watch.md) (**open**)
 
 ## Smaller
 
@@ -971,13 +974,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With an inherited socket, a stopping cache in front of kube-apiserver gives new clients 429](stopping_cache_refuses_despite_socket.md) (**open**)
 - [Given a member of etcd and then a cache's etcd port, status misses a dead member and exits with 0](status_with_cache_port_hides_dead_member.md)
 - [`collections move` refuses a prefix that declares pods with just their default settings](move_refuses_same_default_kind.md)
-- [After the upgrade, an idle store refuses part of one client's burst of puts](burst_of_puts_is_refused.md)
-- [After the upgrade, `delete --prefix` fails while its objects are being written](busy_prefix_is_never_deleted.md)
+- [After the upgrade, an idle store refuses part of one client's burst of puts](burst_of_puts_is_refused.md) (**open**)
+- [After the upgrade, `delete --prefix` fails while its objects are being written](busy_prefix_is_never_deleted.md) (**open**)
 - [A cache wrote a deleted note of etcd's history twice](deleted_note_is_written_twice.md)
 - [After the upgrade, a member that returns with 0.6.0 aborts, and writers can revoke no lease](emptied_old_member_aborts.md)
 - [A user who may not watch gets 200 and "too old" in place of 403](forbidden_watch_gets_too_old.md)
 - [`tidemark put` refuses a large float that a write over HTTP takes](put_refuses_large_float.md)
 - [A ready cache refuses a list with 429 at the moment when kube-apiserver's old defaults end](read_meets_end_of_history.md)
+- [Many calls at once for one lock on one lease cost etcd a hundred writes each](calls_for_one_lock_flood_etcd.md) (**open**)
+- [After a restore of etcd without the bump, a leader cannot resign at a cache behind another](chained_leader_cannot_resign_after_restore.md) (**open**)
+- [A member whose disk has stalled fails new Lock calls, where it sends puts to the others](stalled_member_fails_new_locks.md)
 
 ## Tests
 
