@@ -283,6 +283,7 @@ impl<R: Send + 'static> Engine<R> {
 
     pub(super) fn handle_snapshot_fetched(&mut self, result: io::Result<Box<Snapshot>>) {
         self.snapshots.fetching = false;
+        self.note_end_of_fetch();
         let snapshot = match result {
             Ok(snapshot) => snapshot,
             Err(error) => {

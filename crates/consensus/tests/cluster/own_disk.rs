@@ -72,6 +72,23 @@ async fn a_member_that_fetches_a_snapshot_notices_its_stalled_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_member_with_no_room_for_the_snapshot_that_it_needs_stops_serving() {
+    let mut cluster = Cluster::start(3, 1).await;
+    let (leader, full, _) = cluster.roles().await;
+    cluster.isolate(full);
+    sleep(seconds(2)).await;
+    cluster.write(leader, 1_000).await;
+    sleep(seconds(2)).await;
+    cluster.members[full].disk.set_capacity(Some(4096));
+    cluster.network.heal();
+    sleep(seconds(8)).await;
+    assert_eq!(cluster.status(full).phase, Phase::Stalled);
+    cluster.members[full].disk.set_capacity(None);
+    sleep(seconds(10)).await;
+    cluster.assert_holds_all_writes().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_member_stops_serving_when_all_disks_are_slow() {
     let cluster = Cluster::start(3, 1).await;
     let (leader, follower, other) = cluster.roles().await;
