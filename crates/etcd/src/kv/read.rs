@@ -390,7 +390,8 @@ pub async fn in_turn<B: Backend, T: Send + 'static>(
     let mut slot = call.admit_large_read(0).await?;
     let (front, tally) = (call.front.clone(), call.tally.clone());
     let done = threads::run_pooled(async move {
-        let view = front.view();
+        let history = front.backend.history();
+        let view = history.wait_until(|it| !it.awaits_replacement).await;
         // The barrier vouched only for that history, and only from that revision on.
         if view.identity != identity || view.revision() < revision {
             return Err(Error::LeaderChanged.into());

@@ -317,3 +317,27 @@ async fn a_read_whose_revision_leaves_the_window_while_it_waits_goes_upstream() 
         );
     }
 }
+
+#[tokio::test]
+async fn a_read_whose_turn_comes_while_a_snapshot_is_read_waits_for_that() {
+    let mut server = Server::at(1);
+    let mut restored = empty_history(1, 1);
+    (0..3000).for_each(|key| _ = restored.change(server.put(&key.to_string(), 2 << 10)));
+    let mut unread = Vec::new();
+    for client in 0..64 {
+        let slow = server.connect(&format!("slow-{client}"));
+        unread.push(slow.oneshot(framed("KV/Range", &everything())).await);
+    }
+    let past = RangeRequest {
+        revision: 3000,
+        ..everything()
+    };
+    let mut read = Box::pin(server.connect("reader").oneshot(framed("KV/Range", &past)));
+    assert!(futures::poll!(&mut read).is_pending());
+    server.history.make_room_for_replacement(Revision(3001));
+    server.history.publish();
+    drop(unread);
+    assert!(timeout(Duration::from_secs(1), &mut read).await.is_err());
+    server.history.catch_up(restored);
+    assert!(Status::from_header_map(read.await.unwrap().headers()).is_none());
+}
