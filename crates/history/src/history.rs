@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use crate::gap::Gap;
 use crate::subscriptions::Hub;
 use crate::{
-    Event, Forgotten, HistoryId, Indexes, LastChanges, Place, Reader, Record, Revision, Snapshot,
-    Topic, Tree, View,
+    Event, Forgotten, HistoryId, Indexes, Key, LastChanges, Place, Reader, Record, Revision,
+    Snapshot, Topic, Tree, View,
 };
 
 /// The most events that rewinding to a past revision undoes. Each checkpoint keeps the tree nodes
@@ -28,6 +28,8 @@ pub struct History<I: Indexes = ()> {
     hub: OnceLock<Arc<Hub<I>>>,
     /// The topics of the events that are not published yet.
     touched: Vec<(Topic, Revision)>,
+    /// The keys of those among them that have been trimmed already.
+    trimmed: Vec<(Key, Revision)>,
     events_since_checkpoint: usize,
     /// Views from before a mass delete. Freeing what only they hold takes long, so another thread
     /// does it after the next publication.
@@ -72,6 +74,7 @@ impl<I: Indexes> History<I> {
             draft,
             hub: OnceLock::new(),
             touched: Vec::new(),
+            trimmed: Vec::new(),
             events_since_checkpoint: 0,
             retired: Vec::new(),
         }
@@ -241,6 +244,10 @@ impl<I: Indexes> History<I> {
             .is_some_and(|event| event.revision <= view.floor)
         {
             let event = view.window.remove(0);
+            if (self.touched.first()).is_some_and(|&(_, first)| event.revision >= first) {
+                self.trimmed
+                    .push((event.record.key.clone(), event.revision));
+            }
             if let Some(forgotten) = &view.forgotten {
                 forgotten.lock().note(&event);
             }
@@ -317,9 +324,10 @@ impl<I: Indexes> History<I> {
     /// Shows readers everything so far. The last revision must be complete.
     pub fn publish(&mut self) {
         let mut touched = std::mem::take(&mut self.touched);
+        let trimmed = std::mem::take(&mut self.trimmed);
         self.draft.indexes.settle();
         if let Some(hub) = self.hub.get() {
-            hub.publish(self.draft.clone(), &mut touched);
+            hub.publish(self.draft.clone(), &mut touched, &trimmed);
         }
         for view in self.retired.drain(..) {
             rayon::spawn(move || drop(view));
@@ -356,6 +364,7 @@ impl<I: Indexes> History<I> {
 
     fn take_over(&mut self, other: Self, is_continued: bool, gap: Option<Gap>) {
         self.touched.clear();
+        self.trimmed.clear();
         self.events_since_checkpoint = other.events_since_checkpoint;
         self.draft = other.draft;
         self.draft.indexes.settle();

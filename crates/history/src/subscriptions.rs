@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use self::ranges::Ranges;
 use crate::gap::Gap;
-use crate::{Indexes, KeyRange, Revision, Topic, View};
+use crate::{Indexes, Key, KeyRange, Revision, Topic, View};
 
 /// All that the writer keeps for one cursor, however far behind it is.
 #[derive(Default)]
@@ -82,31 +82,26 @@ impl Registry {
         (self.shards.iter_mut()).flat_map(|shard| shard.get_mut().by_topic.values())
     }
 
-    /// Marks the cursors in `by_keys` for the events of `view` after `after`.
+    /// Marks the cursors in `by_keys` for the events after `after`: the `trimmed` ones, and those of `view`.
     fn mark_ranges<I: Indexes>(
         &mut self,
         view: &View<I>,
         after: Revision,
+        trimmed: &[(Key, Revision)],
         marked: &mut Vec<Arc<Subscription>>,
     ) {
         if self.by_keys.get_mut().is_empty() {
             return;
         }
-        let mut mark = |subscription: &Arc<Subscription>, first, last| {
-            let mut mailbox = subscription.mailbox.lock();
-            if mailbox.unread.is_none_or(|(_, last)| last <= after) {
-                marked.push(subscription.clone());
-            }
-            mailbox.widen(first, last);
-        };
-        if view.floor > after {
-            // These events were trimmed at once, and could have been anybody's.
-            self.on(NO_TOPIC)
-                .for_each(|it| mark(it, after + 1, view.floor));
-        }
-        for event in view.events(after, view.revision()) {
-            self.by_keys.get_mut().holding(&event.record.key, |it| {
-                mark(it, event.revision, event.revision)
+        let trimmed = trimmed.iter().map(|(key, revision)| (key, *revision));
+        let held = view.events(after, view.revision());
+        for (key, revision) in trimmed.chain(held.map(|it| (&it.record.key, it.revision))) {
+            self.by_keys.get_mut().holding(key, |subscription| {
+                let mut mailbox = subscription.mailbox.lock();
+                if mailbox.unread.is_none_or(|(_, last)| last <= after) {
+                    marked.push(subscription.clone());
+                }
+                mailbox.widen(revision, revision);
             });
         }
     }
@@ -201,11 +196,16 @@ impl<I: Indexes> Hub<I> {
     }
 
     /// Publishes a view that adds events on these topics.
-    pub fn publish(&self, view: View<I>, touched: &mut [(Topic, Revision)]) {
+    pub fn publish(
+        &self,
+        view: View<I>,
+        touched: &mut [(Topic, Revision)],
+        trimmed: &[(Key, Revision)],
+    ) {
         touched.sort_unstable();
         self.publish_after_marking(view, |registry, view, marked| {
             if let Some(first) = touched.iter().map(|&(_, revision)| revision).min() {
-                registry.mark_ranges(view, first - 1, marked);
+                registry.mark_ranges(view, first - 1, trimmed, marked);
             }
             for run in touched.chunk_by(|a, b| a.0 == b.0) {
                 let ((topic, first), (_, last)) = (run[0], run[run.len() - 1]);

@@ -74,6 +74,17 @@ fn an_event_that_is_trimmed_before_its_publication_is_not_skipped_silently() {
     assert!(cursor.read(|_| Flow::More).is_err());
 }
 
+#[test]
+fn an_event_that_is_trimmed_before_its_publication_concerns_no_other_range() {
+    let mut history = empty_history();
+    let keys = KeyRange::prefix(b"a-");
+    let mut cursor = history.reader().watch_keys(&keys, Revision(1), |_| true);
+    put(&mut history, b"b-1");
+    history.trim(Revision(2));
+    history.publish();
+    assert!(cursor.read(|_| Flow::More).is_ok());
+}
+
 proptest! {
     #[test]
     fn a_directory_or_key_is_quiet_exactly_from_its_last_forgotten_event(

@@ -56,8 +56,8 @@ fn events_in(keys: &KeyRange, mut behind: Machine, ahead: &Machine) -> Option<us
     behind.restore(ahead.state().chunks().map(Ok)).unwrap();
     behind.publish();
     let mut count = 0;
-    let outcome = cursor.read(|event| {
-        count += usize::from(keys.contains(&event.record.key));
+    let outcome = cursor.read(|_| {
+        count += 1;
         Flow::More
     });
     outcome.ok().map(|_| count)
@@ -88,10 +88,13 @@ fn a_watch_goes_on_unless_one_of_its_events_was_compacted() {
 #[test]
 fn a_range_that_is_no_directory_goes_on_after_writes_beside_it() {
     let mut ahead = begun_in(7);
-    apply(&mut ahead, ["busy", "quieu", "x"].map(|it| put(it, "", 0)));
+    apply(
+        &mut ahead,
+        ["busy", "quieu", "quiet-late"].map(|it| put(it, "", 0)),
+    );
     let head = ahead.state().view.revision();
     apply(&mut ahead, [Command::Compact(head), Command::Trim(head)]);
-    for (prefix, expected) in [("quiet", Some(0)), ("quie", None), ("busy", None)] {
+    for (prefix, expected) in [("quiet", Some(1)), ("quie", None), ("busy", None)] {
         let keys = KeyRange::prefix(prefix.as_bytes());
         assert_eq!(events_in(&keys, begun_in(7), &ahead), expected, "{prefix}");
     }
