@@ -175,6 +175,11 @@ impl ApiServers {
         !(self.servers.iter()).any(|server| server.is_ready.load(Relaxed))
     }
 
+    /// Whether none is ready, and the loss of etcd does not explain it.
+    pub fn may_be_starting(&self) -> bool {
+        self.is_none_ready() && self.reach() != Reach::WithoutStore
+    }
+
     /// Whether a caller whom we have not authenticated might have to wait behind others like it.
     pub fn is_crowded(&self) -> bool {
         (self.stranger_turns.iter()).any(|turns| turns.available_permits() == 0)

@@ -332,7 +332,7 @@ impl Gateway {
                 && !takes_cached_state(visit.request, read.verb)
                 && self.servers.is_slow_to_prove();
         let may_fall_back = is_impatient || is_persons_list(caller, read);
-        let was_starting = self.servers.is_none_ready();
+        let was_starting = self.servers.may_be_starting();
         let take_turn = || Box::pin(self.fallback.turn(caller.flow(), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
@@ -351,7 +351,7 @@ impl Gateway {
         };
         let finding = Finding::Failure {
             refusal,
-            is_apiserver_starting: was_starting || self.servers.is_none_ready(),
+            is_apiserver_starting: was_starting || self.servers.may_be_starting(),
         };
         let Next::FallBack(why) = route(read, finding) else {
             return outcome;

@@ -66,6 +66,8 @@ pub struct Script {
     /// The status of every request that impersonates, unless those are allowed.
     pub refuses_impersonation: Option<u16>,
     pub is_unready: bool,
+    /// It is unready for that reason alone.
+    pub has_lost_etcd: bool,
     /// The cache's user has lost the right to its first request on a connection.
     pub hides_its_process: bool,
     /// The watch by which the cache measures the timeout fails.
@@ -318,6 +320,7 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" if script.is_unready => (500, json!({})),
+        "readyz" if script.has_lost_etcd && !query.contains("exclude=etcd") => (500, json!({})),
         "readyz" | "api" | "apis" => (200, json!({})),
         "customresourcedefinitions" => (200, json!({"items": script.definition.as_slice()})),
         _ if path.contains("/customresourcedefinitions/") => (200, json!(script.definition)),

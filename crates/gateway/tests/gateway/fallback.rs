@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use http_body_util::BodyExt;
-use tidemark_gateway::{Doubt, Gateway};
+use tidemark_gateway::{Doubt, Gateway, Reach};
 use tidemark_net::Peer;
 use tokio::task::JoinSet;
 
@@ -97,6 +97,19 @@ async fn a_resume_is_not_left_to_a_kube_apiserver_that_is_starting() {
     eventually("its review stalls", || world.seen(REVIEWS).len() > earlier).await;
     world.script.lock().is_unready = false;
     assert_eq!(resumes.join_all().await, ["429"]);
+}
+
+#[tokio::test]
+async fn a_resume_with_no_review_is_left_to_a_kube_apiserver_that_lacks_only_etcd() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    world.script.lock().has_lost_etcd = true;
+    world.script.lock().reviews_fail = true;
+    eventually("that is seen", || gateway.reach() == Reach::WithoutStore).await;
+    let resume = "/api/v1/pods?watch=1&resourceVersion=7";
+    let watch = get(&gateway, &ann, resume, &[]).await;
+    assert_eq!(source(&watch), world.servers[0].url);
 }
 
 #[tokio::test]
