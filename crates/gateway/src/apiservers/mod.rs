@@ -233,6 +233,11 @@ impl ApiServers {
         self.servers.iter().find_map(of)
     }
 
+    /// Grows whenever a kube-apiserver has restarted, before that one passes a check.
+    pub fn processes_met(&self) -> usize {
+        self.all().map(|it| it.processes_met.load(Relaxed)).sum()
+    }
+
     /// That of the best server.
     pub fn reach(&self) -> Reach {
         let each = self.servers.iter().map(|server| *server.reach.lock());

@@ -68,6 +68,8 @@ pub struct Server {
     named_authorities: Arc<NamedAuthorities>,
     /// Where our own latest dials have led, newest first.
     reached: Mutex<VecDeque<Process>>,
+    /// How many dials have led to a process that was not in `reached`.
+    pub(super) processes_met: AtomicUsize,
     /// By lane.
     pools: [Pool; 3],
     /// Connections with no certificate that carry one request at a time, and that kube-apiserver keeps open.
@@ -212,6 +214,7 @@ impl Server {
             credentials,
             named_authorities,
             reached: Mutex::default(),
+            processes_met: AtomicUsize::new(0),
             pools: Default::default(),
             exclusive: Mutex::default(),
             unshared_end: Mutex::default(),
@@ -417,6 +420,9 @@ impl Server {
         };
         if let Some(process) = &process {
             let mut reached = self.reached.lock();
+            if !reached.contains(process) {
+                self.processes_met.fetch_add(1, Relaxed);
+            }
             reached.truncate(REMEMBERED_DIALS - 1);
             reached.push_front(process.clone());
         }

@@ -105,7 +105,7 @@ impl Gateway {
             options.audit_log_path.as_deref(),
             metrics.audit_events_lost.clone(),
         )?;
-        let routes = Arc::new(Routes::new(memory.clone()));
+        let routes = Arc::new(Routes::new(memory.clone(), servers.clone()));
         let rights = Rights::new(options, &servers, memory.clone(), routes.clone(), &metrics);
         let mut upkeep = JoinSet::new();
         let proxy_names = options.requestheader_allowed_names.clone();

@@ -16,6 +16,7 @@ use super::definitions::{DEFINITIONS_PREFIX, Stamp};
 use super::discovery::{SERVICES_PREFIX, service_name};
 use super::location::Conduct;
 use super::reason::Reason;
+use crate::apiservers::ApiServers;
 use crate::attributes::{Attributes, Verb};
 use crate::floor::FloorNote;
 use crate::memory::SharedMemory;
@@ -87,6 +88,13 @@ pub enum Route {
     Unlisted,
 }
 
+/// What the cache knew when it began to look for a kind. If either changes, the kind may have moved.
+#[derive(Default)]
+pub(super) struct BeforeLook {
+    noted_floor: i64,
+    processes_met: usize,
+}
+
 struct Entry {
     prefix: String,
     namespaced: bool,
@@ -97,8 +105,8 @@ struct Entry {
     located_at: i64,
     /// Before this revision its objects may have had another form.
     defined_at: i64,
-    /// [`Routes::noted_floor`] before the look that last found the kind to lie elsewhere.
-    floor_before_look: i64,
+    /// For the look that last found the kind to lie elsewhere.
+    before_look: BeforeLook,
     /// Where kube-apiserver's watch cache began when a resume from below the first floor first came.
     oldest_resumed: Arc<OnceCell<i64>>,
     /// Whether its definition has changed, and its floor is about to rise.
@@ -119,6 +127,7 @@ type SharedEntry = Arc<watch::Sender<Entry>>;
 
 pub struct Routes {
     memory: SharedMemory,
+    servers: Arc<ApiServers>,
     entries: RwLock<BTreeMap<KindName, SharedEntry>>,
     /// What discovery names. It decides only what is reported.
     listable: RwLock<BTreeSet<KindName>>,
@@ -131,9 +140,10 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn new(memory: SharedMemory) -> Self {
+    pub fn new(memory: SharedMemory, servers: Arc<ApiServers>) -> Self {
         Self {
             memory,
+            servers,
             entries: RwLock::default(),
             listable: RwLock::default(),
             built_in_surveyed: 0.into(),
@@ -361,17 +371,26 @@ impl Routes {
     }
 
     /// When a cache last raised a kind's own floor, as each does that finds it back from another etcd.
-    pub(super) fn noted_floor(&self, name: &KindName) -> Option<i64> {
+    fn noted_floor(&self, name: &KindName) -> Option<i64> {
         Some(FloorNote::in_state(&*self.memory.last_state()?, &name.0)?.since)
     }
 
-    /// Whether another cache has found a kind back since this one found it elsewhere. Only a new look
-    /// can tell if that goes for our kube-apiserver too.
+    pub(super) fn before_look(&self, kind: &Kind) -> BeforeLook {
+        BeforeLook {
+            noted_floor: self.noted_floor(&kind.name()).unwrap_or(0),
+            processes_met: self.servers.processes_met(),
+        }
+    }
+
+    /// Whether a kube-apiserver has restarted, or another cache has found a kind back, since this one found
+    /// it elsewhere. Only a new look can tell where our kube-apiserver keeps it now.
     fn may_be_back(&self, name: &KindName) -> bool {
         self.entry(name).is_some_and(|entry| {
             let entry = entry.borrow();
+            let before = &entry.before_look;
             entry.reason == Reason::Elsewhere
-                && (self.noted_floor(name)).is_some_and(|it| it != entry.floor_before_look)
+                && (self.servers.processes_met() != before.processes_met
+                    || (self.noted_floor(name)).is_some_and(|it| it != before.noted_floor))
         })
     }
 
@@ -383,8 +402,8 @@ impl Routes {
     }
 
     /// The pause after a look that has had a kind passed on. It ends early if the kind may be back.
-    pub(super) async fn pause_after_look(&self, kind: &Kind, floor_before: i64, pause: Duration) {
-        self.modify(kind, |entry| entry.floor_before_look = floor_before);
+    pub(super) async fn pause_after_look(&self, kind: &Kind, before: BeforeLook, pause: Duration) {
+        self.modify(kind, |entry| entry.before_look = before);
         let name = kind.name();
         poll_for(pause, || self.may_be_back(&name)).await;
     }
@@ -456,7 +475,7 @@ impl Routes {
                 reason: reason.clone(),
                 located_at: 0,
                 defined_at: 0,
-                floor_before_look: 0,
+                before_look: BeforeLook::default(),
                 oldest_resumed: Arc::default(),
                 is_settling: false,
                 conduct: Conduct::default(),

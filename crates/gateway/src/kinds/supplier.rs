@@ -194,7 +194,7 @@ impl Supplier {
                 is_converted_by_webhook: self.is_converted_by_webhook,
             };
             let began = Instant::now();
-            let floor_before = routes.noted_floor(&self.kind.name()).unwrap_or(0);
+            let before_look = routes.before_look(&self.kind);
             let mut is_redefined = false;
             let reason = tokio::select! {
                 biased;
@@ -227,7 +227,7 @@ impl Supplier {
             if began.elapsed() > LAST_RETRIAL {
                 pause = FIRST_RETRIAL;
             }
-            (routes.pause_after_look(&self.kind, floor_before, pause)).await;
+            (routes.pause_after_look(&self.kind, before_look, pause)).await;
             pause = LAST_RETRIAL.min(pause * 2);
         }
     }

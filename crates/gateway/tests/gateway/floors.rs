@@ -162,6 +162,24 @@ async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_any_cache_has_found_it_ba
 }
 
 #[tokio::test]
+async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_kube_apiserver_restarts_without_it() {
+    let world = World::new(1);
+    world.script.lock().revision_offset = 30;
+    set_note(&world, json!({"since": 50}));
+    let gateway = world.ready_gateway().await;
+    get(&gateway, &world.certified("ann"), PODS, &[]).await;
+    // Each look lists twice, and the pause after the fourth lasts 8 s.
+    let looks = || world.seen(&format!("{PODS}?limit=1")).len() / 2;
+    let processes_met = || world.seen("/flagz").len();
+    eventually("looks are rare", || looks() >= 4 && processes_met() > 0).await;
+    assert!(is_forwarded(&world, &gateway, 7).await);
+    world.script.lock().revision_offset = 0;
+    world.script.lock().process += 1;
+    eventually("the next process is met", || processes_met() > 1).await;
+    assert!(!is_forwarded(&world, &gateway, 7).await);
+}
+
+#[tokio::test]
 async fn a_return_at_another_kube_apiserver_expires_no_watch_at_one_that_keeps_the_override() {
     let world = World::new(1);
     world.script.lock().revision_offset = 30;
