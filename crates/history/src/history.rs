@@ -234,6 +234,11 @@ impl<I: Indexes> History<I> {
         self.hub.get()?.first_awaited()
     }
 
+    /// The revision up to which every cursor has read its events. `None` if there is no cursor.
+    pub fn read_by_all(&self) -> Option<Revision> {
+        self.hub.get()?.read_by_all()
+    }
+
     /// Drops the window's events up to `through`, in time proportional to their number.
     pub fn trim(&mut self, through: Revision) {
         let view = &mut self.draft;

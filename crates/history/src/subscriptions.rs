@@ -185,14 +185,24 @@ impl<I: Indexes> Hub<I> {
 
     /// See [`crate::History::first_awaited`].
     pub fn first_awaited(&self) -> Option<Revision> {
-        let (floor, registry) = (self.view.load().floor, self.registry.read());
-        let awaited = |subscription: &Arc<Subscription>| {
-            let mailbox = subscription.mailbox.lock();
+        let floor = self.view.load().floor;
+        self.least(|mailbox| {
             let (first, _) = mailbox.unread?;
             (mailbox.is_idle && !mailbox.orphaned && first > floor).then_some(first)
-        };
+        })
+    }
+
+    /// See [`crate::History::read_by_all`].
+    pub fn read_by_all(&self) -> Option<Revision> {
+        let head = self.view.load().revision();
+        self.least(|mailbox| Some(mailbox.unread.map_or(head, |(first, _)| first - 1)))
+    }
+
+    fn least(&self, revision_of: impl Fn(&Mailbox) -> Option<Revision>) -> Option<Revision> {
+        let of = |subscription: &Arc<Subscription>| revision_of(&subscription.mailbox.lock());
+        let registry = self.registry.read();
         let shards = registry.shards.iter();
-        (shards.filter_map(|shard| shard.lock().by_topic.values().filter_map(awaited).min())).min()
+        (shards.filter_map(|shard| shard.lock().by_topic.values().filter_map(of).min())).min()
     }
 
     /// Publishes a view that adds events on these topics.

@@ -105,7 +105,9 @@ impl Window {
     fn extend_to(&mut self, objects: &View) {
         let draft = self.history.draft();
         let (after, floor) = (draft.revision(), draft.floor_to_fit(MAX_WINDOW_BYTES));
-        self.history.trim(floor);
+        // The events of the watcher's own revision stay, since they decide whether it can resume there.
+        let unwanted = self.history.read_by_all().map_or(floor, |it| it - 1);
+        self.history.trim(floor.max(unwanted));
         for Transition {
             namespace,
             is_added,

@@ -1,6 +1,7 @@
 //! The namespaces that the objects imply keep the promises of any collection.
 
 use super::definitions::{apply, store_with_tasks};
+use super::record_of_collections::deletion_of;
 use super::*;
 use crate::harness::{Cluster, Http, until};
 
@@ -157,4 +158,34 @@ async fn put_8_mib_of_namespaces(store: &Etcd) {
         let pair = |nth| (key(&format!("{batch:0>240}-{nth}")), "{}".into());
         store.put_all((0..100).map(pair)).await;
     }
+}
+
+#[tokio::test]
+async fn watchers_with_nothing_to_read_keep_no_events() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let (http, mut watches) = (cache.http(), Vec::new());
+    let listed = revision_of(&http.json(NAMESPACES).await);
+    let path =
+        format!("{NAMESPACES}?watch=1&fieldSelector=metadata.name=a&resourceVersion={listed}");
+    for _ in 0..100 {
+        watches.push(http.watch(&path).await);
+    }
+    let before = cache.peak_memory_bytes();
+    for _ in 0..40 {
+        for _ in 0..4 {
+            let jobs = (0..100).map(|it| (key(&format!("job-{it}")), "{}".into()));
+            store.put_all(jobs).await;
+            let jobs = deletion_of("/registry/configmaps/job-");
+            store.kv().delete_range(jobs).await.unwrap();
+        }
+        let added = store.put(&key("a"), "{}").await;
+        let deleted = store.delete(&key("a")).await;
+        for watch in &mut watches {
+            expect_change(watch, "ADDED", "a", added).await;
+            expect_change(watch, "DELETED", "a", deleted).await;
+        }
+    }
+    let grown = cache.peak_memory_bytes() - before;
+    assert!(grown < 250 << 20, "{grown}");
 }

@@ -27,7 +27,7 @@ pub async fn expect_alert(cluster: &Cluster, cache: &Node, name: &str, advice: &
     assert!(printed.contains(advice), "{printed}");
 }
 
-fn deletion_of(prefix: &str) -> DeleteRangeRequest {
+pub fn deletion_of(prefix: &str) -> DeleteRangeRequest {
     DeleteRangeRequest {
         key: prefix.to_owned().into(),
         range_end: prefix_end(prefix),
