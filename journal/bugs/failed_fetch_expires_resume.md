@@ -14,6 +14,8 @@ Status: fixed.
 
 **Test.** In `crates/tidemark/tests/cluster/needless_relists.rs`: `older_events_are_fetched_again_after_the_attempts_for_one_client_have_failed`, which used to expect the 410, and the three tests after it. No test forces the failure in front of kube-apiserver.
 
-**Cost.** If a segment never comes, its clients retry until the window moves on or the store compacts, where they listed at once. Meanwhile etcd gets three attempts after each pause of 5 s.
+**Cost.** If a segment never comes, its clients list at least 30 s later than they did.
+
+**What failed.** The retries had no bound at first, which [left clients waiting for good](unfetchable_past_is_retried_for_ever.md). A failed `read_gap` gives 410 again.
 
 **Left as it is.** A kind's past still ends, as `fetch_failed`, if kube-apiserver answers but keeps failing to show an old version.

@@ -30,6 +30,8 @@ pub struct Extent {
     pub is_extensible: bool,
     /// How often the backfill has given up.
     pub failures: u64,
+    /// How often since it last extended the window.
+    pub failures_in_a_row: u64,
 }
 
 impl Reach {
@@ -70,6 +72,7 @@ impl Reach {
             oldest: first,
             is_extensible,
             failures: self.extent().failures,
+            failures_in_a_row: 0,
         });
     }
 
@@ -78,12 +81,13 @@ impl Reach {
         self.0.send_modify(|extent| {
             extent.wanted = None;
             extent.failures += 1;
+            extent.failures_in_a_row += 1;
         });
     }
 
     /// Wakes the readers, to see whether the window has reached them.
     pub fn note_extended(&self) {
-        self.0.send_modify(|_| {});
+        self.0.send_modify(|extent| extent.failures_in_a_row = 0);
     }
 
     /// Those who want more give up, and the others say again what they want.

@@ -78,8 +78,13 @@ impl Mirror {
 
     /// Whether the window lacks the events after `revision` only because fetching them has failed. Ask
     /// after [`Mirror::reach_back`]. Upstream has not refused them, so their reader is not "too old".
+    /// That ends if the failures go on, since only "too old" makes a client list again.
     pub fn has_failed_to_fetch(&self, revision: Revision) -> bool {
-        revision < self.history().view().floor && self.why_too_old(revision) == Expiry::FetchFailed
+        /// Half a minute at least, which outlasts the retries within one read at a chained cache.
+        const MAX_FAILURES_IN_A_ROW: u64 = 6;
+        self.reach.extent().failures_in_a_row <= MAX_FAILURES_IN_A_ROW
+            && revision < self.history().view().floor
+            && self.why_too_old(revision) == Expiry::FetchFailed
     }
 
     /// The window will not reach back beyond this revision, as far as the mirror has found out.

@@ -11,7 +11,6 @@ use tokio::time::sleep;
 use super::backfill::{SEGMENT_REVISIONS, read_apart};
 use super::etcd_past::{MAX_GAP_DISTANCE, MAX_PASS_BYTES, WATCHES_PER_PASS, pause_after};
 use super::source::Source;
-use crate::timing::BACKFILL_RETRY_PAUSE;
 use crate::{Event, Mirror, PastReader};
 
 impl Mirror {
@@ -23,15 +22,14 @@ impl Mirror {
     }
 
     /// The events of `keys` up to `through`, and the revision that they come after. That is `after`, unless
-    /// some are compacted or do not fit. `None` if reading has failed, and may be tried again. Call it
-    /// only for a [`Mirror::gap_reader`] that is granted.
+    /// some cannot be had or do not fit. Call it only for a [`Mirror::gap_reader`] that is granted.
     pub async fn read_gap(
         &self,
         keys: &KeyRange,
         after: Revision,
         through: Revision,
         max_bytes: usize,
-    ) -> Option<(Revision, Vec<Event>)> {
+    ) -> (Revision, Vec<Event>) {
         let (upstream, members) = (&self.upstream, &self.upstream.members);
         let ends = (after.0 + 1..=through.0).rev();
         let ends = Vec::from_iter(ends.step_by(SEGMENT_REVISIONS as usize).map(Revision));
@@ -47,10 +45,7 @@ impl Mirror {
                 run_pooled(read_apart(source, after, end, max_bytes / ends.len()))
             }));
             for past in join_all(reading).await {
-                let Ok(past) = past else {
-                    sleep(BACKFILL_RETRY_PAUSE).await;
-                    return None;
-                };
+                let Ok(past) = past else { break 'rounds };
                 (upstream.metrics.backfilled).inc_by(past.events.len() as u64);
                 let own = (past.events.into_iter()).filter(|it| keys.contains(&it.record.key));
                 newest_first.extend(own.rev());
@@ -60,6 +55,6 @@ impl Mirror {
                 }
             }
         }
-        Some((floor, newest_first.into_iter().rev().collect()))
+        (floor, newest_first.into_iter().rev().collect())
     }
 }

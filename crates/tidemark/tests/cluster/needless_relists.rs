@@ -552,6 +552,23 @@ async fn check_second_attempt_for_older_events(is_chained: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_client_whose_events_never_come_lists_again_and_spoils_no_later_resume() {
+    let (cluster, held, is_failing) = start_with_failing_past().await;
+    is_failing.store(true, SeqCst);
+    let (http, mut refusals) = (cluster.caches[0].http(), 0);
+    let path = format!("{PODS}watch=true&resourceVersion={held}");
+    let answer = loop {
+        match http.get(&path).await {
+            answer if answer.status == 429 && refusals < 12 => refusals += 1,
+            answer => break answer,
+        }
+    };
+    assert_eq!(answer.json()["object"]["code"], 410);
+    is_failing.store(false, SeqCst);
+    assert_resumes(&cluster.caches[0], PODS, held, "b").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_watch_over_etcd_v3_is_not_told_that_events_which_failed_to_come_are_compacted() {
     let (cluster, held, is_failing) = start_with_failing_past().await;
     is_failing.store(true, SeqCst);

@@ -185,9 +185,7 @@ impl Sources {
             Witness::Gap => {
                 let after = lowest.max(wanted - GAP_MARGIN_REVISIONS);
                 let reading = self.mirror.read_gap(&self.keys, after, through, max_bytes);
-                let Some((floor, events)) = reading.await else {
-                    return Past::Unanswered;
-                };
+                let (floor, events) = reading.await;
                 (floor, events, ShownVersions::default())
             }
         };
