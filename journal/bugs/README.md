@@ -340,6 +340,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A watch that resumes late at a lone store on an old disk skips changes](late_resume_at_old_lone_disk_skips_changes.md) (**open**)
 - [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md)
 - [During the upgrade, a paged list of namespaces holds some twice](old_cache_repeats_namespaces.md)
+- [A cache that keeps running resumes a watch across the end of an etcd override, until it next looks for the resource](running_cache_resumes_across_return.md)
 
 ## Security
 
@@ -714,6 +715,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Idle watchers of namespaces stall a cache for seconds after a large deletion](namespace_watchers_stall_cache.md)
 - [A watcher over HTTP/1.0 that announces a body and leaves without sending it keeps its seat](watcher_with_unsent_body_keeps_its_seat.md)
 - [With only the API, a cache takes one change of a claim or a service for each round trip, and falls behind](busy_claims_fall_behind.md)
+- [With only the API, no watch resumes while etcd is down, though kube-apiserver resumes it](etcd_outage_refuses_resumes.md)
+- [In front of kube-apiserver, resumes whose events never come get 429 without end](failing_fetch_holds_gateways_window.md)
+- [A member that has no room for the snapshot that it needs takes writes and never answers them](failing_fetch_swallows_writes.md)
+- [Each idle watcher of namespaces takes megabytes while namespaces come and go](namespace_watchers_keep_own_windows.md)
+- [A resume whose events never come gets 429 for as long as nobody writes](unfetchable_past_is_retried_for_ever.md)
 
 ## Needless "too old"
 
@@ -816,6 +822,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, one failed probe after a CRD's change gives a later resume 410](failed_probe_expires_resume_after_changed_crd.md)
 - [A later page of namespaces gets 410 although the store still has its revision](namespace_token_expires_early.md)
 - [A burst of writes makes idle watches of namespaces "too old"](burst_expires_idle_namespace_watch.md) (**open**)
+- [A member that catches up from the log cancels a quiet watch whose prefix ends in no slash](catching_up_cancels_quiet_prefix_watch.md)
+- [While a member reads a snapshot, it calls the revision of a large read that has waited compacted](queued_read_called_compacted.md)
 
 ## Smaller
 
@@ -984,6 +992,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Many calls at once for one lock on one lease cost etcd a hundred writes each](calls_for_one_lock_flood_etcd.md) (**open**)
 - [After a restore of etcd without the bump, a leader cannot resign at a cache behind another](chained_leader_cannot_resign_after_restore.md) (**open**)
 - [A member whose disk has stalled fails new Lock calls, where it sends puts to the others](stalled_member_fails_new_locks.md)
+- [With only the API, a list that follows an idle etcd's last write waits 5 s and is forwarded](last_write_delays_list.md) (**open**)
 
 ## Tests
 
