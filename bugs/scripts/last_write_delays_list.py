@@ -1,6 +1,6 @@
 """Right: with only the Kubernetes API, a consistent list comes from memory within a few seconds (docs/managed-kubernetes.md).
 
-A client writes a config map in an otherwise idle cluster, and then lists them, eight times. CONTROL=1 writes another kind in between.
+A client writes a config map in an otherwise idle cluster, and then lists them, four times. CONTROL=1 writes another kind in between.
 """
 
 import os
@@ -15,9 +15,9 @@ def check(rig):
     start_cluster(rig)
     start_cache(rig)
     from_memory(rig, CACHE, MAPS)
-    for number in range(8):
-        # The short watches of the last list end meanwhile.
-        time.sleep(6)
+    for number in range(4):
+        # The last list may have passed by kube-apiserver's own write, which recurs every 10 s.
+        time.sleep(11)
         rig.write(MAPS, {"metadata": {"name": f"m{number}"}})
         if CONTROL:
             rig.write(f"{DEFAULT}/serviceaccounts", {"metadata": {"name": f"s{number}"}})

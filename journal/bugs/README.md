@@ -341,6 +341,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md)
 - [During the upgrade, a paged list of namespaces holds some twice](old_cache_repeats_namespaces.md)
 - [A cache that keeps running resumes a watch across the end of an etcd override, until it next looks for the resource](running_cache_resumes_across_return.md)
+- [After a restore of etcd without the bump, a Resign from the lost history ends a new leadership](lost_leader_resigns_for_successor.md) (**open**)
 
 ## Security
 
@@ -436,6 +437,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paused cache sends a plain reader the secrets of a new prefix inside its own](paused_cache_shows_inner_secrets.md)
 - [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md)
 - [While etcd is slow to list a lease's keys, any writer can renew that lease](slow_list_lets_any_writer_renew.md) (**open**)
+- [With only the API and a balancer that ends TLS, a revoked user is shown newer objects](http_balancer_hides_revocation.md) (**open**)
 
 ## Outage or memory
 
@@ -644,7 +646,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Stalled member is left behind at election](stalled_member_is_left_behind_at_election.md)
 - [Leader behind shared uplink stays](leader_behind_shared_uplink_stays.md)
 - [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md)
-- [Catching up holds two histories](catching_up_holds_two_histories.md)
+- [Catching up holds two histories](catching_up_holds_two_histories.md) (**open**)
 - [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md)
 - [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
 - [New owner fails running caches](new_owner_fails_running_caches.md)

@@ -1,6 +1,6 @@
 # Catching up holds two histories
 
-Status: fixed.
+Status: open.
 
 **Found by** a model tester of the store.
 
@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `the_old_events_are_freed_before_the_snapshot_is_read` and `bugs/scripts/catching_up_holds_two_histories.py`.
 
 **Cost.** A watcher at that member that is itself behind [has to resume](catching_up_cancels_recent_resume.md).
+
+**What is left.** On a busy machine, the peak lay between 2.5 and 4.5 GB in 13 runs of two builds, and two of them failed the script. We suspect that the allocator keeps what one thread has freed while another reads the snapshot, but have not traced it.
