@@ -67,8 +67,10 @@ func TestGatewayAppliesAShardSelectorWhereKubeAPIServerDoes(t *testing.T) {
 				}
 				z.churnNamespace(fmt.Sprint(i, "-team"))
 			}
-			// With only the API, nothing but a later write proves the last of those changes whole.
-			z.write("POST", "/api/v1/namespaces/default/serviceaccounts", `{"metadata":{"name":"later"}}`)
+			if mode == "with only the API" {
+				// Nothing but a later write proves the last of those changes whole.
+				z.write("POST", "/api/v1/namespaces/default/serviceaccounts", `{"metadata":{"name":"later"}}`)
+			}
 
 			strict := *z
 			strict.client = &http.Client{Transport: onlyFromMemory{z, z.client.Transport}}

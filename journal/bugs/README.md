@@ -124,6 +124,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One of two equal items loses a field that the schema has dropped, if a write moves and changes it](twin_item_loses_dropped_field.md)
 - [An eviction or a binding is forwarded while a cache refuses every other write with a precondition](eviction_passes_refused_revisions.md)
 - [A member whose disk has stalled refuses the Go client's new renewal streams, and the lease ends](stalled_member_refuses_new_renewals.md)
+- [A change to one item of a list without keys removes the stored nulls of all its items](keyless_item_loses_stored_null.md) (**open**)
 
 ## Wrong answer
 
@@ -342,6 +343,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [During the upgrade, a paged list of namespaces holds some twice](old_cache_repeats_namespaces.md)
 - [A cache that keeps running resumes a watch across the end of an etcd override, until it next looks for the resource](running_cache_resumes_across_return.md)
 - [After a restore of etcd without the bump, a Resign from the lost history ends a new leadership](lost_leader_resigns_for_successor.md) (**open**)
+- [A cache with two kube-apiservers resumes a watch across the end of an etcd override](resume_across_return_at_second_apiserver.md) (**open**)
 
 ## Security
 
@@ -826,6 +828,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of writes makes idle watches of namespaces "too old"](burst_expires_idle_namespace_watch.md) (**open**)
 - [A member that catches up from the log cancels a quiet watch whose prefix ends in no slash](catching_up_cancels_quiet_prefix_watch.md)
 - [While a member reads a snapshot, it calls the revision of a large read that has waited compacted](queued_read_called_compacted.md)
+- [After a deletion elsewhere, a member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](deletion_elsewhere_cancels_quiet_watch.md) (**open**)
 
 ## Smaller
 

@@ -22,3 +22,5 @@ replaced, a list at *r* gets 410, and all later lists are equal. The second run 
 
 **Test.** `bugs/scripts/compaction_expires_moved_watch.py`, which is expected to fail. `TestManagedClusterListsBesideItsWatch` ("a compacted list expires no watcher
 while the watch stays") has the part that holds.
+
+On 1.29 it takes less. A model tester saw one dropped connection, after an earlier compaction, give 410 to the watchers of quiet kinds in 2 of 2 runs. 1.34 passed that.
