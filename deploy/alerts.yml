@@ -136,6 +136,12 @@ groups:
           or (changes(process_start_time_seconds[15m]) > 3 and last_over_time(tidemark_cache_refills_total[15m]))
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} keeps copying the whole store"}
+      - alert: TidemarkAuditEventsLost
+        expr: >-
+          increase(tidemark_cache_audit_events_lost_total[10m]) > 0
+          or increase(tidemark_gateway_audit_events_lost_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The audit log of {{ $labels.instance }} has gaps"}
       - alert: TidemarkNearConnectionLimit
         expr: tidemark_connections / tidemark_connections_limit > 0.8
         for: 5m
@@ -145,7 +151,7 @@ groups:
         expr: tidemark_certificate_expiry_time_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations: {summary: "A certificate in {{ $labels.file }} on {{ $labels.instance }} expires within two weeks"}
-  # Only for caches in front of kube-apiserver. docs/kubernetes-operations.md says what to do about each.
+  # Only for caches in front of kube-apiserver.
   - name: tidemark-kubernetes
     rules:
       - alert: TidemarkNoKubeAPIServer
@@ -189,7 +195,3 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} can neither answer requests nor pass them on"}
-      - alert: TidemarkAuditEventsLost
-        expr: increase(tidemark_gateway_audit_events_lost_total[10m]) > 0
-        labels: {severity: ticket}
-        annotations: {summary: "The audit log of {{ $labels.instance }} has gaps"}

@@ -277,3 +277,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: full}
             exp_annotations: {summary: Consistent reads on full wait over 250 ms}
+
+  - name: AuditEventsLost fires for a standalone cache and for one in front of kube-apiserver
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_cache_audit_events_lost_total{instance="standalone"}', values: "0 0 6x13"}
+      - {series: 'tidemark_cache_audit_events_lost_total{instance="in-front"}', values: "0x15"}
+      - {series: 'tidemark_gateway_audit_events_lost_total{instance="in-front"}', values: "0 0 6x13"}
+    alert_rule_test:
+      - alertname: TidemarkAuditEventsLost
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: standalone}
+            exp_annotations: {summary: "The audit log of standalone has gaps"}
+          - exp_labels: {severity: ticket, instance: in-front}
+            exp_annotations: {summary: "The audit log of in-front has gaps"}
+      - {alertname: TidemarkAuditEventsLost, eval_time: 15m, exp_alerts: []}

@@ -1,4 +1,4 @@
-# A cache on a kubeadm control-plane node. See docs/kubernetes-operations.md.
+# A cache on a kubeadm control-plane node. See docs/kubernetes.md.
 # Put in your nodes' addresses and your image, and save it as /etc/kubernetes/manifests/tidemark.yaml.
 apiVersion: v1
 kind: Pod
