@@ -21,7 +21,7 @@ pub struct Options {
     #[arg(long, conflicts_with = "upstream")]
     pub cache_secrets: bool,
     /// How long a review that accepts a token or allows a read is used again, up to 5s. A revoked
-    /// permission then goes on working for that long
+    /// permission then goes on working for that long. Not with --upstream
     // It saves a client that polls 4 ms a read, and kube-apiserver 2 ms of processor time. It is off
     // because revoking a permission should take effect at once. Turn it on for clients that
     // poll with small lists. See journal/api-only.md.
@@ -75,7 +75,8 @@ pub struct Options {
     // file. See journal/safe-defaults.md.
     #[arg(long, value_name = "FILE", help_heading = None::<&str>)]
     pub audit_log_path: Option<PathBuf>,
-    /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice
+    /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice.
+    /// Only with --kubeconfig
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = tidemark_net::parse_duration, requires = "kubeconfig")]
     pub shutdown_delay_duration: Duration,
 }
