@@ -110,6 +110,41 @@ The host also held the machine back for 13, 80 and 188 core-seconds in the three
 
 Agents' resumes were level among large objects (0.49 s against 0.47) and beside add-ons (0.30 against 0.32), and sooner behind edges (0.29 against 0.35).
 
+## Further tables
+
+The simulated fleet of [agents](../docs/performance.md#agents):
+
+| Seconds | `295fd7bc` | 0.5.0 | Floor |
+| --- | --- | --- | --- |
+| Controllers relist behind four edges | 6.7 (6.2–7.9) | 11.1 (11.0–11.5) | |
+| 16,000 agents on 10 GB, one run: resume; controllers | 0.43; 1.1 | 0.54; 1.1 | 0.25 |
+| Their relist; controllers | 3.1; 16.1 | 4.1; 18.5 | |
+
+On a busier host, an earlier build relisted 10 GB in 5.8 s, and its controllers in 23.
+
+8,000 simulated nodes have 18 watches each on the same pods, with TLS and gzip. Unlike real ones, they dial only once for each connection,
+and use no balancer. The caches have 12 cores. The build is `4926b721`, with huge pages as released.
+
+| | Tidemark | 0.5.0 | Floor |
+| --- | --- | --- | --- |
+| Resume, s | 1.55 (1.46–1.60) | 1.59 (1.54–1.63) | 0.25 |
+| Relist, s | 6.4 (6.4–6.7) | 7.3 (7.0–7.5) | |
+| No fault: pod events' p99, ms | 10.6 (10.5–10.9) | 12.0 (11.6–13.5) | |
+| The same for endpoint slices, which every node watches | 69 (69–69) | 70 (69–70) | |
+
+In `compat/cmd/heartbeats`, 2,000 nodes [patch their leases](writes-over-http.md) over HTTP with TLS. The build is `89921fd2`.
+
+| | Offered a second | Done a second | p99, ms | Processor time for each, ms |
+| --- | --- | --- | --- | --- |
+| Caches | 3,000 | 2,999 | 4.2 (4.0–4.5) | 1.7 |
+| Peer | 3,000 | 2,998 | 28 (24–144) | 5.1 |
+| Caches | 10,000 | 9,998 | 12.0 (11.6–12.9) | 0.92 |
+| Edges | 10,000 | 9,998 | 16.4 (15.1–16.6) | 1.1 |
+| Peer, saturated | 10,000 | 4,914 | 10,200 | 3.7 |
+| Caches, saturated | 30,000 | 28,452 | 1,178 (419–1,514) | 0.53 |
+
+The store is no quicker than 0.5.0 with small, large or random values.
+
 ## Against the first version
 
 `restarts`, with the three builds in turn under one simulator.
