@@ -125,6 +125,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [renewals](renewals.md) | Why renewals of leases have a path of their own |
 | [new-history](new-history.md) | The first revision after a restore |
 | **Checking and measuring** | |
+| [manual](manual.md) | The promises that a shorter manual dropped, and the test that holds each |
 | [checker](checker.md) | Checking every byte of a fleet's answers with no clock |
 | [roofline](roofline.md) | What each unit of serving costs, beside the least that it can |
 | [yardstick](yardstick.md) | Pinning processes apart, and where a restart's time goes |
