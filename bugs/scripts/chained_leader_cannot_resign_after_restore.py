@@ -52,8 +52,8 @@ def check(rig):
         election(rig, side, "Resign", f1=leader)
         return not Kv(port).call("KV/Range", f1=Message(leader)[2])[4]
 
-    need(resigns(SIDE), "the leader cannot resign at the first cache")
-    return [] if resigns(SIDE2) else ["a leader that the second cache has just elected cannot resign there, though one can at the first"]
+    caches = {"first": SIDE, "second": SIDE2}
+    return [f"a leader that the {which} cache has just elected cannot resign there" for which, side in caches.items() if not resigns(side)]
 
 
 main(check)

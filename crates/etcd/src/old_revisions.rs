@@ -9,6 +9,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, TxnRequest};
 use tonic::Status;
 
+use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
 
@@ -28,6 +29,26 @@ pub fn names_revision(request: &TxnRequest) -> bool {
             Some(Request::RequestTxn(nested)) => names_revision(nested),
             _ => false,
         })
+}
+
+impl<B: Backend> Call<B> {
+    /// Checks a transaction whose revisions the client has chosen, now and again at its delivery. One of a
+    /// lost history could match a write that the client has never seen.
+    pub async fn check_compares(
+        &mut self,
+        request: &TxnRequest,
+        footprint: &Footprint,
+    ) -> Result<(), Status> {
+        const IN_DOUBT: &str = "tidemark: etcd may have been restored, so no revision is compared; see `tidemark status`";
+        self.route.names_revision = !self.route.from_cache && names_revision(request);
+        // A read of the past is refused further on, as too old.
+        if !self.route.names_revision || !footprint.past_reads.is_empty() {
+            return Ok(());
+        }
+        let (origin, backend) = (Origin::of(self), &*self.front.backend);
+        origin.wait_for_verdict(backend, i64::MAX).await;
+        (origin.check(backend, i64::MAX)).map_err(|_| not_taken(Status::unavailable(IN_DOUBT)))
+    }
 }
 
 /// Who names a revision.
@@ -66,14 +87,6 @@ impl Origin {
             true => Err(Error::Compacted),
             false => Ok(()),
         }
-    }
-
-    /// Checks a transaction that [names a revision](names_revision). One of a lost history could
-    /// match a write that its client has never seen.
-    pub async fn check_compares(self, backend: &impl Backend) -> Result<(), Status> {
-        const IN_DOUBT: &str = "tidemark: etcd may have been restored, so no revision is compared; see `tidemark status`";
-        self.wait_for_verdict(backend, i64::MAX).await;
-        (self.check(backend, i64::MAX)).map_err(|_| not_taken(Status::unavailable(IN_DOUBT)))
     }
 
     /// Checks a read that upstream is to answer.

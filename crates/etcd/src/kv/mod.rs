@@ -13,7 +13,6 @@ use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::grpc::{self, Reply};
-use crate::old_revisions::{Origin, names_revision};
 
 pub use probe::probe;
 pub use range_stream::range_stream;
@@ -26,13 +25,7 @@ pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let request: TxnRequest = grpc::decode(encoded)?;
     validate::txn(&request)?;
     let footprint = Footprint::of(&request);
-    call.route.names_revision = !call.route.from_cache && names_revision(&request);
-    // A read of the past is refused further on, as too old.
-    if call.route.names_revision && footprint.past_reads.is_empty() {
-        Origin::of(&call)
-            .check_compares(&*call.front.backend)
-            .await?;
-    }
+    call.check_compares(&request, &footprint).await?;
     if footprint.writes {
         write::write(
             &call,

@@ -225,7 +225,7 @@ impl<I: Indexes> Changes<I> {
 /// Answers an Unlock, a Proclaim or a Resign, which makes one `change` to `key` if the `condition` holds.
 /// `answer` is told whether it did.
 pub async fn change_key<B: Backend, A: Headed>(
-    call: Call<B>,
+    mut call: Call<B>,
     request: impl Message + 'static,
     (key, condition, change): (&[u8], Option<Compare>, Request),
     answer: fn(Option<ResponseHeader>, bool) -> Result<A, Status>,
@@ -233,6 +233,7 @@ pub async fn change_key<B: Backend, A: Headed>(
     let footprint = Footprint::of_change(KeyRange::key(key));
     call.authorize_write(&footprint)?;
     let txn = transaction(condition, [change])?;
+    call.check_compares(&txn, &footprint).await?;
     if call.route.rights().depend_on_records(&footprint)
         && let Some(etcd) = call.front.upstream_if_etcd()
     {

@@ -10,6 +10,8 @@ use http_body_util::{BodyExt, Full};
 use serde_json::Value;
 use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_proto::etcdserverpb::{RangeRequest, WatchCreateRequest};
+use tidemark_proto::v3electionpb::election_client::ElectionClient;
+use tidemark_proto::v3electionpb::{CampaignRequest, ProclaimRequest, ResignRequest};
 use tidemark_proto::v3lockpb::LockRequest;
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tonic::body::Body;
@@ -295,6 +297,37 @@ async fn a_request_from_a_revision_waits_for_the_check_of_a_new_connection() {
     );
     assert_eq!([watch.status, exact.status], [200, 200]);
     assert_eq!([read.unwrap().kvs.len(), events.len()], [1, 1]);
+}
+
+/// The lost history may have given out the very same leader key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_key_changes_nothing_until_the_operator_accepts_the_restore() {
+    let (cluster, ..) = restore_and_pass(&[]).await;
+    let store = cluster.stores[0].etcd();
+    let mut client = ElectionClient::new(cluster.caches[0].patient_etcd().channel);
+    let campaign = CampaignRequest {
+        name: "election".into(),
+        lease: store.grant(600).await,
+        value: "new".into(),
+    };
+    let leader = client.campaign(campaign).await.unwrap().into_inner().leader;
+    let elected = store.list("election/").await.0;
+    let proclaim = ProclaimRequest {
+        leader: leader.clone(),
+        value: "lost".into(),
+    };
+    let resign = ResignRequest { leader };
+    for refusal in [
+        client.proclaim(proclaim).await.unwrap_err(),
+        client.resign(resign.clone()).await.unwrap_err(),
+    ] {
+        assert!(refusal.message().contains("restored"), "{refusal}");
+    }
+    assert_eq!(store.list("election/").await.0, elected);
+
+    accept_restore(&cluster).await;
+    client.resign(resign).await.unwrap();
+    assert_eq!(store.list("election/").await.0, []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
