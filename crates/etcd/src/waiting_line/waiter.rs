@@ -19,7 +19,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
-use tidemark_net::{Permit, is_referral};
+use tidemark_net::{Permit, was_not_taken};
 use tidemark_proto::etcdserverpb::compare::CompareResult;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, LeaseGrantRequest, TxnRequest};
@@ -279,7 +279,7 @@ impl<S: LineStore> Waiter<S> {
             match self.store.txn(request.clone()).await {
                 Err(status)
                     if may_have_been_committed(&status)
-                        || is_referral(&status)
+                        || was_not_taken(&status)
                         || Error::NoLeader.is(&status)
                         || Error::TooManyRequests.is(&status) =>
                 {

@@ -147,6 +147,35 @@ async fn a_call_in_front_of_etcd_that_missed_its_retry_and_the_unlock_does_not_j
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_is_cancelled_while_etcd_is_out_of_reach_loses_its_place_afterwards() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let is_down = Arc::<AtomicBool>::default();
+    let down = is_down.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.uri().path() {
+            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            _ if down.load(SeqCst) => refuse(tidemark_net::not_serving("it is down")),
+            _ => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    store.put("lock/holder", "").await;
+    let call = tokio::spawn(lock(cache.patient_etcd(), "lock", store.grant(600).await));
+    // It reads its position once it knows that it has joined.
+    let attempts = async || super::calls_at(cache, "passed_on", "Lock").await;
+    until("the join", async || attempts().await >= 3).await;
+    is_down.store(true, SeqCst);
+    cache.patient_etcd().try_put("any", "").await.unwrap_err();
+    call.abort();
+    let before = attempts().await;
+    until("the repeats", async || attempts().await > before + 4).await;
+    is_down.store(false, SeqCst);
+    until_line_has(&store, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_starting_cache_leaves_a_lock_call_to_a_member() {
     let mut cluster = Cluster::start(1, 0).await;
     let (is_open, calls) = (Arc::<AtomicBool>::default(), Arc::<AtomicUsize>::default());
