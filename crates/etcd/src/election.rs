@@ -31,7 +31,7 @@ pub async fn campaign<B: Backend>(mut call: Call<B>) -> Reply {
     let candidate = Candidate {
         line,
         lease: request.lease,
-        value: request.value.clone(),
+        value: Some(request.value.clone()),
         memory: waiting_line::admit(&call, request.encoded_len()).await?,
     };
     let name = request.name.clone();

@@ -1,6 +1,5 @@
 //! The Lock service, for the clients that have no lock of their own, such as jetcd.
 
-use bytes::Bytes;
 use tidemark_proto::v3lockpb::{LockRequest, LockResponse, UnlockRequest, UnlockResponse};
 
 use crate::access;
@@ -16,7 +15,7 @@ pub async fn lock<B: Backend>(mut call: Call<B>) -> Reply {
     let candidate = Candidate {
         line,
         lease: request.lease,
-        value: Bytes::new(),
+        value: None,
         memory: waiting_line::admit(&call, request.name.len()).await?,
     };
     waiting_line::serve(call, request, candidate, |place| LockResponse {

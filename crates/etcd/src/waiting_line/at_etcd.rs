@@ -227,29 +227,22 @@ impl<B: Backend> LineStore for AtEtcd<B> {
         lease: i64,
         request: TxnRequest,
     ) -> Result<Option<Committed>, Status> {
-        let operations = [
-            Request::RequestTxn(request),
-            Request::RequestRange(revisions_of(&keys.own)),
-        ];
+        let join = Request::RequestTxn(request);
+        let reading = Request::RequestRange(revisions_of(&keys.own));
         let fence = fence_of(&keys.own, lease);
-        let request = fenced(fence, *self.fence_created.lock(), operations);
+        let request = fenced(fence, *self.fence_created.lock(), join, reading);
         let answer = self.write(&request).await?;
-        if !answer.succeeded {
-            return Ok(None);
-        }
-        let [
-            ResponseOp {
-                response: Some(Response::ResponseTxn(joined)),
-            },
-            own,
-            ..,
-        ] = &answer.responses[..]
-        else {
-            return Err(incomplete());
+        let created = answer.responses.last().and_then(creation_in);
+        let is_creator = match answer.responses.first().and_then(|it| it.response.as_ref()) {
+            Some(Response::ResponseTxn(joined)) => joined.succeeded,
+            _ if answer.succeeded => return Err(incomplete()),
+            // The join is void, but another would only find this key too, and void further ones.
+            _ if created.is_some() => false,
+            _ => return Ok(None),
         };
-        *self.created.lock() = creation_in(own);
+        *self.created.lock() = created;
         Ok(Some(Committed {
-            succeeded: joined.succeeded,
+            succeeded: is_creator,
             revision: Revision(answer.header.unwrap_or_default().revision),
         }))
     }

@@ -19,12 +19,13 @@ pub fn fence_of(key: &[u8], lease: i64) -> Bytes {
     format!("{FENCES}{lease:x}_{:x}", xxh3_64(key)).into()
 }
 
-/// Runs `operations` and deletes `fence`, if that is still the one that was `created` then.
-pub fn fenced(fence: Bytes, created: Revision, operations: [Request; 2]) -> TxnRequest {
+/// Runs `join` and deletes `fence`, if that is still the one that was `created` then.
+/// Either way it ends with the `reading`.
+pub fn fenced(fence: Bytes, created: Revision, join: Request, reading: Request) -> TxnRequest {
     let is_there = created_at(fence.clone(), created);
     branch(
         [is_there],
-        operations.into_iter().chain([delete(fence)]),
-        [],
+        [join, delete(fence), reading.clone()],
+        [reading],
     )
 }

@@ -2,7 +2,7 @@
 //!
 //! Several calls can share a lease, and so a key: a retry, or a holder that asks again. They may run
 //! on different servers, so they agree through the key alone. The call that created it deletes it
-//! only if nobody has written it since. Any other call writes it just before it reports success, and
+//! only if nobody has written it since. Any other call has it written before it reports success, and
 //! deletes it only while it has its [mark](super::marks) and is not first. A client that
 //! [takes it over](super::takeover) writes it too. A caller at etcd itself does not, so in front of
 //! etcd no call deletes a key that is first. So a holder's key is never deleted.
@@ -47,7 +47,8 @@ pub struct Candidate {
     pub line: KeyRange,
     /// Zero asks for a new one.
     pub lease: i64,
-    pub value: Bytes,
+    /// A Lock has none.
+    pub value: Option<Bytes>,
     /// Held until the call has left the line.
     pub memory: Permit,
 }
@@ -92,7 +93,7 @@ struct Waiter<S> {
     store: S,
     keys: Keys,
     lease: i64,
-    value: Bytes,
+    value: Option<Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -250,7 +251,8 @@ impl<S: LineStore> Waiter<S> {
     }
 
     fn writing(&self) -> Request {
-        put(self.keys.own.clone(), self.value.clone(), self.lease)
+        let value = self.value.clone().unwrap_or_default();
+        put(self.keys.own.clone(), value, self.lease)
     }
 
     fn unmarking(&self) -> Option<Request> {
@@ -259,7 +261,9 @@ impl<S: LineStore> Waiter<S> {
 
     /// Keeps the key's creator and the members from deleting it. Returns false if the key has changed meanwhile.
     async fn claim(&self, joined: Joined, own: Revisions, is_marked: bool) -> Result<bool, Status> {
-        if joined.is_creator && !is_marked {
+        // For a Lock any write does that, so calls that share a key need not void each other's claims.
+        let is_claimed = self.value.is_none() && own.written > joined.revision;
+        if (joined.is_creator || is_claimed) && !is_marked {
             return Ok(true);
         }
         // An attempt that is applied late must not write over what the holder has proclaimed since.
@@ -488,7 +492,7 @@ mod tests {
         Candidate {
             line: KeyRange::prefix(b"lock/"),
             lease: 7,
-            value: Bytes::new(),
+            value: None,
             memory: memory.unwrap(),
         }
     }

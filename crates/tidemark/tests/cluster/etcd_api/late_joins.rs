@@ -98,12 +98,23 @@ async fn one_lease_takes_many_locks_at_once_in_front_of_etcd_and_leaves_no_fence
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_that_share_a_lease_and_a_lock_in_front_of_etcd_are_all_granted() {
     let mut cluster = Cluster::start(1, 0).await;
-    cache_with_gate(&mut cluster).await;
+    const CALLS: usize = 100;
+    let gate = cache_with_gate(&mut cluster).await;
     let (store, cache) = (cluster.stores[0].etcd(), cluster.caches[0].patient_etcd());
     let lease = store.grant(600).await;
-    let calls = (0..10).map(|_| lock(cache.clone(), "lock", lease));
-    futures::future::try_join_all(calls).await.unwrap();
+    let closed = gate.write().await;
+    let calls = (0..CALLS).map(|_| lock(cache.clone(), "lock", lease));
+    let opening = async {
+        let arrived = async || super::calls_at(&cluster.caches[0], "requests", "Lock").await;
+        until("the calls", async || arrived().await as usize == CALLS).await;
+        drop(closed);
+    };
+    let (granted, ()) = tokio::join!(futures::future::try_join_all(calls), opening);
+    granted.unwrap();
     assert_eq!(store.list("tidemark_join").await.0, []);
+    // Each takes at most a fence, a join, a claim and four reads of its line. The rest is for the cache.
+    let transactions = super::calls_at(&cluster.stores[0], "requests", "Txn").await as usize;
+    assert!(transactions < 10 * CALLS, "{transactions}");
 }
 
 /// Starts a cache that takes the store for etcd. Its clients' calls wait while the gate is locked.
