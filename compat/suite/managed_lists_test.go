@@ -194,15 +194,22 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			_, revision := reader.fromMemory(path)
 			next := reader.watch(path+"?", revision)
 			var wasRefused atomic.Bool
-			proxy.answer(func(request *http.Request) bool {
-				return isExactList(request) && !request.URL.Query().Has("limit") && !wasRefused.Swap(true)
-			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+			proxy.answer(isExactList, func(w http.ResponseWriter, request *http.Request) {
+				w.WriteHeader(http.StatusGone)
+				// One with a limit only counts objects.
+				if !request.URL.Query().Has("limit") {
+					wasRefused.Store(true)
+				}
+			})
 			breakLister()
 			require.Eventually(t, wasRefused.Load, harness.Patience, time.Millisecond)
 			create("b")
 			assert.Contains(t, next(), "ADDED")
+			proxy.intercept.Store(nil)
 			items, _ := reader.fromMemory(path)
 			assert.Contains(t, items, `"name":"b"`)
+			create("c")
+			assert.Contains(t, next(), "ADDED")
 		})
 
 		run("nothing is taken from a new watch whose start is compacted", func(t *testing.T, reader managedReader, proxy *processProxy) {

@@ -18,4 +18,5 @@ Status: fixed.
 
 **Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/released_leader_drops_overrule_record.py` runs 0.5.0 in its place.
 
-**Since 0.7.0,** an older learner gets no vote from an upgraded voter, so it cannot come to lead. The script still tries, and otherwise runs as its control does.
+**Since 0.7.0,** an older learner gets no vote from an upgraded voter. So the script upgrades the overruled member only once the older one votes, and requires that the older one
+leads through the removal. Its case `learner` has the first order, and requires that the older member follows without a vote.
