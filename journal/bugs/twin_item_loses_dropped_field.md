@@ -13,6 +13,6 @@ Status: fixed.
 **Test.** `a_dropped_field_stays_in_one_of_two_equal_items_and_under_a_new_name_in_a_map`, and `bugs/scripts/twin_item_loses_dropped_field.py`.
 
 **Cost.** A write can copy such a field to any other item of that list or map, even if it is strict. A write with an unknown field walks the whole stored object once.
-As before, a stored null that the schema no longer allows counts as absent, and goes when its list without keys changes.
+A stored null that the schema no longer allowed still went when its list without keys changed. [The next fix](keyless_item_loses_stored_null.md) keeps it, and refuses the strict copy.
 
 **What failed.** Matching items by index, [by key](moved_item_loses_dropped_field.md), and [by being changed](keyless_item_loses_dropped_field.md). Each left a case.

@@ -1,10 +1,8 @@
 //! Gives an object the form in which it is checked and stored.
 
-use std::cell::OnceCell;
-
 use serde_json::{Map, Value};
 
-use super::past::{DroppedFields, PastItems, has_keys, is_same, is_same_except};
+use super::past::{Leftovers, PastItems, has_keys, is_same, is_same_except};
 use super::{Schema, schema_of_member};
 use crate::field_error::Path;
 use crate::status::Status;
@@ -41,7 +39,9 @@ impl Schema {
         budget: &mut Budget,
     ) -> Result<Vec<String>, Status> {
         let mut normalizer = Normalizer::new(budget);
-        normalizer.whole = stored.map(|it| (&self.root, it));
+        if let Some(stored) = stored {
+            normalizer.leftovers = Leftovers::new(&self.root, object, stored);
+        }
         // Neither a label nor the status may change what the object asks for.
         normalizer.defaults_root =
             stored.is_none_or(|it| !is_same_except(object, it, &["metadata", "status"]));
@@ -63,10 +63,7 @@ struct Normalizer<'a> {
     unknown: Vec<String>,
     budget: &'a mut Budget,
     defaults_root: bool,
-    /// The whole schema, and the whole stored object.
-    whole: Option<(&'a Value, &'a Value)>,
-    /// Most writes have no unknown field, and never need these.
-    dropped: OnceCell<DroppedFields<'a>>,
+    leftovers: Leftovers<'a>,
 }
 
 impl<'a> Normalizer<'a> {
@@ -75,16 +72,8 @@ impl<'a> Normalizer<'a> {
             unknown: Vec::new(),
             budget,
             defaults_root: true,
-            whole: None,
-            dropped: OnceCell::new(),
+            leftovers: Leftovers::default(),
         }
-    }
-
-    fn was_stored(&self, schema: &Value, name: &str, member: &Value) -> bool {
-        self.whole.is_some_and(|(root, stored)| {
-            let collect = || DroppedFields::new(root, stored);
-            self.dropped.get_or_init(collect).has(schema, name, member)
-        })
     }
 
     /// A list that keeps unknown fields passes that on to its items, as `keeps_unknown`.
@@ -107,7 +96,9 @@ impl<'a> Normalizer<'a> {
                 let past = PastItems::new(schema, stored.filter(|_| has_keys(schema)));
                 for (index, item) in items.iter_mut().enumerate() {
                     let stored = past.find(item);
-                    if !stored.is_some_and(|it| is_same(item, it)) {
+                    let is_kept = stored.is_some_and(|it| is_same(item, it))
+                        || item.is_null() && self.leftovers.has(schema, None, item);
+                    if !is_kept {
                         let path = Path::Item(&path, index);
                         self.value(&schema["items"], item, stored, path, keeps_unknown)?;
                     }
@@ -148,16 +139,22 @@ impl<'a> Normalizer<'a> {
                 _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
                 Some(Value::Bool(true)) => true,
                 _ if stored.is_some_and(|it| is_same(member, it)) => true,
+                Some(_) if member.is_null() && self.leftovers.has(schema, Some(name), member) => {
+                    true
+                }
                 Some(schema) => {
                     outcome = self.value(schema, member, stored, path, false);
                     !member.is_null() || schema["nullable"] == true
                 }
-                None if keeps_unknown || self.was_stored(schema, name, member) => true,
+                None if keeps_unknown => true,
                 None => {
-                    if self.unknown.len() < MAX_WARNINGS {
+                    // Even a multiplied one stays, since nothing says which of them is the new one.
+                    let stays = self.leftovers.has(schema, Some(name), member);
+                    let is_new = !stays || self.leftovers.is_multiplied(schema, Some(name), member);
+                    if is_new && self.unknown.len() < MAX_WARNINGS {
                         self.unknown.push(path.to_string());
                     }
-                    false
+                    stays
                 }
             }
         });

@@ -1,6 +1,7 @@
 //! Which part of a stored object a new value takes the place of, and whether the two are the same.
 
-use std::collections::{HashMap, HashSet};
+use std::cell::Cell;
+use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 
 use serde_json::{Number, Value};
@@ -45,33 +46,82 @@ impl<'a> PastItems<'a> {
     }
 }
 
-/// The fields of a stored object that the schema lacks, each under its node of the schema. Nothing says
-/// for sure what has become of an item of a list or map, so all of its items may keep them.
-pub(super) struct DroppedFields<'a>(HashSet<(*const Value, &'a str, Alike<'a>)>);
+/// What a stored object has left from an earlier schema: fields that this one lacks, and nulls that it
+/// forbids. Nothing says for sure what has become of an item of a list or map, so a write may keep these
+/// in any item. Only their number shows that it has added one.
+#[derive(Default)]
+pub(super) struct Leftovers<'a> {
+    /// How many more of each the stored object has than the new one.
+    surplus: HashMap<Leftover<'a>, Cell<isize>>,
+}
 
-impl<'a> DroppedFields<'a> {
-    pub fn new(schema: &Value, stored: &'a Value) -> Self {
-        let mut all = Self(HashSet::new());
-        all.collect(schema, stored);
-        all
+#[derive(PartialEq, Eq, Hash)]
+struct Leftover<'a> {
+    /// The node of the schema for the map or list that holds it.
+    holder: *const Value,
+    /// An item of a list has none.
+    name: Option<&'a str>,
+    value: Alike<'a>,
+}
+
+impl<'a> Leftover<'a> {
+    fn new(holder: &Value, name: Option<&'a str>, value: &'a Value) -> Self {
+        let value = Alike(value);
+        Self {
+            holder,
+            name,
+            value,
+        }
     }
+}
 
-    /// Whether a map under this very node of the schema had the member.
-    pub fn has(&self, schema: &Value, name: &str, member: &Value) -> bool {
-        (self.0).contains(&(std::ptr::from_ref(schema), name, Alike(member)))
-    }
-
-    fn collect(&mut self, schema: &Value, value: &'a Value) {
-        items(value).for_each(|it| self.collect(&schema["items"], it.0));
-        for (name, member) in members(value) {
-            match schema_of_member(schema, name) {
-                Some(schema) => self.collect(schema, member.0),
-                None => {
-                    _ = self
-                        .0
-                        .insert((std::ptr::from_ref(schema), name.as_str(), member))
-                }
+impl<'a> Leftovers<'a> {
+    pub fn new(schema: &Value, new: &Value, stored: &'a Value) -> Self {
+        let mut surplus = HashMap::<_, Cell<isize>>::new();
+        for_each_leftover(schema, stored, &mut |it| {
+            *surplus.entry(it).or_default().get_mut() += 1
+        });
+        for_each_leftover(schema, new, &mut |it| {
+            if let Some(count) = surplus.get(&it) {
+                count.set(count.get() - 1);
             }
+        });
+        Self { surplus }
+    }
+
+    /// Whether a map or list under this very node of the schema had the value.
+    pub fn has(&self, holder: &Value, name: Option<&str>, value: &Value) -> bool {
+        self.surplus
+            .contains_key(&Leftover::new(holder, name, value))
+    }
+
+    /// Whether it did, and the new object has the value there more often.
+    pub fn is_multiplied(&self, holder: &Value, name: Option<&str>, value: &Value) -> bool {
+        let count = self.surplus.get(&Leftover::new(holder, name, value));
+        count.is_some_and(|it| it.get() < 0)
+    }
+
+    /// Calls `found` with each forbidden null in `new` that the write has only kept.
+    pub fn for_each_kept_null(&self, schema: &Value, new: &Value, mut found: impl FnMut(&Value)) {
+        for_each_leftover(schema, new, &mut |it| {
+            if it.value.0.is_null() && self.surplus.get(&it).is_some_and(|count| count.get() >= 0) {
+                found(it.value.0);
+            }
+        });
+    }
+}
+
+fn for_each_leftover<'a>(holder: &Value, value: &'a Value, found: &mut impl FnMut(Leftover<'a>)) {
+    let items = items(value).map(|it| (None, it.0, Some(&holder["items"])));
+    let members =
+        members(value).map(|(name, it)| (Some(&**name), it.0, schema_of_member(holder, name)));
+    for (name, inner, schema) in items.chain(members) {
+        match schema {
+            Some(schema) if !inner.is_null() || schema["nullable"] == true => {
+                for_each_leftover(schema, inner, found);
+            }
+            None if holder["x-kubernetes-preserve-unknown-fields"] == true => {}
+            _ => found(Leftover::new(holder, name, inner)),
         }
     }
 }

@@ -7,7 +7,7 @@ use jsonschema::ValidationError;
 use jsonschema::error::{TypeKind, ValidationErrorKind as Kind};
 use serde_json::Value;
 
-use super::past::{PastItems, has_keys, is_same, key_of_item};
+use super::past::{Leftovers, PastItems, has_keys, is_same, key_of_item};
 use super::{Schema, schema_of_member};
 use crate::field_error::{FieldError, Path};
 use crate::status::Status;
@@ -41,6 +41,8 @@ impl Schema {
             let mut unchanged = Unchanged::new();
             if let Some(old) = old {
                 find_unchanged(&self.root, [object, old], &mut unchanged);
+                let leftovers = Leftovers::new(&self.root, object, old);
+                leftovers.for_each_kept_null(&self.root, object, |it| _ = unchanged.insert(it));
             }
             let if_new = |error: ValidationError| {
                 path_if_changed(&error, object, &unchanged)

@@ -26,6 +26,7 @@ fn catalog() -> Catalog {
     });
     spec["properties"]["named"] =
         json!({"type": "object", "additionalProperties": object(json!({"a": text}))});
+    spec["properties"]["sizes"] = json!({"type": "array", "items": three});
     let status = object(json!({"load": {"type": "number"}}));
     let mut schema = object(json!({"spec": spec, "status": status, "tier": three}));
     schema["required"] = json!(["tier"]);
@@ -204,8 +205,18 @@ fn a_dropped_field_stays_in_an_item_that_nothing_identifies() {
     let object = patch("", &body.to_string(), &stored).unwrap().object;
     assert_eq!(object["spec"]["rows"], json!([{"a": "b", "note": 2}]));
     assert_eq!(object["spec"]["steps"][0]["note"], 3);
-    let addition = r#"[{"op":"add","path":"/spec/rows/-","value":{"a":"c","note":3}}]"#;
-    assert!(patch("", addition, &stored).is_err());
+    for (list, item) in [
+        ("rows", json!({"a": "c", "note": 1})),
+        ("rows", json!({"a": "c", "note": 3})),
+        ("steps", json!({"name": "c", "queue": "fast", "note": 3})),
+    ] {
+        let addition = json!([{"op": "add", "path": format!("/spec/{list}/-"), "value": item}]);
+        let outcome = patch("", &addition.to_string(), &stored);
+        assert!(
+            outcome.is_err_and(|it| it.message.contains("unknown field")),
+            "{item}"
+        );
+    }
 }
 
 #[test]
@@ -220,4 +231,49 @@ fn a_dropped_field_stays_in_one_of_two_equal_items_and_under_a_new_name_in_a_map
     let spec = &patch("", &body.to_string(), &stored).unwrap().object["spec"];
     assert_eq!(spec["rows"], json!([{"a": "b", "note": 2}, {"note": 2}]));
     assert_eq!(spec["named"], json!({"new": {"note": 3}}));
+}
+
+#[test]
+fn a_stored_null_stays_in_an_item_that_nothing_identifies() {
+    let stored = task(json!({
+        "ports": [{"weight": 1}, {"weight": null}],
+        "rows": [{"a": null}, {"a": null}],
+        "sizes": [1, null],
+        "steps": [{"name": "a", "queue": null, "lane": 1}],
+        "named": {"old": {"a": null}},
+    }));
+    let body = json!([
+        {"op": "remove", "path": "/spec/ports/0"},
+        {"op": "add", "path": "/spec/rows/0/a", "value": "b"},
+        {"op": "remove", "path": "/spec/sizes/0"},
+        {"op": "add", "path": "/spec/steps/0/name", "value": "b"},
+        {"op": "move", "from": "/spec/named/old", "path": "/spec/named/new"},
+    ]);
+    let expected = json!({
+        "ports": [{"weight": null}],
+        "rows": [{"a": "b"}, {"a": null}],
+        "sizes": [null],
+        "steps": [{"name": "b", "queue": null, "lane": 1}],
+        "named": {"new": {"a": null}},
+        "replicas": 3,
+    });
+    assert_eq!(
+        patch("", &body.to_string(), &stored).unwrap().object["spec"],
+        expected
+    );
+}
+
+#[test]
+fn a_stored_null_lets_no_new_one_in() {
+    let step = |name| json!({"name": name, "queue": null});
+    let stored = task(json!({"rows": [{"a": null}], "steps": [step("a")], "ports": []}));
+    let prepend = |list, item| {
+        let body = json!([{"op": "add", "path": format!("/spec/{list}/0"), "value": item}]);
+        patch("", &body.to_string(), &stored)
+    };
+    for (list, item) in [("rows", json!({"a": null})), ("steps", step("b"))] {
+        assert_eq!(prepend(list, item).err().map(|it| it.code), Some(422));
+    }
+    let object = prepend("ports", json!({"weight": null})).unwrap().object;
+    assert_eq!(object["spec"]["ports"], json!([{"weight": 3}]));
 }
