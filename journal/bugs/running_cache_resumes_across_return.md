@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** An override ends only with a new process of kube-apiserver, and the cache's own connections already name theirs. When one leads to a new process, the cache looks again for every resource that lay elsewhere, and a resume from below the floor waits for that look. The floor still applies [only where the cache has itself found the resource](half_removed_override_expires_every_watch.md).
 
-**Not covered.** By reading, a cache with several kube-apiservers goes by the one that it asked. If that one still had the override, the finding stands until the next process appears or the pause ends.
+**Not covered.** By reading, a cache with several kube-apiservers goes by the one that it asked. If that one still had the override, the finding stood until the next process appeared or the pause ended. [It now ends with that process](resume_across_return_at_second_apiserver.md).
 
 **Cost.** One more look for each such resource at each restart. A look needs the store. So if kube-apiserver restarts while the cache is cut off from it, those resumes get 429 until it is back.
 

@@ -43,6 +43,7 @@ pub use self::front_proxy::{FORBIDDEN_PATH, USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
 pub use self::named_authorities::{NamedAuthorities, Subjects};
 pub use self::pinned::Pinned;
+pub use self::process::Lineup;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
 pub use self::spread::{Link, SPREAD, Spread};
 use crate::Options;
@@ -231,11 +232,6 @@ impl ApiServers {
     pub fn transport_security(&self) -> Option<HeaderValue> {
         let of = |server: &Server| server.transport_security.load().as_deref().cloned();
         self.servers.iter().find_map(of)
-    }
-
-    /// Grows whenever a kube-apiserver has restarted, before that one passes a check.
-    pub fn processes_met(&self) -> usize {
-        self.all().map(|it| it.processes_met.load(Relaxed)).sum()
     }
 
     /// That of the best server.

@@ -1,5 +1,8 @@
 //! Tells one run of kube-apiserver from another, which a new connection alone does not.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+
 use anyhow::{Context, ensure};
 
 use super::ApiServers;
@@ -11,7 +14,7 @@ use super::server::{Answer, JSON, Query};
 ///
 /// A managed cluster does not show that time. So to a cache with only the Kubernetes API, all runs of
 /// one release are one process.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process(String);
 
 impl Process {
@@ -45,7 +48,28 @@ impl Process {
     }
 }
 
+/// Differs from an earlier one once a kube-apiserver has come or gone.
+#[derive(Default, PartialEq, Eq)]
+pub struct Lineup {
+    /// Grows whenever a kube-apiserver has restarted, before that one passes a check.
+    processes_met: usize,
+    /// Those that the cache's own requests can go to, each with the position of its server.
+    in_use: BTreeSet<(usize, Process)>,
+}
+
 impl ApiServers {
+    pub fn lineup(&self) -> Lineup {
+        let (mut lineup, is_none_ready) = (Lineup::default(), self.is_none_ready());
+        for (position, server) in self.all().enumerate() {
+            lineup.processes_met += server.processes_met.load(Relaxed);
+            if is_none_ready || server.is_ready.load(Relaxed) {
+                let connected = server.connected_processes().into_iter();
+                lineup.in_use.extend(connected.map(|it| (position, it)));
+            }
+        }
+        lineup
+    }
+
     /// Whether a proof that a quiet kind is fresh has to wait for etcd's own notice of progress, which can
     /// take minutes. Only from 1.31 on does a probe make kube-apiserver ask for one.
     pub fn is_slow_to_prove(&self) -> bool {

@@ -385,6 +385,13 @@ impl Server {
         self.reached.lock().iter().position(|it| it == process)
     }
 
+    /// Where the open connections in the pool of our own lane lead.
+    pub(super) fn connected_processes(&self) -> Vec<Process> {
+        let pooled = self.pools[Lane::Own as usize].connections.lock();
+        let open = pooled.iter().filter(|it| !it.sender.is_closed());
+        open.filter_map(|it| it.process.clone()).collect()
+    }
+
     pub(super) fn retire_own_connections(&self) {
         self.pools[Lane::Own as usize].connections.lock().clear();
     }

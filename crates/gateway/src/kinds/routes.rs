@@ -16,7 +16,7 @@ use super::definitions::{DEFINITIONS_PREFIX, Stamp};
 use super::discovery::{SERVICES_PREFIX, service_name};
 use super::location::Conduct;
 use super::reason::Reason;
-use crate::apiservers::ApiServers;
+use crate::apiservers::{ApiServers, Lineup};
 use crate::attributes::{Attributes, Verb};
 use crate::floor::FloorNote;
 use crate::memory::SharedMemory;
@@ -92,7 +92,7 @@ pub enum Route {
 #[derive(Default)]
 pub(super) struct BeforeLook {
     noted_floor: i64,
-    processes_met: usize,
+    lineup: Lineup,
 }
 
 struct Entry {
@@ -378,18 +378,18 @@ impl Routes {
     pub(super) fn before_look(&self, kind: &Kind) -> BeforeLook {
         BeforeLook {
             noted_floor: self.noted_floor(&kind.name()).unwrap_or(0),
-            processes_met: self.servers.processes_met(),
+            lineup: self.servers.lineup(),
         }
     }
 
-    /// Whether a kube-apiserver has restarted, or another cache has found a kind back, since this one found
+    /// Whether a kube-apiserver has come or gone, or another cache has found a kind back, since this one found
     /// it elsewhere. Only a new look can tell where our kube-apiserver keeps it now.
     fn may_be_back(&self, name: &KindName) -> bool {
         self.entry(name).is_some_and(|entry| {
             let entry = entry.borrow();
             let before = &entry.before_look;
             entry.reason == Reason::Elsewhere
-                && (self.servers.processes_met() != before.processes_met
+                && (self.servers.lineup() != before.lineup
                     || (self.noted_floor(name)).is_some_and(|it| it != before.noted_floor))
         })
     }

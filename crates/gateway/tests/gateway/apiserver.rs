@@ -49,6 +49,8 @@ pub struct Script {
     pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
+    /// The URL of a server whose lists of pods have no such offset.
+    pub without_override: String,
     /// Where its watch cache of namespaces begins.
     pub oldest_resumed: i64,
     /// The same for pods. Zero is as if they had no watch cache.
@@ -66,6 +68,8 @@ pub struct Script {
     /// The status of every request that impersonates, unless those are allowed.
     pub refuses_impersonation: Option<u16>,
     pub is_unready: bool,
+    /// The URL of a server that alone is unready.
+    pub unready: String,
     /// It is unready for that reason alone.
     pub has_lost_etcd: bool,
     /// The cache's user has lost the right to its first request on a connection.
@@ -319,7 +323,7 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     };
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
-        "readyz" if script.is_unready => (500, json!({})),
+        "readyz" if script.is_unready || script.unready == url => (500, json!({})),
         "readyz" if script.has_lost_etcd && !query.contains("exclude=etcd") => (500, json!({})),
         "readyz" | "api" | "apis" => (200, json!({})),
         "customresourcedefinitions" => (200, json!({"items": script.definition.as_slice()})),
@@ -381,7 +385,8 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
             (400, json!({}))
         }
         "pods" => {
-            let revision = REVISION + script.revision_offset;
+            let has_override = script.without_override != url;
+            let revision = REVISION + script.revision_offset * i64::from(has_override);
             let mut page = page(&script.pods, revision, request);
             page["metadata"]["remainingItemCount"] = script.more_pods.into();
             (200, page)

@@ -180,6 +180,28 @@ async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_kube_apiserver_restarts_w
 }
 
 #[tokio::test]
+async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_the_last_kube_apiserver_with_the_override_leaves()
+ {
+    let world = World::new(2);
+    let [old, new] = [0, 1].map(|it| world.servers[it].url.clone());
+    world.script.lock().revision_offset = 30;
+    set_note(&world, json!({"since": 50}));
+    let gateway = world.ready_gateway().await;
+    get(&gateway, &world.certified("ann"), PODS, &[]).await;
+    // Each look lists twice, and the pause after the fourth lasts 8 s.
+    eventually("looks are rare", || {
+        world.seen(&format!("{PODS}?limit=1")).len() / 2 >= 4
+    })
+    .await;
+    assert!(is_forwarded(&world, &gateway, 7).await);
+    world.script.lock().without_override = new;
+    world.script.lock().unready = old;
+    let is_noticed = || gateway.report().apiservers[0].version.is_empty();
+    eventually("the old one is unready", is_noticed).await;
+    assert!(!is_forwarded(&world, &gateway, 7).await);
+}
+
+#[tokio::test]
 async fn a_return_at_another_kube_apiserver_expires_no_watch_at_one_that_keeps_the_override() {
     let world = World::new(1);
     world.script.lock().revision_offset = 30;
