@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause,** with the lines of e512f444. crates/kube/src/crd.rs:55-61 copies neither; discovery.rs:109 and render/json.rs:38 make them up from the kind.
 
-**Fix.** An unusual singular becomes a short name, by which clients find the kind too. An unusual `listKind` is still not served, and `collections apply` names it among the CRD's parts that are not.
+**Fix.** An unusual singular becomes a short name, by which clients find the kind too. An unusual `listKind` is [still not served](crd_list_kind_is_not_served.md), and `collections apply` names it among the CRD's parts that are not.
 
 **Test.** `a_crds_own_singular_finds_its_kind_and_its_own_list_kind_is_named`, and `bugs/scripts/crd_singular_is_ignored.py`.
 
