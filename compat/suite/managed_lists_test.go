@@ -481,16 +481,28 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			assert.Contains(t, event, `"missed"`)
 		})
 
-		run("a later page of a custom kind goes on at a new cache", func(t *testing.T, reader managedReader, _ *processProxy) {
-			path, create := define(t, "peg", "a", "b")
-			first := managedReader{t, client, other.HTTP}
+		secondPage := func(t *testing.T, first managedReader, kind string) string {
+			path, create := define(t, kind, "a", "b")
 			var page struct{ Metadata metav1.ListMeta }
 			require.Eventually(t, func() bool {
 				body, isFromMemory := first.get(path + "?limit=1")
 				return isFromMemory && json.Unmarshal([]byte(body), &page) == nil
 			}, harness.Patience, time.Millisecond)
 			create("c")
-			path += "?continue=" + url.QueryEscape(page.Metadata.Continue)
+			return path + "?continue=" + url.QueryEscape(page.Metadata.Continue)
+		}
+
+		run("a later page of a custom kind goes on at a new cache", func(t *testing.T, reader managedReader, _ *processProxy) {
+			body, _ := reader.get(secondPage(t, managedReader{t, client, other.HTTP}, "peg"))
+			assert.Contains(t, body, `"name":"b"`)
+			assert.NotRegexp(t, `"name":"[ac]"`, body)
+		})
+
+		run("a later page of a custom kind goes on without a review", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path := secondPage(t, reader, "dowel")
+			proxy.answer(func(request *http.Request) bool {
+				return strings.HasSuffix(request.URL.Path, "/selfsubjectreviews")
+			}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) })
 			body, _ := reader.get(path)
 			assert.Contains(t, body, `"name":"b"`)
 			assert.NotRegexp(t, `"name":"[ac]"`, body)

@@ -242,8 +242,8 @@ impl Gateway {
         }
         let fence = has_floors.then(|| fence(&self.memory, &self.routes, visit));
         let mut rewritten = match why.is_denial() {
-            true => self.continued(visit).await.unwrap_or_default(),
-            false => self.continued(visit).await?,
+            true => self.continued(visit, !may_wait).await.unwrap_or_default(),
+            false => self.continued(visit, !may_wait).await?,
         };
         if rewritten.is_none() && !why.is_denial() && has_floors {
             rewritten = Box::pin(self.leave_old_form(visit)).await?;
@@ -556,13 +556,14 @@ impl Gateway {
 
     /// The request to pass on in place of one that has a cache's continue token. If there is none,
     /// the token has expired, since only that makes clients start over.
-    async fn continued(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
+    async fn continued(&self, visit: &Visit<'_>, has_turn: bool) -> Result<Option<Parts>, Refusal> {
         let (Some(read), Some(token)) = (visit.read, self.own_token(visit.request)) else {
             return Ok(None);
         };
         // No store shows a change of its CRD, and the survey may be behind.
         let must_ask = self.servers.is_api_only() && self.routes.is_custom(read);
-        let written_at = match must_ask && visit.user.is_some() {
+        // Strangers must not cause lists without limit. A caller whose review has failed holds one of few turns.
+        let written_at = match must_ask && (visit.user.is_some() || has_turn) {
             true => Box::pin(self.servers.definition_written_at(&read.resource())).await?,
             false => None,
         };
