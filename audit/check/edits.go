@@ -18,8 +18,11 @@ func edited(pod Pod, e Edit, chosen Pod) (after Pod, code int) {
 		return Pod{UID: chosen.UID, Revision: chosen.Revision, Generation: 1, Args: "," + e.Text}, http.StatusCreated
 	case pod == Pod{}:
 		return pod, http.StatusNotFound
-	case e.Action == Create, (e.Action == Update || e.Action == Remove) && e.If != pod.Revision:
+	case e.Action == Create, (e.Action == Update || e.Action == Remove || e.Action == Renew) && e.If != pod.Revision:
 		return pod, http.StatusConflict
+	case e.Action == Renew:
+		after.Revision = max(chosen.Revision, pod.Revision+1)
+		return after, http.StatusOK
 	case e.Action == Remove:
 		return Pod{}, http.StatusOK
 	case e.Action == Update:
@@ -69,6 +72,10 @@ func (c *checker) checkEdits(record *Edited) {
 		case e.Outcome == Unknown && e.Action != Look:
 			unknown[e.Name] = append(unknown[e.Name], e)
 			c.Unknown++
+		}
+		succeeded := e.Outcome == Acknowledged && e.Code < http.StatusBadRequest
+		if record.EtcdRestarts && (e.Action == Update || e.Action == Remove) && !succeeded {
+			unknown[e.Name] = append(unknown[e.Name], Edit{Exchange: e.Exchange, Action: Renew, Name: e.Name, If: e.If})
 		}
 	}
 

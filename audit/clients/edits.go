@@ -29,7 +29,7 @@ type editing struct {
 
 func (r *run) recordEdits(during func()) {
 	e := &editing{run: r}
-	r.record.Edited = &Edited{Changes: map[int64]Change{}}
+	r.record.Edited = &Edited{Changes: map[int64]Change{}, EtcdRestarts: r.EtcdRestarts}
 	witnesses, editors := r.newCrew(), r.newCrew()
 	for _, s := range r.servers[:len(r.Stores)] {
 		after := r.record.Base

@@ -46,6 +46,8 @@ type Options struct {
 	Gateway *ControlPlane
 	// Edits has all clients write over HTTP, in place of the usual load.
 	Edits bool
+	// EtcdRestarts is passed on to the record of those edits.
+	EtcdRestarts bool
 }
 
 type run struct {

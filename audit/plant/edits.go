@@ -22,6 +22,11 @@ var EditFaults = []Fault{
 		twice.Args += "," + e.Text
 		e.Outcome, r.Changes[e.Answer.Revision] = Unknown, twice
 	})},
+	{"a refused update writes the version again, unchanged", check.Durable, inEdit(Update, http.StatusOK, func(r *Edited, e *Edit) {
+		same := r.Changes[e.If]
+		same.Revision, same.Seen = e.Answer.Revision, r.Changes[e.Answer.Revision].Seen
+		e.Code, r.Changes[e.Answer.Revision], r.EtcdRestarts = http.StatusConflict, same, false
+	})},
 	{"an update of a stale version succeeds", check.Linearizable, inEdit(Update, http.StatusOK, func(_ *Edited, e *Edit) { e.If = 1 })},
 	{"a patch is taken for no change by a stale version", check.Linearizable, inEdit(Update, http.StatusOK, func(r *Edited, e *Edit) {
 		stale := r.Changes[e.If].Pod

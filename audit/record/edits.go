@@ -7,6 +7,9 @@ type Edited struct {
 	Edits []Edit
 	// Changes are what the members' watches showed of those pods, by revision.
 	Changes map[int64]Change
+	// EtcdRestarts says that the store is an etcd whose members may all restart at once. A cache may then fail a
+	// precondition by writing the version that it names again, unchanged.
+	EtcdRestarts bool
 }
 
 // Pod is all that the edits can tell apart. The zero Pod is an absent one.
@@ -34,6 +37,8 @@ const (
 	Annotate Action = "annotate"
 	Remove   Action = "remove"
 	Look     Action = "look"
+	// Renew is no request. It is what a cache does to fail a precondition: see Edited.EtcdRestarts.
+	Renew Action = "renew"
 )
 
 // Edit is one request and its answer.
