@@ -23,7 +23,7 @@ struct Fixture {
     lease: i64,
 }
 
-const FIXTURES: [Fixture; 6] = [
+const FIXTURES: [Fixture; 7] = [
     Fixture {
         directory: "store-v1",
         lease: 0x27135e08e4d0d92f,
@@ -53,11 +53,20 @@ const FIXTURES: [Fixture; 6] = [
         directory: "store-0.6.0",
         lease: 0x52f0339574919409,
     },
+    // Format 6.
+    Fixture {
+        directory: "store-0.7.0",
+        lease: 0x150af45c9630d51d,
+    },
 ];
 
-/// Each has pods of over 1 KiB in its snapshot and in its log, which format 5 holds compressed. Its file
+/// Each has pods of over 1 KiB in its snapshot and in its log, which formats 5 and 6 compress. Its file
 /// `events` is what `etcdctl watch` printed of all that. The flag says whether it has a record of collections.
-const OBJECTS: [(&str, bool); 2] = [("objects-0.5.0", false), ("objects-0.6.0", true)];
+const OBJECTS: [(&str, bool); 3] = [
+    ("objects-0.5.0", false),
+    ("objects-0.6.0", true),
+    ("objects-0.7.0", true),
+];
 
 fn path(fixture: &str, name: &str) -> PathBuf {
     PathBuf::from_iter([env!("CARGO_MANIFEST_DIR"), "tests/fixtures", fixture, name])
