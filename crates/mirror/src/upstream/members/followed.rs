@@ -41,6 +41,8 @@ pub struct Followed {
     timelines: Option<watch::Sender<Timelines>>,
     /// Its revision when the cache took it on. [`crate::phase::Course::oldest`] guards the earlier ones.
     since: Revision,
+    /// The revision below the one to which it jumped as it began, or zero if the store had forgotten that.
+    skipped: Revision,
     /// The histories before it, latest first.
     replaced: Vec<Seen>,
     probe_wanted: Arc<Notify>,
@@ -56,11 +58,18 @@ impl Followed {
     }
 
     /// The history that takes the place of this one.
-    pub fn replaced_by(&self, era: Era, identity: HistoryId, timelines: Option<Timelines>) -> Self {
+    pub fn replaced_by(
+        &self,
+        era: Era,
+        identity: HistoryId,
+        timelines: Option<Timelines>,
+        skipped: Revision,
+    ) -> Self {
         let oldest = self.read(|all| all.iter().next()).flatten();
         let seen = oldest.zip(self.position()).map(|(oldest, position)| Seen {
             identity: self.identity,
-            revisions: Revision(oldest.first)..=position.revision,
+            // Its timelines span its jump, inside which an earlier history may count on.
+            revisions: Revision(oldest.first).max(self.skipped + 1)..=position.revision,
         });
         let replaced = seen.iter().chain(&self.replaced).take(REPLACED_KEPT);
         let newest = timelines.as_ref().and_then(Timelines::newest);
@@ -68,6 +77,7 @@ impl Followed {
             era,
             identity,
             since: Revision(newest.map_or(0, |it| it.last)),
+            skipped,
             replaced: replaced.cloned().collect(),
             timelines: timelines.map(watch::Sender::new),
             probe_wanted: self.probe_wanted.clone(),

@@ -136,7 +136,7 @@ impl Members {
             return latest;
         }
         let no_timelines = latest.has_timelines().then(Default::default);
-        Arc::new(latest.replaced_by(start.era, start.identity, no_timelines))
+        Arc::new(latest.replaced_by(start.era, start.identity, no_timelines, Default::default()))
     }
 
     pub fn count(&self) -> usize {

@@ -290,7 +290,8 @@ impl Members {
         let have_timelines = agreeing.iter().all(|it| it.timelines.is_some());
         let timelines = won.timelines.clone().filter(|_| have_timelines);
         let (era, timelines) = (probe.era.next(), timelines.map(Timelines::from_iter));
-        let followed = (self.followed()).replaced_by(era, won.answer.identity, timelines);
+        let (identity, skipped) = (won.answer.identity, won.answer.skipped_revision);
+        let followed = (self.followed()).replaced_by(era, identity, timelines, skipped);
         self.followed.store(Arc::new(followed));
         let mut preferred = won.position;
         for reply in agreeing {

@@ -70,3 +70,62 @@ async fn check_two_restores(restarts_cache: bool) {
     assert_eq!(resume(cache, 1050).await["object"]["code"], 410);
     assert_eq!(resume(cache, 1090).await["type"], "MODIFIED");
 }
+
+#[tokio::test]
+async fn a_history_that_outlasts_an_overrule_can_be_watched_again() {
+    let cluster = Cluster::start(3, 1).await;
+    let (overruled, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    put_and_follow(overruled, cache, "first").await;
+    cluster.stores[1..].iter().for_each(Node::kill);
+    order(overruled, &["overrule", "--accept-data-loss"]).await;
+    put_and_follow(overruled, cache, "lost").await;
+
+    overruled.kill();
+    overruled.wipe();
+    cluster.stores.iter().for_each(Node::start_without_order);
+    order(overruled, &["member", "disk-lost"]).await;
+    assert_resumes(overruled, cache).await;
+}
+
+#[tokio::test]
+async fn a_history_that_returns_after_a_mistaken_founding_can_be_watched_again() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    put_and_follow(store, cache, "first").await;
+    store.kill();
+    let volume = store.copy_disk();
+    store.wipe();
+    store.start_without_order();
+    order(store, &["found"]).await;
+    put_and_follow(store, cache, "lost").await;
+
+    store.kill();
+    store.restore_disk(&volume);
+    store.start();
+    assert_resumes(store, cache).await;
+}
+
+async fn put_and_follow(store: &Node, cache: &Node, name: &str) -> i64 {
+    let value = pod(name, "n1").to_string();
+    let revision = store.etcd().put_eventually(&pod_key(name), value).await;
+    until("the cache to follow", async || {
+        matches!(cache.etcd().try_get(&pod_key(name)).await, Ok(Some(_)))
+    })
+    .await;
+    revision
+}
+
+async fn order(store: &Node, words: &[&str]) {
+    let command = [words, &["--endpoints", &store.url]].concat();
+    until("the member to take the order", async || {
+        tidemark(&command).await.succeeded
+    })
+    .await;
+}
+
+async fn assert_resumes(store: &Node, cache: &Node) {
+    put_and_follow(store, cache, "second").await;
+    let listed = put_and_follow(store, cache, "third").await;
+    put_and_follow(store, cache, "fourth").await;
+    assert_eq!(resume(cache, listed).await["type"], "ADDED");
+}
