@@ -49,6 +49,8 @@ pub struct Proof {
     /// Whether any feed has reached a member yet.
     pub has_had_feed: AtomicBool,
     pub prefix: watch::Sender<Prefix>,
+    /// The era whose history `prefix` speaks of.
+    pub prefix_era: Mutex<Era>,
     /// See [`crate::Mirror::misses_objects`].
     pub misses_objects: AtomicBool,
     /// The prefix counts as right, but no object has shown that yet.
@@ -68,6 +70,7 @@ impl Proof {
             in_touch: watch::Sender::new(true),
             has_had_feed: false.into(),
             prefix: watch::Sender::new(Prefix::Unchecked),
+            prefix_era: Mutex::default(),
             misses_objects: false.into(),
             awaits_object: false.into(),
         }

@@ -200,10 +200,15 @@ impl Mirror {
             (self.metrics().barrier_wait).observe(arrived.elapsed().as_secs_f64());
             outcome
         };
-        let is_settled = *self.upstream.proof.prefix.borrow() == Prefix::Right;
-        match is_settled {
-            true => proof.await?,
-            false => Box::pin(self.unless_prefix_is_wrong(proof)).await?,
+        let is_settled = || *self.upstream.proof.prefix.borrow() == Prefix::Right;
+        if is_settled() {
+            proof.await?;
+            // It may have waited for a new history, in which the prefix is checked again.
+            if !is_settled() {
+                Box::pin(self.unless_prefix_is_wrong(async { Ok(()) })).await?;
+            }
+        } else {
+            Box::pin(self.unless_prefix_is_wrong(proof)).await?;
         }
         let view = self.history().view();
         assert!(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use crate::harness::*;
+use crate::store::new_history::{back_up, run_restore};
 use crate::strays::names_once_served;
 
 const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
@@ -34,6 +35,41 @@ async fn expect_refusals(cache: &Node) {
         cache.metric("tidemark_cache_collections_refused").await,
         1.0
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_is_checked_again_in_a_restored_history() {
+    let cluster = store_with_caches(&["--prefix", "/blue/", "--tenant", "/blue/"]).await;
+    let store = &cluster.stores[0];
+    store.etcd().put_pod("a", "n1").await;
+    let declare = [
+        "collections",
+        "apply",
+        "--prefix",
+        "/blue/",
+        "--tenant",
+        "/blue/",
+    ];
+    cluster.cli(&declare).await.success();
+    let backup = back_up(&cluster).await;
+    store
+        .etcd()
+        .put("/blue/pods/default/b", pod("b", "n1").to_string())
+        .await;
+    cluster.caches.iter().for_each(Node::start);
+    cluster.ready().await;
+
+    store.wipe();
+    run_restore(&cluster, &backup, &[]).await.success();
+    store.start();
+    for cache in &cluster.caches {
+        until("the cache to refuse its prefix", async || {
+            let reply = cache.http().get(ON_N1).await;
+            assert_ne!(reply.status, 200, "{}", reply.text());
+            reply.text().contains("--prefix")
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -37,9 +37,13 @@ pub struct PrefixCheck {
 
 impl PrefixCheck {
     pub fn new(upstream: &Arc<Upstream>, start: Probed) -> Self {
-        // What was found empty may have been another history.
+        // An object shows the prefix to be right only in the history that has it.
+        let checked_in = std::mem::replace(&mut *upstream.proof.prefix_era.lock(), start.era);
+        let is_outdated = checked_in != start.era && !upstream.settings.allow_empty_prefix;
         upstream.proof.prefix.send_modify(|prefix| {
-            if *prefix == Prefix::Empty || upstream.proof.awaits_object.load(Relaxed) {
+            let has_no_object =
+                *prefix == Prefix::Empty || upstream.proof.awaits_object.load(Relaxed);
+            if is_outdated || has_no_object {
                 *prefix = Prefix::Unchecked;
             }
         });
@@ -109,7 +113,7 @@ impl PrefixCheck {
     }
 }
 
-/// Ends the checks for good, since an object lies under the prefix.
+/// Ends this history's checks, since an object lies under the prefix.
 fn settle(upstream: &Upstream) {
     upstream.proof.prefix.send_modify(|prefix| {
         upstream.proof.awaits_object.store(false, Relaxed);
