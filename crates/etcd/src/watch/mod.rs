@@ -125,7 +125,13 @@ impl<B: Backend> WatchStream<B> {
         loop {
             tokio::select! {
                 biased;
-                status = ending.select_next_some() => return Err(status.unwrap_or_else(|| self.send_elsewhere())),
+                status = ending.select_next_some() => {
+                    let status = status.unwrap_or_else(|| self.send_elsewhere());
+                    if Error::Stopped.is(&status) && self.call.peer.caller.acts_for().is_some() {
+                        self.send_last_progress().await?;
+                    }
+                    return Err(status);
+                },
                 status = self.writer.abandoned() => return Err(status),
                 must_begin_again = self.progress.awaited() => if must_begin_again {
                     self.request_progress();

@@ -131,6 +131,15 @@ impl<B: Backend> WatchStream<B> {
         Ok(())
     }
 
+    /// A cache opens a watch that it has passed on again where that one has come to. Without this, a
+    /// quiet watch would seem to be still at its start, which may have been compacted since.
+    pub(super) async fn send_last_progress(&mut self) -> Result<(), Status> {
+        for watch in self.watches.values_mut() {
+            (watch.periodic_progress, watch.quiet) = (true, true);
+        }
+        self.send_periodic_progress().await
+    }
+
     fn head(&self) -> (HistoryId, Revision) {
         let view = self.call.front.view();
         (view.identity, view.revision())
