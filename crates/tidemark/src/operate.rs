@@ -115,8 +115,14 @@ pub async fn backup(options: Backup, stop: CancellationToken) -> anyhow::Result<
 
 async fn download(options: Backup) -> anyhow::Result<()> {
     let name = options.file.display();
+    // The finished file is renamed onto its name, which would replace a link, a pipe or a device.
+    let path = match options.file.symlink_metadata() {
+        Ok(_) if options.file.is_file() => options.file.canonicalize()?,
+        Ok(_) => bail!("{name} is not a regular file, nor a link to one: choose another name"),
+        Err(_) => std::path::absolute(&options.file)?,
+    };
     ensure!(
-        options.overwrite || !options.file.exists(),
+        options.overwrite || !path.exists(),
         "{name} exists: choose another name, or give --overwrite to replace it"
     );
     let cluster = options.cluster.locate()?;
@@ -142,7 +148,6 @@ async fn download(options: Backup) -> anyhow::Result<()> {
         }
     };
     let mut pieces = pieces.map_err(explain)?.into_inner();
-    let path = std::path::absolute(&options.file)?;
     let directory = path.parent().context("a backup needs a file name")?;
     // Readable by its owner alone, as it holds the secrets too.
     let mut file = tempfile::NamedTempFile::with_prefix_in("unfinished-backup-", directory)?;

@@ -33,6 +33,28 @@ async fn a_backup_replaces_a_file_only_when_that_is_asked_for() {
 }
 
 #[tokio::test]
+async fn a_backup_follows_a_link_and_replaces_only_a_regular_file() {
+    let cluster = stores(1, &[]).await;
+    let overwrite_by_link = async |target: &str| {
+        let link = cluster.path().join(format!("link-to-{target}"));
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        let output = (cluster.cli(&["backup", link.to_str().unwrap(), "--overwrite"])).await;
+        assert!(link.is_symlink(), "the link to {target} was replaced");
+        output
+    };
+    let file = cluster.path().join("file");
+    std::fs::write(&file, "").unwrap();
+    overwrite_by_link("file").await.success();
+    assert!(file.metadata().unwrap().len() > 0);
+
+    let _socket = std::os::unix::net::UnixListener::bind(cluster.path().join("socket")).unwrap();
+    for target in ["socket", "nothing"] {
+        let error = overwrite_by_link(target).await.failure();
+        assert!(error.contains("not a regular file"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_backup_takes_a_large_damaged_value_with_the_one_that_it_replaced() {
     let mut large = pod("a", "n1");
     large["padding"] = noise(2_900_000).replace('\\', "/").into();
