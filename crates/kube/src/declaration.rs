@@ -92,6 +92,10 @@ impl Declaration {
 
     /// The text of a file that declares the same.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        // TOML lets no `[[collection]]` follow `collection = []`.
+        if self.0.is_empty() {
+            return Ok("# Only the default collections are served.\n".into());
+        }
         let mut collection = self.clone();
         for declared in &mut collection.0 {
             if declared.definition.leaves_status_open() {

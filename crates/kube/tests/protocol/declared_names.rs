@@ -69,6 +69,19 @@ fn a_shown_file_takes_a_later_status_subresource_away() {
 }
 
 #[test]
+fn a_first_kind_can_be_appended_to_a_shown_file() {
+    let (shown, task) = (
+        Declaration::default().to_toml().unwrap(),
+        kind("task", "v1"),
+    );
+    assert_eq!(Declaration::parse(&shown).unwrap(), Declaration::default());
+    assert_eq!(
+        Declaration::parse(&(shown + &task)).unwrap(),
+        Declaration::parse(&task).unwrap()
+    );
+}
+
+#[test]
 fn a_default_kind_may_be_declared_with_its_default_settings() {
     for (settings, is_alike) in [
         ("plural = 'pods'\nowner = 'spec.nodeName'", true),
