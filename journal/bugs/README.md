@@ -124,7 +124,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One of two equal items loses a field that the schema has dropped, if a write moves and changes it](twin_item_loses_dropped_field.md)
 - [An eviction or a binding is forwarded while a cache refuses every other write with a precondition](eviction_passes_refused_revisions.md)
 - [A member whose disk has stalled refuses the Go client's new renewal streams, and the lease ends](stalled_member_refuses_new_renewals.md)
-- [A change to one item of a list without keys removes the stored nulls of all its items](keyless_item_loses_stored_null.md) (**open**)
+- [A change to one item of a list without keys removes the stored nulls of all its items](keyless_item_loses_stored_null.md)
 
 ## Wrong answer
 
@@ -342,8 +342,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md)
 - [During the upgrade, a paged list of namespaces holds some twice](old_cache_repeats_namespaces.md)
 - [A cache that keeps running resumes a watch across the end of an etcd override, until it next looks for the resource](running_cache_resumes_across_return.md)
-- [After a restore of etcd without the bump, a Resign from the lost history ends a new leadership](lost_leader_resigns_for_successor.md) (**open**)
-- [A cache with two kube-apiservers resumes a watch across the end of an etcd override](resume_across_return_at_second_apiserver.md) (**open**)
+- [After a restore of etcd without the bump, a Resign from the lost history ends a new leadership](lost_leader_resigns_for_successor.md)
+- [A cache with two kube-apiservers resumes a watch across the end of an etcd override](resume_across_return_at_second_apiserver.md)
+- [After a restore that undoes a move, running caches list no objects](restore_before_move_lists_nothing.md)
 
 ## Security
 
@@ -724,6 +725,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member that has no room for the snapshot that it needs takes writes and never answers them](failing_fetch_swallows_writes.md)
 - [Each idle watcher of namespaces takes megabytes while namespaces come and go](namespace_watchers_keep_own_windows.md)
 - [A resume whose events never come gets 429 for as long as nobody writes](unfetchable_past_is_retried_for_ever.md)
+- [A cache that started late in a mistaken history refuses every watch once the first history returns](late_cache_refuses_returned_history.md) (**open**)
+- [In front of etcd, a Lock call that is cancelled during an outage keeps its place, and then blocks the lock](outage_keeps_cancelled_lock_call.md)
+- [If the first history goes on after an overrule, running caches refuse every watch](undone_overrule_expires_all_watches.md)
 
 ## Needless "too old"
 
@@ -829,6 +833,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member that catches up from the log cancels a quiet watch whose prefix ends in no slash](catching_up_cancels_quiet_prefix_watch.md)
 - [While a member reads a snapshot, it calls the revision of a large read that has waited compacted](queued_read_called_compacted.md)
 - [After a deletion elsewhere, a member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](deletion_elsewhere_cancels_quiet_watch.md) (**open**)
+- [After a restore of etcd, a cache that notices it late calls revisions of the new history too old](late_cache_expires_restored_revisions.md) (**open**)
+- [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
+- [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
 
 ## Smaller
 
@@ -994,10 +1001,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A user who may not watch gets 200 and "too old" in place of 403](forbidden_watch_gets_too_old.md)
 - [`tidemark put` refuses a large float that a write over HTTP takes](put_refuses_large_float.md)
 - [A ready cache refuses a list with 429 at the moment when kube-apiserver's old defaults end](read_meets_end_of_history.md)
-- [Many calls at once for one lock on one lease cost etcd a hundred writes each](calls_for_one_lock_flood_etcd.md) (**open**)
+- [Many calls at once for one lock on one lease cost etcd a hundred writes each](calls_for_one_lock_flood_etcd.md)
 - [After a restore of etcd without the bump, a leader cannot resign at a cache behind another](chained_leader_cannot_resign_after_restore.md) (**open**)
 - [A member whose disk has stalled fails new Lock calls, where it sends puts to the others](stalled_member_fails_new_locks.md)
 - [With only the API, a list that follows an idle etcd's last write waits 5 s and is forwarded](last_write_delays_list.md) (**open**)
+- [`backup --overwrite` replaces a link, and reports a backup that is not where it was sent](backup_replaces_link_or_pipe.md)
+- [A standalone cache's lists do not have a CRD's unusual `listKind`](crd_list_kind_is_not_served.md) (**open**)
+- [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md) (**open**)
+- [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md) (**open**)
+- [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
 
 ## Tests
 
