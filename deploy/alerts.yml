@@ -46,7 +46,7 @@ groups:
       - alert: TidemarkOutdatedMember
         expr: tidemark_raft_outdated_members > 0
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} refuses a member of a release before 0.5.0, which `tidemark status` names; restart that one with this release"}
+        annotations: {summary: "{{ $labels.instance }} refuses a member of an older release, which `tidemark status` names; restart that one with this release"}
       - alert: TidemarkDamagedWrites
         expr: increase(tidemark_store_refused_for_damage_total[10m]) > 0
         labels: {severity: ticket}

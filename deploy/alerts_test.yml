@@ -129,7 +129,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page, instance: upgraded}
-            exp_annotations: {summary: "upgraded refuses a member of a release before 0.5.0, which `tidemark status` names; restart that one with this release"}
+            exp_annotations: {summary: "upgraded refuses a member of an older release, which `tidemark status` names; restart that one with this release"}
 
   - name: A refused prefix pages soon, and another file is given the time of a rollout
     interval: 1m
