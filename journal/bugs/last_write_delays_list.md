@@ -1,6 +1,6 @@
 # With only the API, a list that follows an idle etcd's last write waits 5 s and is forwarded
 
-Status: open.
+Status: fixed.
 
 **Found by** the tests of compatibility. `TestGatewayAppliesAShardSelectorWhereKubeAPIServerDoes` failed unless kube-apiserver happened to renew its lease in time.
 
@@ -8,6 +8,11 @@ Status: open.
 
 **Cause.** Only a later revision proves that the last one is whole. Failing that, `Barrier::believe_bookmark` waits for a bookmark that follows the same changes. By our reading, 1.37 sends none at the revision of a change that it has replayed.
 
-**Fix.** None has been tried. `Prover::pass` could call for a list, as `list_if_stuck_in` does, since a forwarded one rests on no more. The test of shards now ends its set-up with a write of another kind. Its assertions are unchanged.
+**Fix.** A read that has waited 2.5 s in a store that stands still has the kind listed, as a read with `resourceVersion=0` already did (`Barrier::note_wait`).
+A forwarded list would rest on no more. No list is made while another watch shows that the cache lacks a change. The test of shards still ends its set-up with
+a write of another kind, which spares it the wait.
 
-**Test.** `bugs/scripts/last_write_delays_list.py`, which is expected to fail.
+**Cost.** Such a read takes about 3.7 s, and kube-apiserver serves the cache one list of the whole kind, and another once etcd has moved. If that list is slow,
+the read is forwarded as before, and later consistent reads of the kind wait for the list too.
+
+**Test.** `a_store_that_stands_still_is_listed_if_no_bookmark_comes` and `bugs/scripts/last_write_delays_list.py`.

@@ -7,12 +7,18 @@
 mod tests;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::mark::Mark;
 
 /// While the position stands still, the oldest answers and ranges beyond this many are forgotten.
 /// That can only delay a read.
 const MAX_REMEMBERED: usize = 1024;
+/// Only a later write proves that the store's latest revision is whole. Reads and lists wait this long for
+/// one before they go by kube-apiserver's word.
+pub const STANDSTILL: Duration = Duration::from_secs(1);
+/// A first bookmark takes up to 2.3 s. Kubernetes 1.37 sends none at the revision of a watch's last change.
+const BOOKMARK_OVERDUE: Duration = Duration::from_millis(2500);
 
 pub struct Barrier {
     /// The cache has been given every change up to here.
@@ -114,8 +120,23 @@ impl Barrier {
         ticket.0 <= self.reached && self.is_trusted()
     }
 
+    /// A read has `waited` so far. If the store stands still, this asks for another probe, and in time
+    /// settles for a bookmark or else a list.
+    pub fn note_wait(&mut self, ticket: Ticket, waited: Duration) {
+        if !self.stands_still(ticket) {
+            return;
+        }
+        self.arrive();
+        if waited >= STANDSTILL {
+            self.believe_bookmark();
+        }
+        if waited >= BOOKMARK_OVERDUE && !self.is_behind() {
+            self.list_if_stuck_in(self.position());
+        }
+    }
+
     /// Whether the read lacks only a later revision than the position, and the store has none.
-    pub fn stands_still(&self, ticket: Ticket) -> bool {
+    fn stands_still(&self, ticket: Ticket) -> bool {
         self.is_trusted()
             && self.answers.iter().any(|it| it.0 >= ticket.0)
             && self.answers.iter().all(|it| it.1 == self.position())
@@ -123,7 +144,7 @@ impl Barrier {
 
     /// Takes the position for whole if kube-apiserver has sent a bookmark there, after the same changes.
     /// While the store stands still there is no better proof, and a forwarded list would rest on the same.
-    pub fn believe_bookmark(&mut self) {
+    fn believe_bookmark(&mut self) {
         if self.rests_at == Some(self.position) && !self.is_behind() {
             self.deliver(Mark::whole(self.position()));
         }

@@ -11,7 +11,8 @@ use http::StatusCode;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::barrier::Barrier;
-use super::prover::{STANDSTILL, STANDSTILL_GAP};
+use super::barrier::STANDSTILL;
+use super::prover::STANDSTILL_GAP;
 use super::requests::{probe, probe_path, revision_of};
 use super::seams::Seam;
 use super::upstream::KindUpstream;

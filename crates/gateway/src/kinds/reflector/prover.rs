@@ -40,9 +40,7 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW: Duration = Duration::from_millis(50);
 /// No read waits at the barrier for longer.
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only a later write proves that the store's latest revision is whole. Reads and lists wait this long for
-/// one, and probe for it at these intervals, before they go by kube-apiserver's word.
-pub const STANDSTILL: Duration = Duration::from_secs(1);
+/// While the store [stands still](super::barrier::STANDSTILL), it is probed at these intervals.
 pub const STANDSTILL_GAP: Duration = Duration::from_millis(200);
 /// Slow reads that follow each other within this time keep the short watches going for as long again.
 /// The first bookmark takes a second longer than the later ones.
@@ -117,12 +115,7 @@ impl Prover {
         while began.elapsed() < BARRIER_TIMEOUT {
             _ = timeout(STANDSTILL_GAP, self.passing(ticket)).await;
             let proof = self.with_barrier(|it| {
-                if it.stands_still(ticket) {
-                    it.arrive();
-                    if began.elapsed() >= STANDSTILL {
-                        it.believe_bookmark();
-                    }
-                }
+                it.note_wait(ticket, began.elapsed());
                 it.listable().filter(|_| it.has_passed(ticket))
             });
             if proof.is_some() {

@@ -183,3 +183,26 @@ fn a_store_that_stands_still_needs_a_bookmark_after_the_same_changes() {
     barrier.believe_bookmark();
     assert!(barrier.has_passed(read));
 }
+
+#[test]
+fn a_store_that_stands_still_is_listed_if_no_bookmark_comes() {
+    let (mut barrier, first) = (listed_at(10), Mark::whole(10).after_change(11));
+    let (read, probe) = (barrier.arrive(), barrier.send_probe());
+    barrier.take_answer(probe, 11);
+    barrier.deliver(first);
+    barrier.note_wait(read, STANDSTILL);
+    assert_eq!(barrier.doubt(), None, "a bookmark may still come");
+
+    let second = first.after_change(11);
+    barrier.note_change(second);
+    barrier.note_wait(read, BOOKMARK_OVERDUE);
+    assert_eq!(barrier.doubt(), None, "a list is known to differ");
+
+    barrier.deliver(second);
+    barrier.note_wait(read, BOOKMARK_OVERDUE);
+    let doubt = barrier.doubt().expect("a list is due");
+    barrier.note_wait(read, BOOKMARK_OVERDUE * 2);
+    assert!(!barrier.has_passed(read));
+    barrier.clear(doubt, 11);
+    assert!(barrier.has_passed(read));
+}
