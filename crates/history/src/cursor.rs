@@ -189,32 +189,45 @@ impl<I: Indexes> Cursor<I> {
     ) -> Result<Revision, TooOld> {
         // The view comes first: see `Mailbox::unread`.
         let view = self.hub.view.load();
-        let too_old = TooOld { floor: view.floor };
-        let unread = {
-            let mailbox = self.subscription.mailbox.lock();
-            if mailbox.orphaned {
-                return Err(too_old);
-            }
-            mailbox.unread
-        };
         let mut through = view.revision().min(limit);
-        let Some((first, last)) = unread else {
+        let Some((after, last)) = self.unread_in(&view)? else {
             self.position = self.position.max(through);
             return Ok(view.revision());
         };
-        let after = self.position.max(first - 1);
-        if after < view.floor && after < last {
-            return Err(too_old);
-        }
         let positions = view.end_of(after)..view.end_of(last.min(through));
         let topics = [self.topic, self.within];
         let stop = visit_all(&view, topics, positions, &mut self.deferred, visit);
         through = stop.unwrap_or(through);
         self.position = self.position.max(through);
+        self.note_position();
+        Ok(view.revision())
+    }
+
+    /// Moves to the end of a published `view`, for a reader that takes the events from that itself, and
+    /// never waits for anything else. It fails if `view` lacks an unread one.
+    pub fn skip_through(&mut self, view: &View<I>) -> Result<(), TooOld> {
+        self.unread_in(view)?;
+        self.position = self.position.max(view.revision());
+        self.note_position();
+        self.subscription.mailbox.lock().is_idle = true;
+        Ok(())
+    }
+
+    /// The revision after which the unread events begin, and their last one.
+    fn unread_in(&self, view: &View<I>) -> Result<Option<(Revision, Revision)>, TooOld> {
+        let mailbox = self.subscription.mailbox.lock();
+        let unread = (mailbox.unread).map(|(first, last)| (self.position.max(first - 1), last));
+        let is_trimmed = |(after, last)| after < view.floor && after < last;
+        match mailbox.orphaned || unread.is_some_and(is_trimmed) {
+            true => Err(TooOld { floor: view.floor }),
+            false => Ok(unread),
+        }
+    }
+
+    fn note_position(&self) {
         let mut mailbox = self.subscription.mailbox.lock();
         let remaining = mailbox.unread.filter(|&(_, last)| last > self.position);
         mailbox.unread = remaining.map(|(first, last)| (first.max(self.position + 1), last));
-        Ok(view.revision())
     }
 }
 

@@ -268,6 +268,31 @@ async fn watches_with_nothing_to_read_outlast_revisions_larger_than_the_window()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_idle_watch_of_namespaces_outlasts_revisions_larger_than_the_window() {
+    let builder = Cluster::builder().cache_args(&["--window-bytes=100KB"]);
+    let cluster = builder.start().await;
+    let (store, http) = (cluster.stores[0].etcd(), cluster.caches[0].http());
+    let start = store.put_pod("small", "n1").await;
+    let path = format!("/api/v1/namespaces?watch=true&resourceVersion={start}");
+    // Each catches up at other moments, so the window is trimmed ahead of some.
+    let mut watches = Vec::new();
+    for _ in 0..20 {
+        watches.push(http.watch(&path).await);
+    }
+    for _ in 0..100 {
+        store.put("/outside/the/catalog", "").await;
+        store.put_all([padded("large", "n1", 200_000)]).await;
+        store.put_pod("small", "n1").await;
+    }
+    store.put("/registry/configmaps/new/x", "{}").await;
+    for watch in &mut watches {
+        let event = watch.next_change().await;
+        assert_eq!(event["type"], "ADDED", "{event}");
+        assert_eq!(event["object"]["metadata"]["name"], "new");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn events_do_not_age_while_the_cache_is_paused() {
     let builder = Cluster::builder().cache_args(&["--window-age=5s"]);
     let cluster = builder.start().await;

@@ -45,7 +45,7 @@ struct Window {
     namespaces: Arc<Collection>,
     history: History<Index>,
     mirror: Arc<Mirror>,
-    /// It is never read, and only tells when the mirror's other watchers end.
+    /// It makes the mirror's window wait for the next catch-up, and tells when its other watchers end.
     cursor: Option<Cursor<Index>>,
 }
 
@@ -86,15 +86,12 @@ async fn keep_up(window: Weak<Mutex<Window>>) {
 
 impl Window {
     fn catch_up(&mut self) {
-        let Some(cursor) = &self.cursor else {
+        let Some(cursor) = &mut self.cursor else {
             return;
         };
         // The view is taken first, so a cursor that still works shows that it continues the last one.
-        let (objects, position) = (
-            self.mirror.history().view(),
-            self.history.draft().revision(),
-        );
-        if objects.has_state && objects.floor <= position && !cursor.is_orphaned() {
+        let objects = self.mirror.history().view();
+        if objects.has_state && cursor.skip_through(&objects).is_ok() {
             self.extend_to(&objects);
         } else {
             self.cursor = None;
@@ -104,7 +101,9 @@ impl Window {
 
     fn extend_to(&mut self, objects: &View) {
         let draft = self.history.draft();
-        let (after, floor) = (draft.revision(), draft.floor_to_fit(MAX_WINDOW_BYTES));
+        // The mirror's floor can have passed revisions that had no events.
+        let after = draft.revision().max(objects.floor);
+        let floor = draft.floor_to_fit(MAX_WINDOW_BYTES);
         // The events of the watcher's own revision stay, since they decide whether it can resume there.
         let unwanted = self.history.read_by_all().map_or(floor, |it| it - 1);
         self.history.trim(floor.max(unwanted));
@@ -161,8 +160,10 @@ impl ImpliedNamespaces {
             latest.indexes.era == objects.indexes.era
                 && Arc::ptr_eq(&latest.indexes.catalog, &objects.indexes.catalog)
         };
-        window.cursor =
-            Some((self.mirror.history()).watch_keys(self.mirror.keys(), head, continues));
+        let mut cursor = (self.mirror.history()).watch_keys(self.mirror.keys(), head, continues);
+        // The first catch-up finds any failure again.
+        _ = cursor.skip_through(objects);
+        window.cursor = Some(cursor);
         self.reader.view()
     }
 
