@@ -1,6 +1,6 @@
 # Catching up holds two histories
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store.
 
@@ -14,4 +14,17 @@ Status: open.
 
 **Cost.** A watcher at that member that is itself behind [has to resume](catching_up_cancels_recent_resume.md).
 
-**What is left.** On a busy machine, the peak lay between 2.5 and 4.5 GB in 13 runs of two builds, and two of them failed the script. We suspect that the allocator keeps what one thread has freed while another reads the snapshot, but have not traced it.
+## A second cause
+
+On a busy machine, the peak still lay between 2.5 and 4.5 GB in 13 runs, and two of them failed the script. We suspected the allocator, which was wrong.
+The follower had been paused while it saved a snapshot of its own. That one rests as it goes, so it outlasted the fetch, and its frozen state held the old history.
+With the pause at such a moment, the follower took 3,489 MiB and was still saving after it had caught up. Three plain runs took 2,505 to 2,565.
+
+**Fix.** Once a fetched snapshot is on its disk, a member gives up the one that it is saving, and installs the new one only after that state is dropped.
+Without that wait, the old history was freed on one thread while another read the new one, and with slow freeing the peak was up to 4,288 MiB.
+
+**Test.** `a_follower_that_installs_a_snapshot_gives_up_the_one_that_it_is_saving`, and the script's case `saving`.
+
+**Cost.** The installation waits for a write or sync of the other file that is under way.
+
+**What is left.** By reading, a backup that is being taken from that member still holds the old state.

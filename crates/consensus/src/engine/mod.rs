@@ -124,7 +124,8 @@ enum Event {
     Synced(usize),
     /// Entries read back from the disk, starting at the index given.
     Read(u64, Vec<Entry>),
-    SnapshotSaved(io::Result<Box<Snapshot>>),
+    /// `None` if it was given up for a newer one.
+    SnapshotSaved(io::Result<Option<Box<Snapshot>>>),
     SnapshotFetched(io::Result<Box<Snapshot>>),
     ReplacementFetched(io::Result<Box<Fetched>>),
     /// What the other members said before an overrule.

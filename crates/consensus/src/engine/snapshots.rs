@@ -12,6 +12,7 @@ use raft::{INVALID_ID, ProgressState, StateRole};
 use rand::RngExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::cached_log::describe_snapshot;
 use super::own_disk::FetchWrites;
@@ -41,7 +42,7 @@ pub struct Snapshots {
     /// The newest on disk.
     index: u64,
     bytes: u64,
-    saving: bool,
+    saving: Option<Saving>,
     /// The tick at which a snapshot that failed is tried again.
     retry_at: Option<u64>,
     pub trimming: bool,
@@ -52,12 +53,27 @@ pub struct Snapshots {
     idle_ticks: BTreeMap<MemberId, u64>,
 }
 
+/// A snapshot of this member's own that is being saved.
+#[derive(Clone, Default)]
+struct Saving {
+    superseded: CancellationToken,
+    state_dropped: CancellationToken,
+}
+
+impl Saving {
+    /// Its frozen state would keep the old history in memory beside that of a fetched snapshot.
+    async fn give_up(self) {
+        self.superseded.cancel();
+        self.state_dropped.cancelled().await;
+    }
+}
+
 impl Snapshots {
     pub fn new(loaded: &Loaded) -> Self {
         Self {
             index: loaded.snapshot_index,
             bytes: loaded.snapshot_bytes,
-            saving: false,
+            saving: None,
             retry_at: None,
             trimming: false,
             fetching: false,
@@ -86,7 +102,7 @@ impl<R: Send + 'static> Engine<R> {
         let grown = growth(&self.shared, &self.segments, snapshots.index);
         let is_due = (snapshots.retry_at).map_or(grown >= threshold, |at| self.now >= at);
         let has_news = self.raft.raft_log.applied > snapshots.index && self.membership.history != 0;
-        if is_due && has_news && !snapshots.saving && !snapshots.fetching {
+        if is_due && has_news && snapshots.saving.is_none() && !snapshots.fetching {
             // The snapshot should be done by the time that the log is half again as large. If it
             // begins late, it has that much less room.
             self.save_snapshot((threshold + threshold / 2).saturating_sub(grown));
@@ -119,7 +135,8 @@ impl<R: Send + 'static> Engine<R> {
     }
 
     fn save_snapshot(&mut self, hurry_bytes: u64) {
-        (self.snapshots.saving, self.snapshots.retry_at) = (true, None);
+        let saving = Saving::default();
+        (self.snapshots.saving, self.snapshots.retry_at) = (Some(saving.clone()), None);
         self.shared.replay_cost.store(0, Ordering::Relaxed);
         let (header, chunks) = self.freeze();
         let race = self.snapshots.races.start(&self.shared);
@@ -138,25 +155,30 @@ impl<R: Send + 'static> Engine<R> {
         self.in_background("snapshot", async move {
             let start = Instant::now();
             let saved = async {
-                save(
-                    &*disk,
-                    &header,
-                    race.track(chunks.await.map_err(io::Error::other)?),
-                    salt,
-                    pace,
-                )
-                .await
+                let holds_state = saving.state_dropped.drop_guard();
+                let chunks = race.track(chunks.await.map_err(io::Error::other)?);
+                let writing = write(&*disk, &header, chunks, salt, &pace);
+                let written = saving.superseded.run_until_cancelled(writing).await;
+                drop(holds_state);
+                let Some(writer) = written else {
+                    return Ok(None);
+                };
+                // Older snapshots can be removed: the applier froze this state, so it is no longer
+                // restoring any of them.
+                let saved = writer?.finish_gently(&removal_pace(&pace.shared)).await?;
+                Ok(Some(Box::new(saved)))
             }
             .await;
             seconds.observe(start.elapsed().as_secs_f64());
-            Event::SnapshotSaved(saved.map(Box::new))
+            Event::SnapshotSaved(saved)
         });
     }
 
-    pub(super) fn handle_snapshot_saved(&mut self, result: io::Result<Box<Snapshot>>) {
-        self.snapshots.saving = false;
+    pub(super) fn handle_snapshot_saved(&mut self, result: io::Result<Option<Box<Snapshot>>>) {
+        self.snapshots.saving = None;
         match result {
-            Ok(snapshot) => {
+            Ok(None) => tracing::info!("gave up saving a snapshot, since a newer one has come"),
+            Ok(Some(snapshot)) => {
                 tracing::info!(
                     index = snapshot.position.index,
                     bytes = snapshot.size,
@@ -271,11 +293,17 @@ impl<R: Send + 'static> Engine<R> {
         );
         let (membership, salt) = (self.membership.clone(), self.random.random());
         let writes = self.snapshots.fetch_writes.clone();
+        // No other begins during the fetch.
+        let saving = self.snapshots.saving.clone();
         self.in_background("fetch-snapshot", async move {
             let fetched = async {
                 let writer =
                     fetch(shared, &*disk, leader, &url, &membership, salt, &writes).await?;
-                writes.track(writer.finish()).await
+                let snapshot = writes.track(writer.finish()).await?;
+                if let Some(saving) = saving {
+                    saving.give_up().await;
+                }
+                Ok(snapshot)
             };
             Event::SnapshotFetched(fetched.await.map(Box::new))
         });
@@ -342,14 +370,14 @@ impl<R: Send + 'static> Engine<R> {
     }
 }
 
-/// Rests for as long as it works, while `pace` allows.
-async fn save(
-    disk: &dyn Disk,
+/// Rests for as long as it works, while `pace` allows. Returns a writer that has been given all `chunks`.
+async fn write<'a>(
+    disk: &'a dyn Disk,
     header: &SnapshotHeader,
     chunks: impl Iterator<Item = Bytes>,
     salt: u64,
-    pace: Pace,
-) -> io::Result<Snapshot> {
+    pace: &Pace,
+) -> io::Result<SnapshotWriter<'a>> {
     let mut writer = SnapshotWriter::create(disk, header, salt)?;
     let mut rested_at = Instant::now();
     for chunk in chunks {
@@ -365,9 +393,7 @@ async fn save(
         // Lets a shutdown through.
         tokio::task::yield_now().await;
     }
-    // Older snapshots can be removed: the applier froze this state, so it is no longer restoring
-    // any of them.
-    writer.finish_gently(&removal_pace(&pace.shared)).await
+    Ok(writer)
 }
 
 /// A gap among the segments would look like damage, so each removal is durable before the next.

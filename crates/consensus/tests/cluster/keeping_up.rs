@@ -115,6 +115,49 @@ async fn a_leader_hands_over_when_its_stalled_disk_holds_up_a_snapshot() {
     assert!(!cluster.status(leader).is_leader());
 }
 
+/// That one's frozen state would stay in memory beside the new one.
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_installs_a_snapshot_gives_up_the_one_that_it_is_saving() {
+    let mut cluster = Cluster::stopped(3, 1);
+    let (config, disk) = (cluster.config(0), cluster.members[0].disk.clone());
+    // A state this large is synced several times as it is saved.
+    let state = chunks(vec![0; 600_000]);
+    found(&config, &disk, state).await.unwrap();
+    cluster.start_all();
+    let (leader, late, _) = cluster.roles().await;
+    let (node, disk) = (cluster.node(leader), cluster.members[late].disk.clone());
+    let is_saving = || !cluster.files(late, "tmp-snapshot").is_empty();
+    disk.set_sync_delay(Duration::from_millis(50));
+    let mut polls = 0;
+    while !is_saving() {
+        // The log is idle whenever a snapshot begins, so that only the snapshot gets stuck.
+        if polls % 100 == 0 {
+            node.propose(command(0, 1 << 20)).await.unwrap();
+        }
+        polls += 1;
+        sleep(Duration::from_millis(5)).await;
+    }
+    cluster.isolate(late);
+    disk.set_sync_delay(seconds(10_000));
+    sleep(seconds(2)).await;
+    disk.set_sync_delay(Duration::ZERO);
+    // The leader drops its log behind a snapshot of its own.
+    for (count, bytes) in [(1_000, 200), (48, 1 << 20)] {
+        for _ in 0..count {
+            node.propose(command(0, bytes)).await.unwrap();
+        }
+    }
+    sleep(seconds(2)).await;
+    assert!(is_saving());
+    cluster.network.heal();
+    let count = |member| cluster.client(member).published.lock().values.len();
+    let has_all = || count(late) == count(leader);
+    cluster.until("it has caught up", has_all).await;
+    cluster
+        .until("it has stopped saving", || !is_saving())
+        .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_with_a_stalled_disk_keeps_up_under_a_new_leader() {
     let mut cluster = Cluster::start(3, 1).await;
