@@ -3,6 +3,7 @@
 //! A single-threaded runtime, such as a simulation's, keeps all of it to itself.
 
 pub mod overflow;
+pub mod visit;
 
 use std::future::poll_fn;
 use std::sync::LazyLock;

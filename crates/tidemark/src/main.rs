@@ -1,5 +1,6 @@
 //! The `tidemark` command: both servers, a local cluster, a small client and the operator's tools.
 
+mod allocator;
 mod certs;
 mod cli;
 mod client;
@@ -35,9 +36,6 @@ use crate::cli::{Cli, Command};
 
 /// Tells a supervisor that starting this member again is of no use.
 const EXIT_REMOVED: u8 = 3;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     tidemark_net::monitoring::mark_process_start();
@@ -85,7 +83,7 @@ fn start_threads(command: &Command) -> std::io::Result<tokio::runtime::Runtime> 
     }));
     let runtime = match command {
         Command::Store(options) => {
-            keep_freed_memory();
+            allocator::keep_freed_memory();
             // Caches that refill can keep every core busy, and writes must not wait for them.
             tidemark_net::threads::make_pool_give_way();
             tidemark_net::threads::overflow::runtime(options.threads.get())?
@@ -102,21 +100,14 @@ fn start_threads(command: &Command) -> std::io::Result<tokio::runtime::Runtime> 
     Ok(runtime)
 }
 
-/// A store frees history as fast as it writes. By default the allocator returns that memory within
-/// seconds, and the next writes wait for the kernel to supply it again. This makes it a minute.
-#[allow(unsafe_code, reason = "the allocator's settings have no safe wrapper")]
-fn keep_freed_memory() {
-    // The allocator multiplies it by four.
-    const MILLISECONDS: std::ffi::c_long = 15_000;
-    // SAFETY: it stores one number, and the process has no other thread yet.
-    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, MILLISECONDS) };
-}
-
 async fn run(cli: Cli) -> anyhow::Result<()> {
     match cli.command {
         Command::Up(options) => up::run(options, &cli.logging, on_signal()?).await,
         Command::Bench(options) => tidemark_bench::run(*options, on_signal()?).await,
-        Command::Cache(options) => tidemark_cache::run(*options, on_server_signal()?).await,
+        Command::Cache(options) => {
+            tokio::spawn(allocator::keep_returning_freed_memory());
+            tidemark_cache::run(*options, on_server_signal()?).await
+        }
         Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
         Command::Found(options) => order::found(options).await,
         Command::Backup(options) => operate::backup(options, on_signal_or_hangup()?).await,
