@@ -21,10 +21,11 @@ The follower had been paused while it saved a snapshot of its own. That one rest
 With the pause at such a moment, the follower took 3,489 MiB and was still saving after it had caught up. Three plain runs took 2,505 to 2,565.
 
 **Fix.** Once a fetched snapshot is on its disk, a member gives up the one that it is saving, and installs the new one only after that state is dropped.
-Without that wait, the old history was freed on one thread while another read the new one, and with slow freeing the peak was up to 4,288 MiB.
+Without that wait, the old history was freed on one thread while another read the new one, and five runs took 2,569 to 3,091 MiB. With it, three took 2,508 to 2,685.
 
 **Test.** `a_follower_that_installs_a_snapshot_gives_up_the_one_that_it_is_saving`, and the script's case `saving`.
 
 **Cost.** The installation waits for a write or sync of the other file that is under way.
 
-**What is left.** By reading, a backup that is being taken from that member still holds the old state.
+**What is left.** With `MIMALLOC_ARENA_PURGE_MULT=0`, which makes freeing slow, two runs still took 2,866 and 3,623 MiB, against 3,212 to 4,288 without the wait.
+So another thread may sometimes be the last to hold the old history. We have not traced that. By reading, a backup that is being taken from that member still holds the old state.
