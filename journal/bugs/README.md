@@ -345,6 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd without the bump, a Resign from the lost history ends a new leadership](lost_leader_resigns_for_successor.md)
 - [A cache with two kube-apiservers resumes a watch across the end of an etcd override](resume_across_return_at_second_apiserver.md)
 - [After a restore that undoes a move, running caches list no objects](restore_before_move_lists_nothing.md)
+- [A write that mends one item's null can store a new null in another](stored_null_moves_to_other_item.md)
 
 ## Security
 
@@ -1010,6 +1011,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md) (**open**)
 - [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md) (**open**)
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
+- [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md) (**open**)
 
 ## Tests
 

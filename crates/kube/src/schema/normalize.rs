@@ -130,6 +130,10 @@ impl<'a> Normalizer<'a> {
         }
         let is_resource =
             matches!(path, Path::Root) || schema["x-kubernetes-embedded-resource"] == true;
+        // If it is known what this map was, only that tells whether a null in it is new.
+        let may_be_stored_null = |leftovers: &Leftovers, name: &str| {
+            stored.is_none() && leftovers.has(schema, Some(name), &Value::Null)
+        };
         let mut outcome = Ok(());
         members.retain(|name, member| {
             let path = Path::Member(&path, name);
@@ -139,9 +143,7 @@ impl<'a> Normalizer<'a> {
                 _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
                 Some(Value::Bool(true)) => true,
                 _ if stored.is_some_and(|it| is_same(member, it)) => true,
-                Some(_) if member.is_null() && self.leftovers.has(schema, Some(name), member) => {
-                    true
-                }
+                Some(_) if member.is_null() && may_be_stored_null(&self.leftovers, name) => true,
                 Some(schema) => {
                     outcome = self.value(schema, member, stored, path, false);
                     !member.is_null() || schema["nullable"] == true

@@ -277,3 +277,20 @@ fn a_stored_null_lets_no_new_one_in() {
     let object = prepend("ports", json!({"weight": null})).unwrap().object;
     assert_eq!(object["spec"]["ports"], json!([{"weight": 3}]));
 }
+
+#[test]
+fn a_stored_null_does_not_move_to_an_item_that_had_a_value() {
+    let step = |name, queue: Option<&str>| json!({"name": name, "queue": queue, "lane": 1});
+    let body = json!([
+        {"op": "add", "path": "/spec/steps/0/queue", "value": "slow"},
+        {"op": "add", "path": "/spec/steps/1/queue", "value": null},
+    ]);
+    let steps_after = |first| {
+        let stored = task(json!({"steps": [step("a", first), step("b", Some("fast"))]}));
+        let outcome = patch("", &body.to_string(), &stored);
+        outcome
+            .map(|it| it.object["spec"]["steps"].clone())
+            .map_err(|it| it.code)
+    };
+    assert_eq!(steps_after(None), steps_after(Some("fast")));
+}
