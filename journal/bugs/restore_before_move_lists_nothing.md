@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** When a cache starts over, `PrefixCheck::new` (`crates/mirror/src/upstream/intake/prefix.rs:42`) forgets that the prefix was empty, but not that it was right. So an object of the lost history ends the checks in the new one too.
 
-**Fix.** Whatever was found of a prefix holds for one era. A cache that takes on another history checks it again, as a starting cache does. A read that has waited for that history waits for the check too (`crates/mirror/src/views.rs`).
+**Fix.** A cache that takes on another history checks its prefix again, as a starting cache does. A read that has waited for that history waits for the check too (`crates/mirror/src/views.rs`).
 
 **Test.** `a_prefix_is_checked_again_in_a_restored_history` in `crates/tidemark/tests/cluster/wrong_prefix.rs`, and `bugs/scripts/restore_before_move_lists_nothing.py`.
 
 **Cost.** One search of the store for each new history. A cache whose prefix has no objects there, while another has, refuses as it would after a restart.
 
-**What failed.** Nothing.
+**What failed.** At first every new era counted, [even one that an outage of etcd had begun](outage_stops_emptied_prefix.md).

@@ -39,7 +39,11 @@ impl PrefixCheck {
     pub fn new(upstream: &Arc<Upstream>, start: Probed) -> Self {
         // An object shows the prefix to be right only in the history that has it.
         let checked_in = std::mem::replace(&mut *upstream.proof.prefix_era.lock(), start.era);
-        let is_outdated = checked_in != start.era && !upstream.settings.allow_empty_prefix;
+        // In front of etcd, an outage alone can begin an era.
+        let may_be_restored =
+            !upstream.proof.store_kind().is_etcd() || upstream.restores.has_seen_restore();
+        let is_outdated =
+            checked_in != start.era && may_be_restored && !upstream.settings.allow_empty_prefix;
         upstream.proof.prefix.send_modify(|prefix| {
             let has_no_object =
                 *prefix == Prefix::Empty || upstream.proof.awaits_object.load(Relaxed);
