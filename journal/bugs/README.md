@@ -650,7 +650,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Stalled member is left behind at election](stalled_member_is_left_behind_at_election.md)
 - [Leader behind shared uplink stays](leader_behind_shared_uplink_stays.md)
 - [Distant member is sick after suspension](distant_member_is_sick_after_suspension.md)
-- [Catching up holds two histories](catching_up_holds_two_histories.md) (**open**)
+- [Catching up holds two histories](catching_up_holds_two_histories.md)
 - [Stalled member gets a megabyte per heartbeat](stalled_member_gets_a_megabyte_per_heartbeat.md)
 - [Unfinished bodies stop heartbeats](unfinished_bodies_stop_heartbeats.md)
 - [New owner fails running caches](new_owner_fails_running_caches.md)
@@ -729,6 +729,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that started late in a mistaken history refuses every watch once the first history returns](late_cache_refuses_returned_history.md) (**open**)
 - [In front of etcd, a Lock call that is cancelled during an outage keeps its place, and then blocks the lock](outage_keeps_cancelled_lock_call.md)
 - [If the first history goes on after an overrule, running caches refuse every watch](undone_overrule_expires_all_watches.md)
+- [In front of etcd, a cache whose tenant has no objects left stops serving after an outage](outage_stops_emptied_prefix.md)
 
 ## Needless "too old"
 
@@ -830,7 +831,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A resume was "too old" although upstream had only failed to send its events](failed_fetch_expires_resume.md)
 - [With only the API, one failed probe after a CRD's change gives a later resume 410](failed_probe_expires_resume_after_changed_crd.md)
 - [A later page of namespaces gets 410 although the store still has its revision](namespace_token_expires_early.md)
-- [A burst of writes makes idle watches of namespaces "too old"](burst_expires_idle_namespace_watch.md) (**open**)
+- [A burst of writes makes idle watches of namespaces "too old"](burst_expires_idle_namespace_watch.md)
 - [A member that catches up from the log cancels a quiet watch whose prefix ends in no slash](catching_up_cancels_quiet_prefix_watch.md)
 - [While a member reads a snapshot, it calls the revision of a large read that has waited compacted](queued_read_called_compacted.md)
 - [After a deletion elsewhere, a member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](deletion_elsewhere_cancels_quiet_watch.md) (**open**)
@@ -1005,13 +1006,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Many calls at once for one lock on one lease cost etcd a hundred writes each](calls_for_one_lock_flood_etcd.md)
 - [After a restore of etcd without the bump, a leader cannot resign at a cache behind another](chained_leader_cannot_resign_after_restore.md) (**open**)
 - [A member whose disk has stalled fails new Lock calls, where it sends puts to the others](stalled_member_fails_new_locks.md)
-- [With only the API, a list that follows an idle etcd's last write waits 5 s and is forwarded](last_write_delays_list.md) (**open**)
+- [With only the API, a list that follows an idle etcd's last write waits 5 s and is forwarded](last_write_delays_list.md)
 - [`backup --overwrite` replaces a link, and reports a backup that is not where it was sent](backup_replaces_link_or_pipe.md)
 - [A standalone cache's lists do not have a CRD's unusual `listKind`](crd_list_kind_is_not_served.md) (**open**)
 - [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md) (**open**)
 - [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md) (**open**)
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
 - [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md) (**open**)
+- [While kube-apiserver is down, a cache tells a stranger which custom kinds are defined](outage_shows_custom_kinds.md)
 
 ## Tests
 

@@ -165,10 +165,15 @@ impl Gateway {
             resume: None,
             fence: None,
         };
+        // A later page may be refused because its kind's CRD cannot be read, which shows that there is one.
+        let is_revealing = |refusal: &Refusal| {
+            refusal.expiry().is_some()
+                || self.servers.is_api_only() && self.own_token(request).is_some()
+        };
         let (mut rewritten, fence) = match self.check_revision(visit, why, turn.is_none()).await {
-            Err(expiry) if expiry.expiry().is_some() && !visit.is_allowed => {
+            Err(refusal) if !visit.is_allowed && is_revealing(&refusal) => {
                 let denial = Box::pin(self.denial_of(visit, &unchanged)).await?;
-                return denial.ok_or(expiry);
+                return denial.ok_or(refusal);
             }
             checked => checked?,
         };
