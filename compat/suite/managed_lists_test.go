@@ -44,6 +44,27 @@ func (w *oneDeletion) Write(data []byte) (int, error) {
 
 func (w *oneDeletion) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
+// withoutEvent passes on a watch in JSON, but for the events that hold `text`.
+type withoutEvent struct {
+	http.ResponseWriter
+	text string
+	line []byte
+}
+
+func (w *withoutEvent) Write(data []byte) (int, error) {
+	for part := range bytes.Lines(data) {
+		if w.line = append(w.line, part...); bytes.HasSuffix(part, []byte("\n")) {
+			if !bytes.Contains(w.line, []byte(w.text)) {
+				_, _ = w.ResponseWriter.Write(w.line)
+			}
+			w.line = nil
+		}
+	}
+	return len(data), nil
+}
+
+func (w *withoutEvent) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 // answer lets `handler` take the requests that it wants, in place of any earlier one.
 func (p *processProxy) answer(wants func(*http.Request) bool, handler http.HandlerFunc) {
 	intercept := func(w http.ResponseWriter, request *http.Request) bool {
@@ -148,6 +169,46 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			require.Contains(t, next(), "DELETED")
 			assert.Contains(t, []int{0, 3}, count("?resourceVersion=0"))
 			assert.Zero(t, count(""))
+		})
+
+		// The kind's next long watch opens between the deletions of "gone-1" and "gone-2", as kube-apiserver shows that.
+		openInsideRevision := func(t *testing.T, proxy *processProxy, kind string, create func(string)) (hasOpened func() bool) {
+			etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
+			var isTaken, isWritten atomic.Bool
+			proxy.answer(func(request *http.Request) bool {
+				return isLongWatch(request) && strings.HasSuffix(request.URL.Path, kind+"s") && !isTaken.Swap(true)
+			}, func(w http.ResponseWriter, request *http.Request) {
+				assert.EqualValues(t, 2, sure(etcd.Delete(t.Context(), "/registry/example.com/"+kind+"s/gone-", clientv3.WithPrefix())).Deleted)
+				create("later")
+				isWritten.Store(true)
+				forwarder.ServeHTTP(&withoutEvent{ResponseWriter: w, text: `"gone-2"`}, request)
+			})
+			return isWritten.Load
+		}
+
+		run("a first watch opens inside a revision", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "washer", "gone-1", "gone-2")
+			hasOpened := openInsideRevision(t, proxy, "washer", create)
+			reader.fromMemory(path)
+			require.Eventually(t, hasOpened, harness.Patience, time.Millisecond)
+			items, _ := reader.fromMemory(path)
+			assert.NotContains(t, items, "gone-")
+		})
+
+		run("a watch moves inside a revision", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "spring", "gone-1", "gone-2")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			hasOpened := openInsideRevision(t, proxy, "spring", create)
+			proxy.breakLongWatches()
+			require.Eventually(t, hasOpened, harness.Patience, time.Millisecond)
+			items, _ := reader.fromMemory(path)
+			require.NotContains(t, items, "gone-")
+			event := next()
+			for strings.Contains(event, `"gone-1"`) || strings.Contains(event, `"later"`) {
+				event = next()
+			}
+			assert.Regexp(t, `"code":410|"gone-2"`, event)
 		})
 
 		run("watchers do not wait for a frozen list", func(t *testing.T, reader managedReader, proxy *processProxy) {

@@ -43,6 +43,10 @@ pub struct Barrier {
     lags: bool,
     has_gone_back: bool,
     is_watching: bool,
+    /// The store was no further than this when the long watch opened, if that is known yet.
+    opened_by: Option<i64>,
+    /// The latest revision of which the long watch may have left out a part. No earlier list clears a doubt.
+    distrusted: Option<i64>,
     /// How often a process that vouched for the objects has been lost. The next may have another
     /// history or other defaults, under the same revisions. The lack of a first list counts too.
     doubts: Doubt,
@@ -87,6 +91,8 @@ impl Barrier {
             lags: false,
             has_gone_back: false,
             is_watching: false,
+            opened_by: None,
+            distrusted: None,
             doubts: Doubt(1),
             cleared: Doubt(0),
             trusted_until: None,
@@ -178,8 +184,29 @@ impl Barrier {
     }
 
     pub fn lose_watch(&mut self) {
-        self.is_watching = false;
+        (self.is_watching, self.opened_by) = (false, None);
         self.raise_doubt();
+    }
+
+    /// `revision` is that of a probe which was sent after the long watch had opened.
+    pub fn note_opened_by(&mut self, revision: i64) {
+        self.opened_by.get_or_insert(revision);
+    }
+
+    pub fn may_have_opened_in(&self, revision: i64) -> bool {
+        self.opened_by.is_none_or(|it| revision <= it)
+    }
+
+    pub fn distrusts(&self) -> bool {
+        self.distrusted.is_some()
+    }
+
+    /// No read passes until a list at or after `revision` has equalled the cache's objects.
+    pub fn distrust(&mut self, revision: i64) {
+        self.distrusted = self.distrusted.max(Some(revision));
+        if self.is_trusted() {
+            self.raise_doubt();
+        }
     }
 
     /// No read passes until a list that begins after this has cleared it.
@@ -217,7 +244,9 @@ impl Barrier {
 
     /// A list of all of `revision` has equalled the cache's objects.
     pub fn clear(&mut self, doubt: Doubt, revision: i64) {
-        self.cleared = doubt;
+        if Some(revision) >= self.distrusted {
+            (self.cleared, self.distrusted) = (doubt, None);
+        }
         self.deliver(Mark::whole(revision));
     }
 

@@ -15,11 +15,11 @@ use super::mark::Mark;
 use super::seams::Seam;
 use super::upstream::KindUpstream;
 use super::{MAX_MISSES, PATIENCE, RETRY};
-use crate::News;
 use crate::apiservers::{Dedicated, Query};
 use crate::kinds::location::Failure;
 use crate::kinds::wire::Wire;
 use crate::showing::{Archive, Replayed, Version};
+use crate::{Kind, News};
 
 const WATCH_SECONDS: u64 = 365 * 24 * 3600;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,8 +32,31 @@ const STALLS_TO_CATCH_UP: u32 = 20;
 /// Each change of a service or claim is fetched. With a round trip of 50 ms, this allows 320 a second.
 const FETCHES_AT_ONCE: usize = 16;
 
-/// The long watch, and the revision after which it begins.
-type Opened = (Response<Incoming>, i64);
+/// A long watch that has yet to be read.
+pub struct Opened {
+    response: Response<Incoming>,
+    after: i64,
+    /// Its changes up to here are left out, since the first list has them.
+    pub start: i64,
+}
+
+impl Opened {
+    pub async fn after(
+        after: i64,
+        kind: &Kind,
+        mut connection: Dedicated<'_>,
+    ) -> Result<Self, Failure> {
+        let path = kind.watch_path(after, WATCH_SECONDS) + "&allowWatchBookmarks=true";
+        let opening = connection.open(Query::get(&path, kind.accept()));
+        let response = (timeout(OPEN_TIMEOUT, opening).await).context("it does not answer")??;
+        Failure::unless_ok(response.status(), "watch", connection.server)?;
+        Ok(Self {
+            response,
+            after,
+            start: after,
+        })
+    }
+}
 
 /// Why a watch brings no more.
 #[derive(PartialEq)]
@@ -47,11 +70,8 @@ enum End {
 impl KindUpstream {
     /// Gives the cache the kind's changes, from `first` and from the connections that take its place.
     /// It returns why no watch can go on.
-    pub async fn feed(&self, first: Dedicated<'_>) -> &'static str {
-        let mut opened = self.open(first).await.map(Some);
-        if opened.is_err() {
-            return "its watch has failed";
-        }
+    pub async fn feed(&self, first: Opened) -> &'static str {
+        let mut opened = Ok(Some(first));
         let (mut misses, mut last_well, mut stall) = (0, Instant::now(), FIRST_STALL);
         let position = || self.prover.with_barrier(|it| it.position());
         let mut has_watched = false;
@@ -94,13 +114,15 @@ impl KindUpstream {
                 sleep_until(began + RETRY).await;
             }
             opened = match self.connect().await {
-                Ok(Some(connection)) => self.open(connection).await.map(Some),
+                Ok(Some(connection)) => {
+                    (Opened::after(position(), &self.archive.kind, connection).await).map(Some)
+                }
                 failure => failure.map(|_| None),
             };
         }
     }
 
-    /// Has the cache hold back what the new watch brings.
+    /// Has the cache hold back what the watch brings from now on, if a list is due.
     async fn open_seam(&self) {
         let Ok(permit) = self.news.reserve().await else {
             return;
@@ -109,29 +131,24 @@ impl KindUpstream {
             doubt: self.prover.open_watch(),
             revision: self.prover.with_barrier(|it| it.position()),
         };
-        if !self.seams.renew(seam) {
+        if self.prover.with_barrier(|it| it.doubt()).is_some() && !self.seams.renew(seam) {
             permit.send(News::Moved);
             self.seams.add(seam);
         }
     }
 
-    /// Opens the long watch at the position.
-    async fn open(&self, mut connection: Dedicated<'_>) -> Result<Opened, Failure> {
-        let (kind, start) = (
-            &self.archive.kind,
-            self.prover.with_barrier(|it| it.position()),
-        );
-        let path = kind.watch_path(start, WATCH_SECONDS) + "&allowWatchBookmarks=true";
-        let opening = connection.open(Query::get(&path, kind.accept()));
-        let response = (timeout(OPEN_TIMEOUT, opening).await).context("it does not answer")??;
-        Failure::unless_ok(response.status(), "watch", connection.server)?;
-        Ok((response, start))
-    }
-
-    async fn relay(&self, (watch, start): Opened, stall: Duration) -> End {
+    async fn relay(
+        &self,
+        Opened {
+            response,
+            after,
+            start,
+        }: Opened,
+        stall: Duration,
+    ) -> End {
         // A large change can take longer than `stall` to arrive.
         let has_new_bytes = AtomicBool::new(false);
-        let mut wire = Wire::new(watch.map(|body| {
+        let mut wire = Wire::new(response.map(|body| {
             body.map_frame(|frame| {
                 has_new_bytes.store(true, Relaxed);
                 frame
@@ -139,6 +156,11 @@ impl KindUpstream {
         }));
         let (began, mut was_behind, mut mark) = (Instant::now(), false, Mark::whole(start));
         let (mut completing, mut has_ended) = (FuturesOrdered::new(), false);
+        let mut needs_seam = false;
+        let is_listed = |news: &Replayed| match news {
+            Replayed::Change(change) => (after + 1..=start).contains(&change.version.revision),
+            _ => false,
+        };
         loop {
             has_new_bytes.store(false, Relaxed);
             let may_read = !has_ended && completing.len() < FETCHES_AT_ONCE;
@@ -148,7 +170,9 @@ impl KindUpstream {
                 next = timeout(stall, wire.replayed()), if may_read => {
                     if let Ok(next) = next {
                         has_ended = matches!(next, None | Some(Replayed::TooOld));
-                        completing.push_back(self.complete(next));
+                        if !next.as_ref().is_some_and(is_listed) {
+                            completing.push_back(self.complete(next));
+                        }
                     } else if completing.is_empty() {
                         if was_behind && !has_new_bytes.load(Relaxed) {
                             return End::Stalled;
@@ -164,11 +188,26 @@ impl KindUpstream {
                 Err(end) => return end,
             };
             mark = mark.after(&news);
+            let is_suspect = self
+                .prover
+                .with_barrier(|it| it.may_have_opened_in(mark.revision));
+            let is_distrusted = is_suspect && matches!(news, Replayed::Change(_));
+            needs_seam |= is_distrusted;
+            // Later changes could overwrite what the watch has left out.
+            if !is_suspect
+                && std::mem::take(&mut needs_seam)
+                && self.prover.with_barrier(|it| it.distrusts())
+            {
+                self.open_seam().await;
+            }
             _ = self.room.subscribe().wait_for(|it| *it >= 0).await;
             self.room.send_modify(|it| *it -= news.room_taken());
             // In this order, so that no position is announced ahead of a change below it.
             _ = self.news.send(News::Watched(news)).await;
             let lags = self.prover.with_barrier(|it| {
+                if is_distrusted {
+                    it.distrust(mark.revision);
+                }
                 it.deliver(mark);
                 it.take_lag()
             });

@@ -12,8 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::barrier::Barrier;
 use super::barrier::STANDSTILL;
-use super::prover::STANDSTILL_GAP;
-use super::requests::{probe, probe_path, revision_of};
+use super::requests::{passes, probe_path};
 use super::seams::Seam;
 use super::upstream::KindUpstream;
 use super::{CHECK_TIMEOUT, MAX_MISSES, PATIENCE, RETRY};
@@ -164,14 +163,7 @@ impl KindUpstream {
                 (Some(held.context("the cache has ended the run")?), silence)
             }
         };
-        let began = Instant::now();
-        let has_passed = loop {
-            let has_passed = revision_of(&probe(connection, kind).await?)? > revision;
-            if has_passed || began.elapsed() >= patience {
-                break has_passed;
-            }
-            sleep(STANDSTILL_GAP).await;
-        };
+        let has_passed = passes(connection, kind, revision, patience).await?;
         let Some(list) = list_on(connection, kind, revision, silence).await? else {
             return Ok(Outcome::Compacted);
         };

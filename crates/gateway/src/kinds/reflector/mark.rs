@@ -2,6 +2,7 @@
 //!
 //! One revision can change several objects, and kube-apiserver takes those in one at a time. It can even
 //! send a bookmark at that revision between two of them. So only a later revision shows that it is whole.
+//! Not even that does on a watch that has opened between two of them, which is never sent the rest.
 
 use crate::Replayed;
 

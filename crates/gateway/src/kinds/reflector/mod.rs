@@ -25,6 +25,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::definition::Definition;
+use self::feed::Opened;
 use self::lister::Unlisted;
 use self::prover::{Prover, Stop};
 use self::requests::{check_schema, dial_and_probe, revision_of};
@@ -37,7 +38,7 @@ use super::location::{Conduct, Failure, refused_fields};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::supplier::Supplier;
-use crate::apiservers::{ApiServers, Dedicated, JSON, Pinned, Query, SPREAD, Spread};
+use crate::apiservers::{ApiServers, JSON, Pinned, Query, SPREAD, Spread};
 use crate::{Ending, Kind, Reflection};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -68,10 +69,11 @@ pub struct Reflector {
 }
 
 /// Where a run begins.
-struct Start<'a> {
-    revision: i64,
+struct Start {
     release: Pinned,
-    connection: Dedicated<'a>,
+    watch: Opened,
+    /// Whether it begins at a revision that was read after the watch had opened.
+    is_past_opening: bool,
     conduct: Conduct,
 }
 
@@ -148,11 +150,7 @@ impl Reflector {
     }
 
     /// Fails if the kind has to be passed on.
-    async fn begin<'a>(
-        &self,
-        servers: &'a Arc<ApiServers>,
-        spread: &Spread,
-    ) -> Result<Start<'a>, Reason> {
+    async fn begin(&self, servers: &Arc<ApiServers>, spread: &Spread) -> Result<Start, Reason> {
         let (mut held_since, mut is_reported) = (Instant::now(), false);
         loop {
             let why = match self.try_to_begin(servers, spread).await {
@@ -176,11 +174,11 @@ impl Reflector {
         }
     }
 
-    async fn try_to_begin<'a>(
+    async fn try_to_begin(
         &self,
-        servers: &'a Arc<ApiServers>,
+        servers: &Arc<ApiServers>,
         spread: &Spread,
-    ) -> Result<Start<'a>, Failure> {
+    ) -> Result<Start, Failure> {
         let kind = &self.kind;
         if self.definition.is_some() {
             _ = timeout(WARMING_TIMEOUT, self.warm_watch_caches(spread)).await;
@@ -208,10 +206,17 @@ impl Reflector {
             // Without etcd a resume needs the list too, so that is never put off.
             is_large: false,
         };
+        let mut watch = Opened::after(revision, kind, connection).await?;
+        // Beginning after the revision in which the watch may have opened saves a second list.
+        let later = match timeout(WARMING_TIMEOUT, dial_and_probe(release.server(), kind)).await {
+            Ok(Ok((_, probe))) => revision_of(&probe).ok().filter(|it| *it >= revision),
+            _ => None,
+        };
+        watch.start = later.unwrap_or(revision);
         Ok(Start {
-            revision,
             release,
-            connection,
+            watch,
+            is_past_opening: later.is_some(),
             conduct,
         })
     }
@@ -237,13 +242,14 @@ impl Reflector {
     async fn follow(
         &mut self,
         Start {
-            revision,
             release,
-            connection,
+            watch,
+            is_past_opening,
             conduct,
-        }: Start<'_>,
+        }: Start,
         spread: Arc<Spread>,
     ) -> Reason {
+        let revision = watch.start;
         let defined_at = *self.defined_at.get_or_insert(revision);
         let (
             Shared {
@@ -277,11 +283,17 @@ impl Reflector {
             news: sender,
             room: watch::Sender::new(0),
             seams: Arc::default(),
+            began: Instant::now(),
             lacks_bookmarks: Arc::default(),
             unanswered_replays: Arc::default(),
             oldest_accepted: Arc::default(),
             release,
         });
+        if is_past_opening {
+            upstream
+                .prover
+                .with_barrier(|it| it.note_opened_by(revision));
+        }
         routes.note_location(kind, revision, conduct);
         routes.note_defined_at(kind, defined_at);
         let reflection = Reflection {
@@ -296,7 +308,7 @@ impl Reflector {
         routes.set(kind, Reason::Shown);
         let supplying = async {
             let why = tokio::select! {
-                why = upstream.feed(connection) => why,
+                why = upstream.feed(watch) => why,
                 unlisted = upstream.keep_listing(revision) => match unlisted {
                     Unlisted::Differs => return ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
                     Unlisted::Compacted => return ("its watch has moved at a revision that is compacted, so a restore of etcd cannot be ruled out", true),

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::CHECK_TIMEOUT;
+use super::prover::STANDSTILL_GAP;
 use crate::Kind;
 use crate::apiservers::{Answer, ApiServers, Dedicated, JSON, Query, Server};
 use crate::kinds::discovery::{SERVICES_PATH, service_name};
@@ -76,6 +77,23 @@ pub async fn probe(connection: &mut Dedicated<'_>, kind: &Kind) -> Result<Answer
         Failure::unless_ok(answer.status, "list", connection.server).map(|()| answer)
     };
     (timeout(PROBE_TIMEOUT, probing).await).context("it does not answer")?
+}
+
+/// Whether the process passes `revision` within `patience`. It has then taken in all of its changes.
+pub async fn passes(
+    connection: &mut Dedicated<'_>,
+    kind: &Kind,
+    revision: i64,
+    patience: Duration,
+) -> Result<bool, Failure> {
+    let began = Instant::now();
+    loop {
+        let has_passed = revision_of(&probe(connection, kind).await?)? > revision;
+        if has_passed || began.elapsed() >= patience {
+            return Ok(has_passed);
+        }
+        sleep(STANDSTILL_GAP).await;
+    }
 }
 
 /// Fails while the process at the end of `connection` may go by an earlier schema than `shape`.

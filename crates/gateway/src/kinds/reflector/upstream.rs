@@ -9,9 +9,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::RETRY;
+use super::barrier::STANDSTILL;
 use super::prover::Prover;
 use super::requests::{
-    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, revision_of,
+    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, passes, revision_of,
     short_watch_path,
 };
 use super::seams::Seams;
@@ -40,6 +41,8 @@ pub struct KindUpstream {
     pub unanswered_replays: Arc<AtomicU64>,
     pub lacks_bookmarks: Arc<AtomicBool>,
     pub seams: Arc<Seams>,
+    /// The store had reached the run's start by then.
+    pub began: Instant,
     pub news: mpsc::Sender<News>,
     /// See [`crate::Reflection::room`].
     pub room: watch::Sender<isize>,
@@ -50,7 +53,7 @@ impl KindUpstream {
     /// each is checked. `None` if it leads to another release or an earlier history.
     pub async fn connect(&self) -> Result<Option<Dedicated<'_>>, Failure> {
         let (kind, prover) = (&self.archive.kind, &self.prover);
-        let position = prover.with_barrier(|it| it.position());
+        let (position, doubt) = prover.with_barrier(|it| (it.position(), it.doubt()));
         let (mut connection, answer) = dial_and_probe(self.archive.servers.next(), kind).await?;
         let revision = revision_of(&answer)?;
         prover.with_barrier(|it| it.check_history(position, revision));
@@ -59,6 +62,12 @@ impl KindUpstream {
             return Ok(None);
         }
         check_schema(&mut connection, kind, self.changed_shape.as_deref()).await?;
+        prover.with_barrier(|it| {
+            // Then the same watch has been open since before the probe.
+            if doubt.is_some() && it.doubt() == doubt {
+                it.note_opened_by(revision);
+            }
+        });
         Ok(Some(connection))
     }
 
@@ -131,7 +140,7 @@ impl WatchCache for KindUpstream {
     }
 
     /// The probe brings the watch cache up to the store.
-    fn replay(&self, after: i64, _reached: Option<i64>) -> BoxStream<'static, Replayed> {
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
         let upstream = self.clone();
         let replay = async_stream::stream! {
             let kind = &upstream.archive.kind;
@@ -140,6 +149,12 @@ impl WatchCache for KindUpstream {
                 let Ok(Some(mut connection)) = upstream.connect().await else {
                     continue;
                 };
+                // The watch must not open inside the last revision that is wanted.
+                if let Some((reached, patience)) = reached.zip(STANDSTILL.checked_sub(upstream.began.elapsed()))
+                    && passes(&mut connection, kind, reached - 1, patience).await.is_err()
+                {
+                    continue;
+                }
                 let began = Instant::now();
                 let deadline = began + SHORT_WATCH_LIMIT;
                 let mut wire = match timeout_at(deadline, connection.open(Query::get(&path, kind.accept()))).await {
