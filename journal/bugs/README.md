@@ -730,6 +730,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of etcd, a Lock call that is cancelled during an outage keeps its place, and then blocks the lock](outage_keeps_cancelled_lock_call.md)
 - [If the first history goes on after an overrule, running caches refuse every watch](undone_overrule_expires_all_watches.md)
 - [In front of etcd, a cache whose tenant has no objects left stops serving after an outage](outage_stops_emptied_prefix.md)
+- [An idle cache keeps its peak of memory](idle_cache_keeps_its_peak.md)
 
 ## Needless "too old"
 
