@@ -346,6 +346,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache with two kube-apiservers resumes a watch across the end of an etcd override](resume_across_return_at_second_apiserver.md)
 - [After a restore that undoes a move, running caches list no objects](restore_before_move_lists_nothing.md)
 - [A write that mends one item's null can store a new null in another](stored_null_moves_to_other_item.md)
+- [With only the API, a cache whose watch opens inside a transaction loses the rest of it for good](watch_inside_revision_loses_its_rest.md)
 
 ## Security
 
@@ -839,6 +840,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, a cache that notices it late calls revisions of the new history too old](late_cache_expires_restored_revisions.md) (**open**)
 - [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
 - [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
+- [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)
 
 ## Smaller
 
