@@ -73,8 +73,8 @@ func (c *checker) checkEdits(record *Edited) {
 			unknown[e.Name] = append(unknown[e.Name], e)
 			c.Unknown++
 		}
-		succeeded := e.Outcome == Acknowledged && e.Code < http.StatusBadRequest
-		if record.EtcdRestarts && (e.Action == Update || e.Action == Remove) && !succeeded {
+		mayConflict := e.Outcome == Unknown || e.Outcome == Acknowledged && e.Code == http.StatusConflict
+		if record.EtcdRestarts && (e.Action == Update || e.Action == Remove) && mayConflict {
 			unknown[e.Name] = append(unknown[e.Name], Edit{Exchange: e.Exchange, Action: Renew, Name: e.Name, If: e.If})
 		}
 	}
