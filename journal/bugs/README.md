@@ -347,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore that undoes a move, running caches list no objects](restore_before_move_lists_nothing.md)
 - [A write that mends one item's null can store a new null in another](stored_null_moves_to_other_item.md)
 - [With only the API, a cache whose watch opens inside a transaction loses the rest of it for good](watch_inside_revision_loses_its_rest.md)
+- [After a documented restore of etcd that undoes a move, running caches list no objects](restored_etcd_before_move_lists_nothing.md)
 
 ## Security
 

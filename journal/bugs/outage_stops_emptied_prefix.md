@@ -11,10 +11,10 @@ From then on the cache answered lists and creates with 429 and failed `/readyz`,
 **Cause.** [A late fix](restore_before_move_lists_nothing.md) checks the prefix again in each era (`PrefixCheck::new` in `crates/mirror/src/upstream/intake/prefix.rs`). In front of etcd an era also begins
 when etcd has compacted all that the cache could compare, as the comment on `has_seen_restore` says. On Tidemark's store the same outage begins no era, and the cache goes on.
 
-**Fix.** In front of etcd, a new era has the prefix checked again only if the cache has found etcd restored. A process remembers that for good, so after a restore its later eras are checked too.
+**Fix.** In front of etcd, a new era has the prefix checked again unless the cache has ruled out a restore by then. A process that has seen one never does, so its later eras are checked too.
 
 **Test.** `bugs/scripts/outage_stops_emptied_prefix.py`, which CI runs.
 
 **Cost.** None.
 
-**What failed.** Nothing.
+**What failed.** Checking only once a restore had been found [missed a documented one](restored_etcd_before_move_lists_nothing.md).

@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::search::{Found, Search};
 use crate::barrier::Probed;
 use crate::proof::Prefix;
+use crate::restores::Verdict;
 use crate::timing::{MAX_PREFIX_REST, MISPLACED_PAUSE, PREFIX_REST_FACTOR};
 use crate::upstream::{Batch, Upstream};
 
@@ -39,9 +40,10 @@ impl PrefixCheck {
     pub fn new(upstream: &Arc<Upstream>, start: Probed) -> Self {
         // An object shows the prefix to be right only in the history that has it.
         let checked_in = std::mem::replace(&mut *upstream.proof.prefix_era.lock(), start.era);
-        // In front of etcd, an outage alone can begin an era.
-        let may_be_restored =
-            !upstream.proof.store_kind().is_etcd() || upstream.restores.has_seen_restore();
+        // In front of etcd, an outage alone can begin an era. A good verdict has come by now if it was no more.
+        let may_be_restored = !upstream.proof.store_kind().is_etcd()
+            || upstream.restores.verdict() != Verdict::Trusted
+            || upstream.restores.has_seen_restore();
         let is_outdated =
             checked_in != start.era && may_be_restored && !upstream.settings.allow_empty_prefix;
         upstream.proof.prefix.send_modify(|prefix| {
