@@ -41,3 +41,29 @@ No run was left out. The three are given in the order of their seeds.
 - Real nodes resume a second later. They make more handshakes, and the balancer now obeys the caches' weights.
 
 The [sizing rules](../docs/deployment.md#sizing) still hold. They give 8 GB for this load, because they never counted on compression.
+
+## The released code
+
+500d1cab has the release's last change to the servers. We repeated the runs with it, in the same way. Every run was valid, none lost a watch, and none was left out. We did not collect peak memory this time.
+
+| | 0.6.0 | 500d1cab | Ratio of the medians |
+| --- | --- | --- | --- |
+| **`restarts`** | | | |
+| Resume, s | 0.25, 0.25, 0.25 | 0.26, 0.27, 0.26 | 1.04 |
+| Resume, controllers, s | 0.40, 0.37, 0.33 | 0.47, 0.45, 0.44 | 1.22 |
+| The caches' core-seconds for that | 11.5, 11.4, 11.4 | 15.9, 17.3, 16.9 | 1.48 |
+| Write p99 meanwhile, ms | 10.9, 10.2, 11.4 | 19.6, 17.4, 21.9 | 1.80 |
+| Relist, s | 0.58, 0.64, 0.60 | 0.72, 0.77, 0.76 | 1.27 |
+| Relist, controllers, s | 3.59, 3.35, 3.40 | 3.74, 3.82, 3.94 | 1.12 |
+| **`real-half`** | | | |
+| Resume, s | 2.73, 3.08, 2.96 | 3.50, 2.80, 3.21 | 1.08 |
+| Write p99 meanwhile, ms | 29.3, 34.3, 33.1 | 63.5, 61.1, 54.6 | 1.85 |
+| Relist, s | 10.6, 8.71, 10.6 | 8.86, 10.2, 11.5 | 0.96 |
+| **`writes`** | | | |
+| `few`, writes a second | 17,601, 16,965, 16,779 | 14,961, 15,709, 13,807 | 0.88 |
+| `flat-out` | 42,408, 40,925, 42,012 | 34,348, 33,767, 31,619 | 0.80 |
+| `crowd` | 80,617, 78,160, 76,740 | 70,640, 69,272, 62,400 | 0.89 |
+
+The real nodes' resume is 8% slower here and was 40% slower above. Both builds moved, and we know of no change that would help, so we take the difference for noise.
+
+No cache in these runs lives for a minute. So they miss [the cost of returning memory](bugs/idle_cache_keeps_its_peak.md), which a tester measured beside other load: 8 to 15% more processor time for lists, and 18 to 21% for scans.

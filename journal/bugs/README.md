@@ -733,6 +733,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [If the first history goes on after an overrule, running caches refuse every watch](undone_overrule_expires_all_watches.md)
 - [In front of etcd, a cache whose tenant has no objects left stops serving after an outage](outage_stops_emptied_prefix.md)
 - [An idle cache keeps its peak of memory](idle_cache_keeps_its_peak.md)
+- [With only the API and a small window, one reset can keep a cache listing a busy kind again and again](one_reset_keeps_watch_moving.md) (**open**)
 
 ## Needless "too old"
 
@@ -842,6 +843,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
 - [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
 - [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)
+- [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md) (**open**)
 
 ## Smaller
 

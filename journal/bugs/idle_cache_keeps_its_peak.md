@@ -26,7 +26,7 @@ After that soak, three caches held 224 to 237 MiB in place of 656 to 791.
 **What failed, or was not built.** With no delay before purging, a cache still held over 400 MiB, since the threads keep their pages. Returning parts of huge
 pages while they stay allowed should not last, since the kernel fills them in again. Having none from the start [can double a restart](../gathering-crowds.md#huge-pages).
 
-**Cost.** What a cache allocates after its first minute has small pages. We did not measure that. With none at all, earlier runs took
+**Cost.** What a cache allocates after its first minute has small pages. In two runs with 100,000 pods, lists then took 8 to 15% more processor time, and full scans 18 to 21%. With none at all, earlier runs took
 [a tenth](../gathering-crowds.md#huge-pages) to [a third](../packed-values.md#huge-pages) more processor time. Every 10 s the threads of each pool wait for each
 other, for at most 20 ms, since tokio has no other way to wake them all.
 

@@ -31,7 +31,7 @@ behind a round-robin balancer, so the comparison's probe is used. A first watch'
 - A short watch can open inside a revision too. Its bookmark passes that revision only if the long watch stalls after just as many of its changes for a second or more, and the next of them then ends the history with 410.
 
 **Cost.** A move during which the kind changed costs a second list. Consistent reads and later changes wait for it: 1 s and the list, and 1 s more in an idle etcd. Such a move takes two of the 12 seams.
-A run's start costs one more dial and probe. No speed was measured.
+A run's start costs one more dial and probe. In a rolling restart with 40,000 objects, the slowest read went from 1.0 to 3.8 s. Two lesser bugs came with it, and are open: [one with a small window](one_reset_keeps_watch_moving.md), and [one with frequent resets](repeated_resets_expire_watchers.md). The fix stays, since the wrong answer was worse.
 
 **Test.** `TestManagedClusterListsBesideItsWatch` ("a first watch opens inside a revision" and "a watch moves inside a revision"), which fail without the fix, a case in `reflector/barrier/tests.rs`,
 and `bugs/scripts/watch_inside_revision_loses_its_rest.py`.
