@@ -573,7 +573,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An unread passed-on watch held 8.8 MiB and counted as 256 KiB](unread_passed_on_watches_take_memory.md)
 - [Each WebSocket watcher kept its own copy of a large event](websocket_watchers_copy_events.md)
 - [A selector of 14 KB made a watch take 297 KB](selectors_multiply_watch_memory.md)
-- [Requests that were going to be refused took 9 MB on each connection](unanswered_streams_take_gigabytes.md)
+- [Requests that were going to be refused took 9 MB on each connection](unanswered_streams_take_gigabytes.md) (**open**)
 - [A starting cache added gigabytes to etcd's heap](large_values_multiply_etcd_memory.md)
 - [One node's watches of long names used up an edge](one_node_uses_up_edge.md)
 - [One slow reader took a cache's whole share of large reads at a member](one_reader_takes_caches_share.md)
@@ -844,6 +844,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
 - [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)
 - [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md) (**open**)
+- [With only the API, a cache that is starting answers a later page with 410](starting_cache_expires_page.md) (**open**)
 
 ## Smaller
 

@@ -1,6 +1,6 @@
 # Requests that were going to be refused took 9 MB on each connection
 
-Status: fixed.
+Status: open.
 
 **Found by** a model tester at scale.
 
@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** A burst takes more turns, and so more writes.
 
 **Tried and failed.** Nothing.
+
+**Reopened.** The fix took the peak from 884 MiB to about 300, which is the script's limit. In 13 runs on a busy machine it was 286 to 310 MiB, and three runs failed. We have not traced the rest.
