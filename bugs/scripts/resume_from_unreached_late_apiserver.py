@@ -1,7 +1,7 @@
 """Right: after a change to a CRD an informer gets 410, or holds the new form (docs/kubernetes-operations.md, How far back a watch resumes).
 
 A CRD gains a default. A kube-apiserver that the cache does not reach hears of that late, and an informer lists there meanwhile. It then
-resumes at the cache. CONTROL=1 holds nothing back.
+resumes at the cache. CONTROL=1 holds nothing back. NO_CACHE=1 starts no cache, and resumes at the kube-apiserver that was prompt.
 """
 
 import contextlib
@@ -9,6 +9,8 @@ import contextlib
 from rig import *
 
 DEFINITION, LATE = "/apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.shop.example", BASE + 6
+NO_CACHE = os.environ.get("NO_CACHE") == "1"
+FRONT = API if NO_CACHE else CACHE
 
 
 def relay(port, target, flowing):
@@ -40,7 +42,11 @@ def check(rig):
     flowing = threading.Event()
     flowing.set()
     threading.Thread(target=relay, args=(SPARE, STORE, flowing), daemon=True).start()
-    rig.start()
+    if NO_CACHE:
+        rig.start_etcd()
+        rig.start_api()
+    else:
+        rig.start()
     path = rig.define("Widget", {})
     rig.write(path, {"apiVersion": "shop.example/v1", "kind": "Widget", "metadata": {"name": "w"}})
     late = rig.spawn("late", *(f"http://127.0.0.1:{SPARE}" if it == STORE_URL else it for it in rig.api_argv(LATE)))
@@ -51,10 +57,13 @@ def check(rig):
     schema = {"openAPIV3Schema": {"type": "object", "properties": {"size": {"type": "string", "default": "large"}}}}
     rig.write(DEFINITION, {"spec": {"versions": [{"name": "v1", "served": True, "storage": True, "schema": schema}]}}, "PATCH")
     time.sleep(3)
-    rig.settle(path)
+    if NO_CACHE:
+        listed(API)
+    else:
+        rig.settle(path)
     rig.write(f"{DEFAULT}/configmaps", {"metadata": {"name": "later"}})
-    (size, revision), (now, _) = listed(LATE), listed(CACHE)
-    answer = rig.call(CACHE, f"{path}?watch=1&timeoutSeconds=5&resourceVersion={revision}")
+    (size, revision), (now, _) = listed(LATE), listed(FRONT)
+    answer = rig.call(FRONT, f"{path}?watch=1&timeoutSeconds=5&resourceVersion={revision}")
     need(answer.status == 200, f"the resume got {answer.status}")
     is_wrong = size != now and b'"code":410' not in answer.body
     return [f"the resume got no 410; the informer's object has the size {size}, and a list gives {now}"] * is_wrong

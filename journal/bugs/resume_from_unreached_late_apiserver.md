@@ -2,7 +2,7 @@
 
 Status: open.
 
-Restart the informer.
+It is a fault of kube-apiserver, which shows one revision in two forms. A cache passes it on. Restart the informer.
 
 **Found by** the author of [the fix for a late kube-apiserver](resume_after_late_definition.md), which leaves it.
 
@@ -11,7 +11,7 @@ By reading, the same holds if a kube-apiserver has heard of the change but takes
 
 **Cause.** The [floor](../floors.md) rises only for a lateness that some cache has seen. An informer that moves between two kube-apiservers has the same fault.
 
-**Test.** `bugs/scripts/resume_from_unreached_late_apiserver.py`, which is expected to fail.
+**Test.** `bugs/scripts/resume_from_unreached_late_apiserver.py`, which is expected to fail. With `NO_CACHE=1` it starts no cache, and the informer resumes at the prompt kube-apiserver, with the same result.
 
 **Why a cache cannot close it.** In one run, the late kube-apiserver listed the object without its default at revision 221. The prompt one and the cache listed it with the default, also at 221. A resume from any of these is the same request. Applying a CRD writes nothing to etcd, so a run in which that kube-apiserver was prompt looks the same in all that a cache can read. Nothing bounds how late it is, so no floor is high enough. A cache that is always right must refuse every resume of a kind whose CRD has ever changed, for as long as such a kube-apiserver may exist.
 
