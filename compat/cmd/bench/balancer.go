@@ -18,6 +18,8 @@ type Balancing struct {
 	Holds bool
 	// IsHAProxy sends clients through a real balancer, which finds out for itself which servers are up.
 	IsHAProxy bool
+	// OfKubeAPIServers gives HAProxy a file for those, in place of the one that we ship.
+	OfKubeAPIServers bool
 	// Sharing is how many HAProxies together stand for one.
 	Sharing int
 	Pins    pins
@@ -32,7 +34,7 @@ type balancer struct {
 // change changes where new connections go.
 func (b *balancer) change(balancing Balancing) (err error) {
 	if balancing.IsHAProxy && b.haproxy == nil {
-		if b.haproxy, err = startHAProxy(balancing.Servers, balancing.Sharing, balancing.Pins); err != nil {
+		if b.haproxy, err = startHAProxy(balancing); err != nil {
 			return err
 		}
 	}

@@ -68,9 +68,9 @@ func (s *storm) gauge(page, name string) (value float64) {
 var requestCount = regexp.MustCompile(`(?m)^apiserver_request_total\{.*,resource="(\w+)",scope="(\w*)".*,verb="(\w+)".*\} (\S+)$`)
 
 // requests counts what the kube-apiservers have answered, by verb and resource.
-func (s *storm) requests(plane *harness.ControlPlane) map[string]float64 {
+func (s *storm) requests(apiServers []*harness.Server) map[string]float64 {
 	counts := map[string]float64{}
-	for _, server := range plane.APIServers {
+	for _, server := range apiServers {
 		for _, match := range requestCount.FindAllStringSubmatch(s.metrics(server), -1) {
 			count, err := strconv.ParseFloat(match[4], 64)
 			require.NoError(s, err)
@@ -90,7 +90,7 @@ func (s *storm) measureRestart(plane *harness.ControlPlane, scenario string) (fi
 	var cpuBefore float64
 	var requestsBefore map[string]float64
 	if !s.isKubeAPIServer && s.behind == nil {
-		requestsBefore = s.requests(plane)
+		requestsBefore = s.requests(plane.APIServers)
 		cpuBefore, _ = s.usage(plane.APIServers)
 	}
 	recordCPU := func(when string) {
@@ -105,15 +105,38 @@ func (s *storm) measureRestart(plane *harness.ControlPlane, scenario string) (fi
 		recordCPU("until fresh")
 		time.Sleep(aftermath)
 		recordCPU(fmt.Sprint("until ", aftermath, " later"))
-		counts := s.requests(plane)
-		for name, before := range requestsBefore {
-			counts[name] -= before
-		}
-		names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
-		var commonest []string
-		for _, name := range names[:min(6, len(names))] {
-			commonest = append(commonest, fmt.Sprintf("%.0f %s", counts[name], name))
-		}
-		s.record(scenario+": commonest requests at kube-apiserver", "%s", strings.Join(commonest, ", "))
+		s.recordCommonest(scenario, s.requestsSince(requestsBefore, plane.APIServers))
+	}
+}
+
+func (s *storm) requestsSince(before map[string]float64, apiServers []*harness.Server) map[string]float64 {
+	counts := s.requests(apiServers)
+	for name, count := range before {
+		counts[name] -= count
+	}
+	return counts
+}
+
+func (s *storm) recordCommonest(scenario string, counts map[string]float64) {
+	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
+	var commonest []string
+	for _, name := range names[:min(6, len(names))] {
+		commonest = append(commonest, fmt.Sprintf("%.0f %s", counts[name], name))
+	}
+	s.record(scenario+": commonest requests at kube-apiserver", "%s", strings.Join(commonest, ", "))
+}
+
+// measureEvent notes the counters of servers that will keep running. The function that it returns records what they have done since.
+func (s *storm) measureEvent(scenario string, caches, apiServers []*harness.Server) (finish func()) {
+	requestsBefore := s.requests(apiServers)
+	cachesBefore, _ := s.usage(caches)
+	apiServersBefore, _ := s.usage(apiServers)
+	began := time.Now()
+	return func() {
+		cachesAfter, _ := s.usage(caches)
+		apiServersAfter, _ := s.usage(apiServers)
+		s.record(scenario+": seconds observed, and CPU seconds in them: caches, kube-apiservers", "%.0f %.1f %.1f",
+			time.Since(began).Seconds(), cachesAfter-cachesBefore, apiServersAfter-apiServersBefore)
+		s.recordCommonest(scenario, s.requestsSince(requestsBefore, apiServers))
 	}
 }

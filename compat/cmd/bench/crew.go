@@ -42,7 +42,7 @@ func (s *storm) hire(listen string, shares [][]Member, held map[string]*collecti
 	require.NoError(s, err)
 	defer listener.Close()
 	s.crew = crew{t: s, held: held}
-	s.balancing = Balancing{Servers: harness.Addresses(s.servers), Sharing: s.workers, Pins: s.pins}
+	s.balancing = Balancing{Servers: harness.Addresses(s.servers), OfKubeAPIServers: s.isKubeAPIServer, Sharing: s.workers, Pins: s.pins}
 	keys := map[string][]string{}
 	for resource, one := range held {
 		keys[resource] = one.keys
@@ -136,11 +136,13 @@ func countInfinite(byClass map[string][]float64) map[string]int {
 	return counts
 }
 
-// percentRelisted is the share of all informers that have listed since start, and of those of pods.
-func (c *crew) percentRelisted(start time.Time) (ofAll, ofPods float64) {
-	var sum Relists
-	for _, one := range ask[Relists](c, "Relists", start) {
-		sum = Relists{sum.All + one.All, sum.Relisted + one.Relisted, sum.OfPods + one.OfPods, sum.RelistedOfPods + one.RelistedOfPods}
+// relists counts the whole fleet's informers, and those that have listed since start.
+func (c *crew) relists(start time.Time) Relists {
+	sum := Relists{}
+	for _, counts := range ask[Relists](c, "Relists", start) {
+		for resource, count := range counts {
+			sum[resource] = sum[resource].plus(count)
+		}
 	}
-	return 100 * float64(sum.Relisted) / float64(sum.All), 100 * float64(sum.RelistedOfPods) / float64(sum.OfPods)
+	return sum
 }

@@ -3,13 +3,16 @@ package main
 import (
 	"bufio"
 	"context"
+	_ "embed"
 	"fmt"
 	"log"
 	"net"
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"syscall"
+	"text/template"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,9 +32,9 @@ type haproxy struct {
 // sessionsInterval is how often a storm's connections are noted. Shorter ones may be missed.
 const sessionsInterval = 5 * time.Second
 
-var sessionLine = regexp.MustCompile(`src=(\S+) .* srv=(?:starting-)?(cache-\d+)`)
+var sessionLine = regexp.MustCompile(`src=(\S+) .* srv=(?:starting-)?((?:cache|kube-apiserver)-\d+)`)
 
-// noteSessions asks where each connection goes, unless that was done within interval. Only the log depends on it.
+// noteSessions asks where each connection goes, unless that was done within interval.
 func (h *haproxy) noteSessions(interval time.Duration) {
 	if h == nil || time.Since(h.notedAt) < interval {
 		return
@@ -71,8 +74,29 @@ func listenForChild() (*os.File, string, error) {
 	return socket, listener.Addr().String(), err
 }
 
-// startHAProxy starts a balancer for the servers at these addresses. It ends with this process.
-func startHAProxy(servers []string, balancers int, pins pins) (*haproxy, error) {
+//go:embed haproxy-kube-apiserver.cfg
+var directFile string
+
+// printConfig is a command that prints HAProxy's file, by which it takes clients at its descriptor 3.
+func (b Balancing) printConfig() ([]string, error) {
+	if !b.OfKubeAPIServers {
+		return append([]string{harness.InRepository("scripts/haproxy-config"), "fd@3"}, b.Servers...), nil
+	}
+	servers := map[string]string{}
+	for i, address := range b.Servers {
+		servers[fmt.Sprint("kube-apiserver-", i+1)] = address
+	}
+	var text strings.Builder
+	err := template.Must(template.New("").Parse(directFile)).Execute(&text, servers)
+	return []string{"echo", text.String()}, err
+}
+
+// startHAProxy starts a balancer, which ends with this process.
+func startHAProxy(balancing Balancing) (*haproxy, error) {
+	printConfig, err := balancing.printConfig()
+	if err != nil {
+		return nil, err
+	}
 	socket, address, err := listenForChild()
 	if err != nil {
 		return nil, err
@@ -88,10 +112,10 @@ func startHAProxy(servers []string, balancers int, pins pins) (*haproxy, error) 
 		return nil, fmt.Errorf("the -haproxy scenarios need HAProxy 2.6 or later: %w", err)
 	}
 	const script = `exec "$0" -db -f <(printf 'global\n stats socket fd@4\n'; "$@")`
-	arguments := pins.wrap("balancers", "bash", "-c", script, program, harness.InRepository("scripts/haproxy-config"), "fd@3")
-	command := exec.Command(arguments[0], append(arguments[1:], servers...)...)
+	arguments := balancing.Pins.wrap("balancers", "bash", "-c", script, program)
+	command := exec.Command(arguments[0], append(arguments[1:], printConfig...)...)
 	command.ExtraFiles, command.Stderr = []*os.File{socket, statsSocket}, os.Stderr
-	command.Env = append(os.Environ(), fmt.Sprint("SHARING=", balancers))
+	command.Env = append(os.Environ(), fmt.Sprint("SHARING=", balancing.Sharing))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return &haproxy{address: address, stats: stats, servers: map[string]string{}}, command.Start()
 }

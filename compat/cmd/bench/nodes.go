@@ -49,7 +49,7 @@ func nodes(args []string, figures *table) {
 	var proxyShows string
 	choice(flags, &proxyShows, "kube-proxy", "what kube-proxy authenticates with", "token", "certificate")
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
-	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", append(restartScenarios, restoreScenario)...)
+	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", slices.Concat(restartScenarios, machineScenarios, []string{restoreScenario})...)
 	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
 	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	figures.defineFile(flags)
@@ -59,6 +59,18 @@ func nodes(args []string, figures *table) {
 	})
 	if *layout != "" && (!isOneResume || *hasSlowCache || restarted == "all") {
 		log.Fatal("-layout takes only -routes tidemark and resumes with no socket. Restarts and slow caches are yours to make")
+	}
+	isOnMachines := slices.ContainsFunc(*scenarios, func(name string) bool { return slices.Contains(machineScenarios, name) })
+	if isOnMachines {
+		if slices.ContainsFunc(*scenarios, func(name string) bool { return !slices.Contains(machineScenarios, name) }) {
+			log.Fatal("scenarios that lose a machine cannot share a run with others, whose servers are on loopback")
+		}
+		if store != string(harness.OnEtcd) || *etcds < 3 || *apiServers != *etcds || *caches < *etcds || *listen != "" || addOn != "none" || *hasSlowCache || restarted == "all" {
+			log.Fatal("losing a machine takes three or more etcds, a kube-apiserver and a cache for each, and no -listen, -add-on, -slow-cache or -restart")
+		}
+		if err := harness.EnterOwnNetwork(); err != nil {
+			log.Fatal(err)
+		}
 	}
 	figures.title = fmt.Sprintf("%s, %d services, 14 watches a node, on %s", &load, *services, store)
 
@@ -71,15 +83,22 @@ func nodes(args []string, figures *table) {
 			if *layout != "" {
 				plane, cachesElsewhere = harness.ReadLayout(t, *layout)
 				stores = plane.Store
+			} else if isOnMachines {
+				s.machines = harness.NewMachines(t, *etcds)
+				members, stores = s.machines.StartEtcd(t)
 			} else {
 				members, stores = harness.Store(store).StartMembers(t, *etcds)
-				s.pin("stores", members...)
 			}
+			s.pin("stores", members...)
 			writer := func(objects fleet.Objects) *fleet.Writer {
 				store := harness.EtcdClient(t, stores, stores.Endpoints()...)
 				writer := fleet.NewWriter(objects, load.Seed, store, serializer(runtime.ContentTypeProtobuf).Serializer)
 				writer.RetriesRefusals = true
 				require.NoError(t, writer.Load(t.Context()))
+				if isOnMachines {
+					store.SetEndpoints(slices.Delete(stores.Endpoints(), s.doomed(), s.doomed()+1)...)
+					writer.Resolver = store
+				}
 				return writer
 			}
 			endpointSlices := fleet.EndpointSlices{Seed: load.Seed, Services: *services}
@@ -89,9 +108,14 @@ func nodes(args []string, figures *table) {
 				harness.AwaitElsewhere(plane.APIServers)
 				plane.GrantCachesTheirRights()
 			} else {
-				plane = load.release.StartControlPlane(t, stores, *apiServers, strings.Fields(*apiServerFlags)...)
+				if isOnMachines {
+					plane = s.machines.StartControlPlane(t, load.release, stores, strings.Fields(*apiServerFlags)...)
+				} else {
+					plane = load.release.StartControlPlane(t, stores, *apiServers, strings.Fields(*apiServerFlags)...)
+				}
 				s.pin("apiservers", plane.APIServers...)
 			}
+			s.plane, s.etcds = plane, members
 			log.Print("kube-apiserver is ready")
 			held := populate(t, plane, load.Population, *services)
 			held["pods"] = &collection{ledger: &s.pods.Ledger}
@@ -106,7 +130,12 @@ func nodes(args []string, figures *table) {
 				s.tier = tier{servers: cachesElsewhere, trust: plane.Admin, isElsewhere: true}
 				harness.AwaitElsewhere(s.servers)
 			} else if route == "tidemark" {
-				s.tier = tier{servers: plane.StartCaches(*caches, strings.Fields(*cacheFlags)...), trust: plane.Admin, hasSlowServer: *hasSlowCache}
+				s.tier = tier{trust: plane.Admin, hasSlowServer: *hasSlowCache}
+				if isOnMachines {
+					s.servers = s.machines.StartCaches(plane, *caches, strings.Fields(*cacheFlags)...)
+				} else {
+					s.servers = plane.StartCaches(*caches, strings.Fields(*cacheFlags)...)
+				}
 				s.pin("caches", s.servers...)
 				if restarted == "all" {
 					require.Equal(t, *caches, *apiServers, "-restart all restarts one kube-apiserver with each cache")
@@ -118,7 +147,9 @@ func nodes(args []string, figures *table) {
 			s.whileSteady = func() { s.recordUsage(plane) }
 			s.beforeRestart = func(scenario string) func() { return s.measureRestart(plane, scenario) }
 			for _, scenario := range *scenarios {
-				if scenario != restoreScenario {
+				if isOnMachines {
+					s.loseMachine(scenario)
+				} else if scenario != restoreScenario {
 					s.restart(scenario)
 				} else if route == "tidemark" && store == string(harness.OnEtcd) {
 					s.restore(plane, members, stores)

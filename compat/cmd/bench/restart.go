@@ -1,9 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"log"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -40,6 +37,12 @@ type storm struct {
 	noteRestart          func(scenario string, start time.Time, seconds map[string][]float64)
 	// administrator, if set, reads while the fleet comes back.
 	administrator *rest.Config
+	// plane and etcds are those of a real control plane, and machines those that it runs on, if any.
+	plane    *harness.ControlPlane
+	etcds    []*harness.Server
+	machines harness.Machines
+	// onceInSync, if set, runs as soon as the fleet has synced.
+	onceInSync func()
 	// whileSteady, if set, runs between the fleet's first sync and the restart.
 	whileSteady func()
 	// beforeRestart, if set, returns what to run once the fleet is fresh again.
@@ -49,8 +52,8 @@ type storm struct {
 // restart restarts all servers under a fleet that is in sync, and records how soon the fleet is fresh again.
 func (s *storm) restart(scenario string) {
 	behaviour, meets, _ := strings.Cut(scenario, "-")
-	s.balancing.Holds, s.isRolling = meets == "prompt", behaviour == "rolling"
-	if s.balancing.IsHAProxy = meets == "haproxy"; s.balancing.IsHAProxy && s.isKubeAPIServer {
+	s.isRolling = behaviour == "rolling"
+	if meets == "haproxy" && s.isKubeAPIServer {
 		s.record(scenario+": restart", "the balancer's file is for caches")
 		return
 	}
@@ -61,22 +64,7 @@ func (s *storm) restart(scenario string) {
 		}
 		defer s.inheritSockets()()
 	}
-	for _, server := range s.servers {
-		s.admit(server, true)
-	}
-	stopWrites := s.churn()
-	began := time.Now()
-	s.crew.tell("Start", None{})
-	defer s.crew.tell("Stop", None{})
-	for class, times := range s.crew.await(Question{Start: began}) {
-		require.False(s, math.IsInf(quantile(times, 1), 1), "the %s never synced with running servers", class)
-	}
-	log.Printf("the fleet is in sync after %.0f s", time.Since(began).Seconds())
-	time.Sleep(settling)
-	if s.whileSteady != nil {
-		s.whileSteady()
-	}
-
+	run := s.begin(scenario)
 	whenFresh, stopReading := func() {}, func() {}
 	if s.beforeRestart != nil {
 		whenFresh = s.beforeRestart(scenario)
@@ -87,8 +75,8 @@ func (s *storm) restart(scenario string) {
 	question, measure := Question{Start: stopped, OfInterruptions: true}, "longest interruption"
 	if s.isRolling {
 		for i := range s.servers {
-			s.stop(s.machines(i, i+1), syscall.SIGTERM)
-			s.start(s.machines(i, i+1))
+			s.stop(s.withThoseBehind(i, i+1), syscall.SIGTERM)
+			s.start(s.withThoseBehind(i, i+1))
 			time.Sleep(settling)
 		}
 	} else if s.isElsewhere {
@@ -98,7 +86,7 @@ func (s *storm) restart(scenario string) {
 		question, measure = Question{Start: awaitReturn()}, "fresh"
 		stopReading = s.readAsAdministrator(scenario)
 	} else {
-		all := s.machines(0, len(s.servers))
+		all := s.withThoseBehind(0, len(s.servers))
 		s.stop(all, syscall.SIGKILL)
 		if behaviour == "relist" {
 			s.crew.tell("Start", None{})
@@ -123,28 +111,13 @@ func (s *storm) restart(scenario string) {
 		s.noteRestart(scenario, question.Start, seconds)
 	}
 
-	for _, class := range slices.Sorted(maps.Keys(seconds)) {
-		times := seconds[class]
-		s.record(fmt.Sprintf("%s: %s %s, p50 p99 last, s", scenario, class, measure), "%.2f %.2f %.2f", quantile(times, 0.5), quantile(times, 0.99), quantile(times, 1))
-	}
+	s.recordTimes(scenario, seconds, measure)
 	if behaviour != "relist" {
-		ofAll, ofPods := s.crew.percentRelisted(stopped)
-		s.record(scenario+": informers that listed again: all, of pods, %", "%.2f %.2f", ofAll, ofPods)
+		s.recordRelists(scenario, stopped)
 	}
 	stopReading()
 	whenFresh()
-	traffic := s.crew.takeTraffic()
-	s.record(scenario+": handshakes for a node", "%.2f", float64(traffic.Handshakes)/float64(s.Nodes))
-	s.record(scenario+": requests from the kill on: unanswered, refused", "%d %d", traffic.Unanswered, traffic.Refused)
-	writes := slices.DeleteFunc(stopWrites(), func(write fleet.Timing) bool { return write.Due.After(fresh) })
-	sinceStart := millisecondsSince(question.Start, writes)
-	s.record(scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))
-	s.record(scenario+": writes from the start on, p99 last, ms", "%.0f %.0f", quantile(sinceStart, 0.99), quantile(sinceStart, 1))
-	log.Print("the slowest write of each second, ms: ", slowestBySecond(question.Start, writes))
-	refused := slices.DeleteFunc(writes, func(write fleet.Timing) bool { return !write.WasRefused })
-	s.record(scenario+": writes that the store refused at first", "%d", len(refused))
-	s.crew.check()
-	log.Print("every informer holds what was written")
+	run.end(stopped, question.Start, fresh)
 }
 
 // churn starts the writes. The function that it returns stops them.

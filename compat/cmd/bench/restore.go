@@ -76,16 +76,15 @@ func (s *storm) recordCosts(when string, period time.Duration, plane *harness.Co
 			s.record(when+": "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
 		}
 	}
-	before, began, stopWrites := s.requests(plane), time.Now(), s.churn()
+	before, began, stopWrites := s.requests(plane.APIServers), time.Now(), s.churn()
 	finishes := []func(){measure("caches", s.servers), measure("kube-apiservers", plane.APIServers), measure("etcds", etcds)}
 	time.Sleep(period)
 	for _, finish := range finishes {
 		finish()
 	}
 	s.record(when+": write p99, ms", "%.0f", quantile(millisecondsSince(began, stopWrites()), 0.99))
-	relisted, _ := s.crew.percentRelisted(began)
-	s.record(when+": informers that listed, %", "%.1f", relisted)
-	counts := s.requests(plane)
+	s.record(when+": informers that listed, %", "%.1f", s.crew.relists(began).percent())
+	counts := s.requests(plane.APIServers)
 	for name, count := range before {
 		counts[name] -= count
 	}

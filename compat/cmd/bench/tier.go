@@ -47,12 +47,20 @@ func (s *storm) admit(server *harness.Server, isAdmitted bool) {
 	s.crew.tell("Balance", s.balancing)
 }
 
-// machines lists the servers with these numbers, and those behind them.
-func (t *tier) machines(first, end int) []*harness.Server {
+// withThoseBehind lists the servers with these numbers, and those behind them.
+func (t *tier) withThoseBehind(first, end int) []*harness.Server {
 	if t.behind == nil {
 		return t.servers[first:end]
 	}
 	return slices.Concat(t.servers[first:end], t.behind[first:end])
+}
+
+// caches is empty on the direct route.
+func (t *tier) caches() []*harness.Server {
+	if t.isKubeAPIServer {
+		return nil
+	}
+	return t.servers
 }
 
 // stop signals some of the servers, and waits until they are gone.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log"
-	"math"
 	"net"
 	"net/rpc"
 	"runtime/debug"
@@ -33,6 +32,9 @@ const (
 	greedyClass = "greedy add-ons"
 )
 
+// podsOfNodes names the figures of the nodes' informers of pods alone.
+const podsOfNodes = "nodes' pods"
+
 // Member is one client of the fleet.
 type Member struct {
 	Class string
@@ -54,16 +56,6 @@ type Share struct {
 	Verbose bool
 }
 
-// Question asks how long each member has taken since Start.
-type Question struct {
-	// The ledgers are complete up to Now.
-	Start, Now time.Time
-	// OfInterruptions asks for the longest interruption instead of the time to fresh.
-	OfInterruptions bool
-	// BeyondBackoff counts each informer's time from the end of the pause that it was in at Start.
-	BeyondBackoff bool
-}
-
 // Worker plays a share of the fleet. The coordinator calls its exported methods, one at a time.
 type Worker struct {
 	number  int
@@ -77,6 +69,8 @@ type Worker struct {
 	stop    context.CancelFunc
 	// readers holds those of each member, which is fresh once all of them are.
 	readers [][]*fleet.Reader
+	// resources names what each of those reads.
+	resources [][]string
 	// seconds keeps the answers to the question about the moment asked, for the members that have one.
 	seconds map[measured]float64
 	asked   time.Time
@@ -137,6 +131,7 @@ func (w *Worker) Start(None, *None) error {
 	w.stop()
 	w.running, w.stop = context.WithCancel(context.Background())
 	w.readers = make([][]*fleet.Reader, len(w.share.Members))
+	w.resources = make([][]string, len(w.share.Members))
 	w.start(controllerClass, agentClass, nodeClass)
 	return nil
 }
@@ -165,6 +160,7 @@ func (w *Worker) start(classes ...string) {
 				keys = podsByNode[member.Node]
 			}
 			w.readers[i] = append(w.readers[i], follow(ctx, one, w.ledgers[one.Resource], keys))
+			w.resources[i] = append(w.resources[i], one.Resource)
 		}
 	}
 }
@@ -214,91 +210,6 @@ func listAllPods(ctx context.Context, api kubernetes.Interface) {
 			body.Close()
 		}
 	}, time.Second)
-}
-
-// measured is a member, or a part of one, whose time to fresh is reported.
-type measured struct {
-	class  string
-	member int
-}
-
-// Seconds answers a question for each member, by class. It is infinite for one that is not fresh yet.
-func (w *Worker) Seconds(question Question, byClass *map[string][]float64) error {
-	if !question.Start.Equal(w.asked) {
-		w.asked, w.seconds = question.Start, map[measured]float64{}
-	}
-	w.haproxy.noteSessions(sessionsInterval)
-	*byClass = map[string][]float64{}
-	answer := func(of measured, readers []*fleet.Reader, question Question) {
-		seconds, isKnown := w.seconds[of]
-		if !isKnown {
-			if seconds = slowest(readers, question); !math.IsInf(seconds, 1) {
-				w.seconds[of] = seconds
-			}
-		}
-		(*byClass)[of.class] = append((*byClass)[of.class], seconds)
-	}
-	for i, member := range w.share.Members {
-		if len(w.readers[i]) == 0 {
-			continue
-		}
-		answer(measured{member.Class, i}, w.readers[i], question)
-		if member.Class == nodeClass {
-			answer(measured{"nodes' pods", i}, w.readers[i][:1], question)
-		}
-		if !question.OfInterruptions {
-			beyond := Question{Start: question.Start, Now: question.Now, BeyondBackoff: true}
-			answer(measured{member.Class + " (less backoff)", i}, w.readers[i], beyond)
-		}
-	}
-	return nil
-}
-
-func slowest(readers []*fleet.Reader, question Question) (seconds float64) {
-	for _, reader := range readers {
-		var took time.Duration
-		var isFresh bool
-		if question.OfInterruptions {
-			took, isFresh = reader.LongestInterruption(question.Start, question.Now)
-		} else {
-			var at time.Time
-			at, isFresh = reader.FreshAt(question.Start, question.Now)
-			if took = at.Sub(question.Start); question.BeyondBackoff {
-				took = at.Sub(reader.BackAt(question.Start))
-			}
-		}
-		if !isFresh {
-			return math.Inf(1)
-		}
-		seconds = max(seconds, took.Seconds())
-	}
-	return seconds
-}
-
-// Relists counts informers, and those of them that have listed again.
-type Relists struct{ All, Relisted, OfPods, RelistedOfPods int }
-
-// Relists counts from start on. Add-ons are left out, since they began after it.
-func (w *Worker) Relists(start time.Time, counts *Relists) error {
-	for i, member := range w.share.Members {
-		if member.Class == addOnClass {
-			continue
-		}
-		for position, reader := range w.readers[i] {
-			relisted := 0
-			if reader.LoadedSince(start) {
-				relisted = 1
-				if w.share.Verbose && counts.Relisted < maxStories {
-					log.Print("listed again: ", w.story(i, position))
-				}
-			}
-			counts.All, counts.Relisted = counts.All+1, counts.Relisted+relisted
-			if position == 0 {
-				counts.OfPods, counts.RelistedOfPods = counts.OfPods+1, counts.RelistedOfPods+relisted
-			}
-		}
-	}
-	return nil
 }
 
 func follow(ctx context.Context, one kubelet.Subscription, ledger *fleet.Ledger, keys []string) *fleet.Reader {

@@ -40,6 +40,8 @@ type Writer struct {
 	// RetriesRefusals makes Churn send a write again after "too many requests". Benchmarks set it, because they
 	// overload etcd and count the wait as latency (journal/kubernetes-at-full-size.md). In a test, a refusal is a failure.
 	RetriesRefusals bool
+	// Resolver, if set, lets writes outlast the loss of etcd's leader. Each is repeated until its outcome is known.
+	Resolver clientv3.Watcher
 
 	seed    uint64
 	store   clientv3.KV
@@ -152,12 +154,12 @@ func (w *Writer) write(ctx context.Context, number int, remove bool) error {
 	defer slot.Unlock()
 	prefix := w.Prefix()
 	if remove && slot.revision != 0 {
-		response, err := w.store.Delete(ctx, prefix+key)
+		revision, err := w.commit(ctx, clientv3.OpDelete(prefix+key), slot.revision)
 		if err != nil {
 			return err
 		}
 		slot.revision = 0
-		w.Ledger.Delete(key, response.Header.Revision)
+		w.Ledger.Delete(key, revision)
 		return nil
 	}
 	slot.serial++
@@ -166,12 +168,12 @@ func (w *Writer) write(ctx context.Context, number int, remove bool) error {
 	if err != nil {
 		return err
 	}
-	response, err := w.store.Put(ctx, prefix+key, string(value))
+	revision, err := w.commit(ctx, clientv3.OpPut(prefix+key, string(value)), slot.revision)
 	if err != nil {
 		return err
 	}
-	slot.revision = response.Header.Revision
-	object.SetResourceVersion(strconv.FormatInt(response.Header.Revision, 10))
+	slot.revision = revision
+	object.SetResourceVersion(strconv.FormatInt(revision, 10))
 	w.Ledger.Put(object)
 	return nil
 }

@@ -107,11 +107,14 @@ type ControlPlane struct {
 
 // StartControlPlane starts count kube-apiservers on a store.
 func (r Release) StartControlPlane(t T, store cluster.Description, count int, flags ...string) *ControlPlane {
-	c := r.newControlPlane(t, store, FreeAddresses(t, count), flags)
+	return r.newControlPlane(t, store, FreeAddresses(t, count), flags).start()
+}
+
+func (c *ControlPlane) start() *ControlPlane {
 	// Servers that start together on an empty store race to create the `kubernetes` Service, and all can lose.
 	first := c.APIServers[0].Launch().Await()
 	client, err := c.Admin.HTTPClient()
-	require.NoError(t, err)
+	require.NoError(c.t, err)
 	first.AwaitOK(client, "/api/v1/namespaces/default/services/kubernetes")
 	StartAll(c.APIServers[1:])
 	return c
