@@ -42,11 +42,11 @@ func (b *balancer) change(balancing Balancing) (err error) {
 	return nil
 }
 
-func (b *balancer) dial(ctx context.Context, node int) (net.Conn, error) {
+func (b *balancer) dial(ctx context.Context, address int) (net.Conn, error) {
 	for ctx.Err() == nil {
 		balancing := b.balancing.Load()
 		if balancing.IsHAProxy {
-			return b.haproxy.dial(ctx, node)
+			return b.haproxy.dial(ctx, address)
 		}
 		if connection, err := harness.DialAny(balancing.Admitted); err == nil || !balancing.Holds {
 			return connection, err

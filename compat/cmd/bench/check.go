@@ -68,7 +68,8 @@ func (w *Worker) story(member, position int) string {
 }
 
 // check fails the run unless every informer comes to hold exactly what was written.
-func (c *crew) check() {
+// It returns the sorted longest waits for a write, of the informers that waited for any.
+func (c *crew) check() (waits []float64) {
 	c.shareLedgers()
 	began, informers, all := time.Now(), 0, Verdicts{Delays: map[string][]float64{}}
 	for _, verdicts := range ask[Verdicts](c, "Check", None{}) {
@@ -79,6 +80,7 @@ func (c *crew) check() {
 	}
 	for _, server := range slices.Sorted(maps.Keys(all.Delays)) {
 		delays := slices.DeleteFunc(all.Delays[server], func(delay float64) bool { return delay == 0 })
+		waits = append(waits, delays...)
 		if slices.Sort(delays); len(delays) > 0 {
 			log.Printf("longest wait for a write, of %d fresh informers at %s, p50 p99 last, s: %.2f %.2f %.2f",
 				len(delays), server, quantile(delays, 0.5), quantile(delays, 0.99), quantile(delays, 1))
@@ -91,4 +93,5 @@ func (c *crew) check() {
 	}
 	log.Printf("checked %d informers in %.0f s: %d wrong, %d still behind", informers, time.Since(began).Seconds(), len(all.Wrong), len(all.Behind))
 	require.Zero(c.t, len(all.Wrong)+len(all.Behind), "some informers do not hold what was written")
+	return slices.Sorted(slices.Values(append(waits, 0)))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"tidemark/compat/internal/cluster"
 	"tidemark/compat/internal/harness"
 )
 
@@ -39,12 +40,15 @@ func (s *storm) usage(servers []*harness.Server) (cpuSeconds, gigabytes float64)
 }
 
 // metrics is a server's page of them.
-func (s *storm) metrics(server *harness.Server) (page string) {
-	client, err := s.trust.HTTPClient()
+func (s *storm) metrics(server *harness.Server) string { return s.page(server, s.trust) }
+
+// page is metrics for a server that has another authority than the tier.
+func (s *storm) page(server *harness.Server, trust cluster.Description) (page string) {
+	client, err := trust.HTTPClient()
 	require.NoError(s, err)
 	defer client.CloseIdleConnections()
 	harness.Eventually(s, func() error {
-		response, err := client.Get(server.HTTP + "/metrics")
+		response, err := client.Get(server.URL() + "/metrics")
 		if err != nil {
 			return err
 		}
@@ -84,13 +88,28 @@ func (s *storm) requests(apiServers []*harness.Server) map[string]float64 {
 	return counts
 }
 
+var objectCount = regexp.MustCompile(`(?m)^apiserver_(?:init_events|cache_list_returned_objects)_total\{.*\} (\S+)$`)
+
+// objectsRead counts what the kube-apiservers have taken from memory for lists, and for the beginnings of watches.
+func (s *storm) objectsRead(apiServers []*harness.Server) (sum float64) {
+	for _, server := range apiServers {
+		for _, match := range objectCount.FindAllStringSubmatch(s.metrics(server), -1) {
+			count, err := strconv.ParseFloat(match[1], 64)
+			require.NoError(s, err)
+			sum += count
+		}
+	}
+	return sum
+}
+
 // measureRestart notes the servers' counters before a restart. Once the fleet is fresh, the function that it returns
 // records what the restart has cost. The counters of a process that was replaced begin at zero.
-func (s *storm) measureRestart(plane *harness.ControlPlane, scenario string) (finish func()) {
-	var cpuBefore float64
+func (s *storm) measureRestart(scenario string) (finish func()) {
+	plane := s.plane
+	var cpuBefore, objectsBefore float64
 	var requestsBefore map[string]float64
 	if !s.isKubeAPIServer && s.behind == nil {
-		requestsBefore = s.requests(plane.APIServers)
+		requestsBefore, objectsBefore = s.requests(plane.APIServers), s.objectsRead(plane.APIServers)
 		cpuBefore, _ = s.usage(plane.APIServers)
 	}
 	recordCPU := func(when string) {
@@ -105,7 +124,7 @@ func (s *storm) measureRestart(plane *harness.ControlPlane, scenario string) (fi
 		recordCPU("until fresh")
 		time.Sleep(aftermath)
 		recordCPU(fmt.Sprint("until ", aftermath, " later"))
-		s.recordCommonest(scenario, s.requestsSince(requestsBefore, plane.APIServers))
+		s.recordRequests(scenario, s.requestsSince(requestsBefore, plane.APIServers), s.objectsRead(plane.APIServers)-objectsBefore)
 	}
 }
 
@@ -117,18 +136,28 @@ func (s *storm) requestsSince(before map[string]float64, apiServers []*harness.S
 	return counts
 }
 
-func (s *storm) recordCommonest(scenario string, counts map[string]float64) {
+func (s *storm) recordRequests(scenario string, counts map[string]float64, objects float64) {
 	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
 	var commonest []string
 	for _, name := range names[:min(6, len(names))] {
 		commonest = append(commonest, fmt.Sprintf("%.0f %s", counts[name], name))
 	}
 	s.record(scenario+": commonest requests at kube-apiserver", "%s", strings.Join(commonest, ", "))
+	var all, ofLeases, lists float64
+	for name, count := range counts {
+		if all += count; strings.HasSuffix(name, " leases") {
+			ofLeases += count
+		} else if strings.HasPrefix(name, "LIST ") {
+			lists += count
+		}
+	}
+	s.record(scenario+": requests at kube-apiserver: all, less leases, lists", "%.0f %.0f %.0f", all, all-ofLeases, lists)
+	s.record(scenario+": objects that kube-apiserver listed or replayed", "%.0f", objects)
 }
 
 // measureEvent notes the counters of servers that will keep running. The function that it returns records what they have done since.
 func (s *storm) measureEvent(scenario string, caches, apiServers []*harness.Server) (finish func()) {
-	requestsBefore := s.requests(apiServers)
+	requestsBefore, objectsBefore := s.requests(apiServers), s.objectsRead(apiServers)
 	cachesBefore, _ := s.usage(caches)
 	apiServersBefore, _ := s.usage(apiServers)
 	began := time.Now()
@@ -137,6 +166,6 @@ func (s *storm) measureEvent(scenario string, caches, apiServers []*harness.Serv
 		apiServersAfter, _ := s.usage(apiServers)
 		s.record(scenario+": seconds observed, and CPU seconds in them: caches, kube-apiservers", "%.0f %.1f %.1f",
 			time.Since(began).Seconds(), cachesAfter-cachesBefore, apiServersAfter-apiServersBefore)
-		s.recordCommonest(scenario, s.requestsSince(requestsBefore, apiServers))
+		s.recordRequests(scenario, s.requestsSince(requestsBefore, apiServers), s.objectsRead(apiServers)-objectsBefore)
 	}
 }

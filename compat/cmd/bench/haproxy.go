@@ -120,9 +120,9 @@ func startHAProxy(balancing Balancing) (*haproxy, error) {
 	return &haproxy{address: address, stats: stats, servers: map[string]string{}}, command.Start()
 }
 
-// dial connects with client-go's settings, from an address that only this node has.
-func (h *haproxy) dial(ctx context.Context, node int) (net.Conn, error) {
-	source := &net.TCPAddr{IP: net.IPv4(127, byte(1+node>>16), byte(node>>8), byte(node))}
+// dial connects with client-go's settings, from the address with this number.
+func (h *haproxy) dial(ctx context.Context, number int) (net.Conn, error) {
+	source := &net.TCPAddr{IP: net.IPv4(127, byte(1+number>>16), byte(number>>8), byte(number))}
 	dialer := net.Dialer{Timeout: 30 * time.Second, KeepAlive: 30 * time.Second, LocalAddr: source}
 	// A real node binds to nothing, and so gets rising ports.
 	dialer.Control = func(_, _ string, socket syscall.RawConn) error {

@@ -58,10 +58,10 @@ func informers(args []string, figures *table) {
 			// A controller's decoding would hold up any agents in its process.
 			shares := make([][]Member, load.workers)
 			for number := range *controllers {
-				shares = append(shares, []Member{{Class: controllerClass, Node: load.Nodes + number, Identity: identity("controller")}})
+				shares = append(shares, []Member{{Class: controllerClass, Node: load.Nodes + number, Address: load.Nodes + number, Identity: identity("controller")}})
 			}
 			for node := range load.Nodes {
-				agent := Member{Class: agentClass, Node: node, Identity: identity("node-" + fleet.NodeName(node))}
+				agent := Member{Class: agentClass, Node: node, Address: node, Identity: identity("node-" + fleet.NodeName(node))}
 				shares[node%load.workers] = append(shares[node%load.workers], agent)
 			}
 			s.hire("", shares, map[string]*collection{"pods": {ledger: &s.pods.Ledger}})

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"flag"
 	"fmt"
 	"log"
 	"slices"
@@ -28,162 +27,175 @@ import (
 
 // nodes runs kubelets against a control plane with real authorization, through caches and then directly.
 func nodes(args []string, figures *table) {
-	flags := flag.NewFlagSet("nodes", flag.ExitOnError)
-	var load workload
-	load.define(flags, 5000, 40000, "/readyz")
-	services := flags.Int("services", 100, "services, each with an endpoint slice, which every node copies")
-	flags.Float64Var(&load.sliceWritesPerSecond, "slice-writes", 2, "writes of endpoint slices a second")
-	listen := flags.String("listen", "", "HOST:PORT at which to wait for workers on other machines, instead of starting them here")
-	layout := flags.String("layout", "", "the directory that `compat/bench layout` wrote, if the servers run on other machines")
-	etcds := flags.Int("etcds", 3, "members of the store")
-	apiServers := flags.Int("apiservers", 3, "kube-apiservers")
-	caches := flags.Int("caches", 3, "caches")
-	controllers := flags.Int("controllers", 0, "informers of all pods, each with a further worker to itself")
-	hasSlowCache := flags.Bool("slow-cache", false, "lets the first cache run at a quarter of its speed after a restart")
-	var addOn string
-	choice(flags, &addOn, "add-on", "the pods that an add-on on every node lists from the outage on", "none", "own", "all")
-	var restarted string
-	choice(flags, &restarted, "restart", "what is restarted on the route through Tidemark", "caches", "all")
-	var store string
-	choice(flags, &store, "store", "where the control plane keeps its objects", string(harness.OnEtcd), string(harness.OnTidemark))
-	var proxyShows string
-	choice(flags, &proxyShows, "kube-proxy", "what kube-proxy authenticates with", "token", "certificate")
-	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
-	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt", slices.Concat(restartScenarios, machineScenarios, []string{restoreScenario})...)
-	cacheFlags := flags.String("cache-flags", "", "further flags for the caches, separated by spaces")
-	apiServerFlags := flags.String("apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
-	figures.defineFile(flags)
-	load.parse(flags, args)
-	isOneResume := slices.Equal(*routes, []string{"tidemark"}) && !slices.ContainsFunc(*scenarios, func(name string) bool {
-		return !strings.HasPrefix(name, "resume-") || name == "resume-socket"
-	})
-	if *layout != "" && (!isOneResume || *hasSlowCache || restarted == "all") {
-		log.Fatal("-layout takes only -routes tidemark and resumes with no socket. Restarts and slow caches are yours to make")
-	}
-	isOnMachines := slices.ContainsFunc(*scenarios, func(name string) bool { return slices.Contains(machineScenarios, name) })
-	if isOnMachines {
-		if slices.ContainsFunc(*scenarios, func(name string) bool { return !slices.Contains(machineScenarios, name) }) {
-			log.Fatal("scenarios that lose a machine cannot share a run with others, whose servers are on loopback")
-		}
-		if store != string(harness.OnEtcd) || *etcds < 3 || *apiServers != *etcds || *caches < *etcds || *listen != "" || addOn != "none" || *hasSlowCache || restarted == "all" {
-			log.Fatal("losing a machine takes three or more etcds, a kube-apiserver and a cache for each, and no -listen, -add-on, -slow-cache or -restart")
-		}
+	f := parseNodesFlags(args, figures)
+	if f.isOnMachines() || f.etcdMBPerSecond > 0 {
 		if err := harness.EnterOwnNetwork(); err != nil {
 			log.Fatal(err)
 		}
 	}
-	figures.title = fmt.Sprintf("%s, %d services, 14 watches a node, on %s", &load, *services, store)
-
-	for _, route := range *routes {
+	const unmounted = 9
+	figures.title = fmt.Sprintf("%s, %d services, %d watches a node, on %s", &f.workload, f.services, unmounted+f.MountsPerNode, f.store)
+	for _, route := range f.routes {
 		harness.Script(func(t harness.T) {
-			s := &storm{T: t, workload: &load, record: figures.column(route), noteRestart: figures.noter(route)}
-			var members, cachesElsewhere []*harness.Server
-			var stores cluster.Description
-			var plane *harness.ControlPlane
-			if *layout != "" {
-				plane, cachesElsewhere = harness.ReadLayout(t, *layout)
-				stores = plane.Store
-			} else if isOnMachines {
-				s.machines = harness.NewMachines(t, *etcds)
-				members, stores = s.machines.StartEtcd(t)
-			} else {
-				members, stores = harness.Store(store).StartMembers(t, *etcds)
+			s := &storm{T: t, workload: &f.workload, record: figures.column(route), noteRestart: figures.noter(route)}
+			s.setUp(f, route)
+			isCapped := false
+			s.onceInSync = func() {
+				if f.etcdMBPerSecond > 0 && !isCapped {
+					s.capEtcd(f.etcdMBPerSecond)
+					isCapped = true
+				}
 			}
-			s.pin("stores", members...)
-			writer := func(objects fleet.Objects) *fleet.Writer {
-				store := harness.EtcdClient(t, stores, stores.Endpoints()...)
-				writer := fleet.NewWriter(objects, load.Seed, store, serializer(runtime.ContentTypeProtobuf).Serializer)
-				writer.RetriesRefusals = true
-				require.NoError(t, writer.Load(t.Context()))
-				if isOnMachines {
-					store.SetEndpoints(slices.Delete(stores.Endpoints(), s.doomed(), s.doomed()+1)...)
-					writer.Resolver = store
-				}
-				return writer
+			for _, scenario := range f.scenarios {
+				s.play(scenario)
 			}
-			endpointSlices := fleet.EndpointSlices{Seed: load.Seed, Services: *services}
-			s.pods, s.endpointSlices = writer(load.Population), writer(endpointSlices)
-			log.Print("the store is loaded")
-			if *layout != "" {
-				harness.AwaitElsewhere(plane.APIServers)
-				plane.GrantCachesTheirRights()
-			} else {
-				if isOnMachines {
-					plane = s.machines.StartControlPlane(t, load.release, stores, strings.Fields(*apiServerFlags)...)
-				} else {
-					plane = load.release.StartControlPlane(t, stores, *apiServers, strings.Fields(*apiServerFlags)...)
-				}
-				s.pin("apiservers", plane.APIServers...)
-			}
-			s.plane, s.etcds = plane, members
-			log.Print("kube-apiserver is ready")
-			held := populate(t, plane, load.Population, *services)
-			held["pods"] = &collection{ledger: &s.pods.Ledger}
-			held["endpointslices"] = &collection{ledger: &s.endpointSlices.Ledger, keys: endpointSlices.Keys()}
-
-			shares := fleetOf(t, plane, &load, *controllers, proxyShows == "token", addOnClasses[addOn])
-			log.Print("all objects exist")
-
-			s.administrator = plane.AdminConfig(plane.URL())
-			s.tier = tier{servers: plane.APIServers, trust: plane.Admin, isKubeAPIServer: true}
-			if *layout != "" {
-				s.tier = tier{servers: cachesElsewhere, trust: plane.Admin, isElsewhere: true}
-				harness.AwaitElsewhere(s.servers)
-			} else if route == "tidemark" {
-				s.tier = tier{trust: plane.Admin, hasSlowServer: *hasSlowCache}
-				if isOnMachines {
-					s.servers = s.machines.StartCaches(plane, *caches, strings.Fields(*cacheFlags)...)
-				} else {
-					s.servers = plane.StartCaches(*caches, strings.Fields(*cacheFlags)...)
-				}
-				s.pin("caches", s.servers...)
-				if restarted == "all" {
-					require.Equal(t, *caches, *apiServers, "-restart all restarts one kube-apiserver with each cache")
-					s.behind = plane.APIServers
-				}
-				s.timePassingOn(plane)
-			}
-			s.hire(*listen, shares, held)
-			s.whileSteady = func() { s.recordUsage(plane) }
-			s.beforeRestart = func(scenario string) func() { return s.measureRestart(plane, scenario) }
-			for _, scenario := range *scenarios {
-				if isOnMachines {
-					s.loseMachine(scenario)
-				} else if scenario != restoreScenario {
-					s.restart(scenario)
-				} else if route == "tidemark" && store == string(harness.OnEtcd) {
-					s.restore(plane, members, stores)
-				} else {
-					s.record(scenario, "only for caches in front of etcd")
-				}
+			if isCapped {
+				s.liftCap()
 			}
 		})
+	}
+}
+
+func (s *storm) play(scenario string) {
+	switch {
+	case slices.Contains(machineScenarios, scenario):
+		s.loseMachine(scenario)
+	case slices.Contains(upgradeScenarios, scenario):
+		s.upgrade(scenario)
+	case slices.Contains(calmScenarios, scenario):
+		s.stayCalm(scenario)
+	case slices.Contains(joinScenarios, scenario):
+		s.join(scenario)
+	case scenario != restoreScenario:
+		s.restart(scenario)
+	case !s.isKubeAPIServer && s.etcds != nil:
+		s.restore(s.plane, s.etcds, s.plane.Store)
+	default:
+		s.record(scenario, "only for caches in front of etcd")
+	}
+}
+
+// setUp starts the servers of a route, fills the store, and hands the fleet to the workers.
+func (s *storm) setUp(f *nodesFlags, route string) {
+	var cachesElsewhere []*harness.Server
+	var store cluster.Description
+	switch {
+	case f.layout != "":
+		s.plane, cachesElsewhere = harness.ReadLayout(s, f.layout)
+		store = s.plane.Store
+	case f.isOnMachines():
+		s.machines = harness.NewMachines(s, f.etcds)
+		s.stores, store = s.machines.StartEtcd(s)
+	default:
+		s.stores, store = harness.Store(f.store).StartMembers(s, f.etcds)
+	}
+	s.pin("stores", s.stores...)
+	if f.store == string(harness.OnEtcd) {
+		s.etcds = s.stores
+	}
+	endpointSlices := fleet.EndpointSlices{Seed: s.Seed, Services: f.services}
+	s.pods, s.endpointSlices = s.load(store, s.Population), s.load(store, endpointSlices)
+	log.Print("the store is loaded")
+
+	switch flags := strings.Fields(f.apiServerFlags); {
+	case f.layout != "":
+		harness.AwaitElsewhere(s.plane.APIServers)
+		s.plane.GrantCachesTheirRights()
+	case f.isOnMachines():
+		s.plane = s.machines.StartControlPlane(s, s.release, store, flags...)
+	default:
+		s.plane = s.release.StartControlPlane(s, store, f.apiServers, flags...)
+	}
+	if f.layout == "" {
+		s.pin("apiservers", s.plane.APIServers...)
+	}
+	log.Print("kube-apiserver is ready")
+	held := populate(s, s.plane, s.Population, f.services)
+	held["pods"] = &collection{ledger: &s.pods.Ledger}
+	held["endpointslices"] = &collection{ledger: &s.endpointSlices.Ledger, keys: endpointSlices.Keys()}
+	shares := fleetOf(s, s.plane, f)
+	log.Print("all objects exist")
+	if s.etcds != nil {
+		s.weighCopy()
+	}
+
+	s.administrator = s.plane.AdminConfig(s.plane.URL())
+	switch {
+	case f.layout != "":
+		s.tier = tier{servers: cachesElsewhere, trust: s.plane.Admin, isElsewhere: true}
+		harness.AwaitElsewhere(s.servers)
+	case route == "tidemark":
+		s.startCaches(f)
+		s.timePassingOn(s.plane)
+	default:
+		s.tier = tier{servers: s.plane.APIServers, trust: s.plane.Admin, isKubeAPIServer: true}
+	}
+	s.hire(f.listen, shares, held)
+	if f.writer == "kubelets" {
+		s.writeThroughKubelets(f.workerOf)
+	}
+}
+
+// load fills the store with objects, and returns their writer.
+func (s *storm) load(store cluster.Description, objects fleet.Objects) *fleet.Writer {
+	client := harness.EtcdClient(s, store, store.Endpoints()...)
+	writer := fleet.NewWriter(objects, s.Seed, client, serializer(runtime.ContentTypeProtobuf).Serializer)
+	writer.RetriesRefusals = true
+	require.NoError(s, writer.Load(s.Context()))
+	if s.machines != nil {
+		client.SetEndpoints(slices.Delete(store.Endpoints(), s.doomed(), s.doomed()+1)...)
+		writer.Resolver = client
+	}
+	return writer
+}
+
+func (s *storm) startCaches(f *nodesFlags) {
+	s.tier = tier{trust: s.plane.Admin, hasSlowServer: f.hasSlowCache}
+	if flags := strings.Fields(f.cacheFlags); f.isOnMachines() {
+		s.servers = s.machines.StartCaches(s.plane, f.caches, flags...)
+	} else {
+		s.servers = s.plane.StartCaches(f.caches, flags...)
+	}
+	s.pin("caches", s.servers...)
+	if f.restarted == "all" {
+		require.Equal(s, f.caches, f.apiServers, "-restart all restarts one kube-apiserver with each cache")
+		s.behind = s.plane.APIServers
 	}
 }
 
 // addOnClasses gives the class for each value of -add-on.
 var addOnClasses = map[string]string{"own": addOnClass, "all": greedyClass}
 
-// fleetOf issues every client's credentials, and returns each worker's share. The controllers' come first.
-func fleetOf(t harness.T, plane *harness.ControlPlane, load *workload, controllers int, proxyShowsToken bool, addOn string) [][]Member {
-	shares := make([][]Member, controllers+load.workers)
-	for number := range controllers {
-		shares[number] = []Member{{Class: controllerClass, Node: load.Nodes + number, Identity: plane.Authority.Client("system:kube-controller-manager")}}
+// workerOf numbers a node's worker, from 0. The controllers' come first.
+func (f *nodesFlags) workerOf(node int) int { return f.controllers + node%f.workers }
+
+// addressOf numbers a node's address. Nodes that share one have the same worker, so that one HAProxy sees them all.
+func (f *nodesFlags) addressOf(node int) int {
+	return node/f.workers/f.nodesPerAddress*f.workers + node%f.workers
+}
+
+// fleetOf issues every client's credentials, and returns each worker's share.
+func fleetOf(t harness.T, plane *harness.ControlPlane, f *nodesFlags) [][]Member {
+	shares := make([][]Member, f.controllers+f.workers)
+	for number := range f.controllers {
+		identity := plane.Authority.Client("system:kube-controller-manager")
+		shares[number] = []Member{{Class: controllerClass, Node: f.Nodes + number, Address: f.Nodes + number, Identity: identity}}
 	}
 	add := func(member Member) {
-		share := &shares[controllers+member.Node%load.workers]
+		member.Address = f.addressOf(member.Node)
+		share := &shares[f.workerOf(member.Node)]
 		*share = append(*share, member)
 	}
-	proxy, tokens := plane.Authority.Client("system:kube-proxy"), make([]string, load.Nodes)
-	if proxyShowsToken {
-		proxy, tokens = pki.Pair{}, daemonTokens(t, plane, "kube-proxy", "system:node-proxier", load.Nodes)
+	proxy, tokens := plane.Authority.Client("system:kube-proxy"), make([]string, f.Nodes)
+	if f.proxyShows == "token" {
+		proxy, tokens = pki.Pair{}, daemonTokens(t, plane, "kube-proxy", "system:node-proxier", f.Nodes)
 	}
 	for node, token := range tokens {
 		add(Member{Class: nodeClass, Node: node, Identity: kubelet.Certificate(plane.Authority, fleet.NodeName(node)), Proxy: proxy, Token: token})
 	}
-	if addOn != "" {
+	if addOn := addOnClasses[f.addOn]; addOn != "" {
 		// The role `view` is empty until a controller manager fills it from this one.
-		for node, token := range daemonTokens(t, plane, "add-on", "system:aggregate-to-view", load.Nodes) {
+		for node, token := range daemonTokens(t, plane, "add-on", "system:aggregate-to-view", f.Nodes) {
 			add(Member{Class: addOn, Node: node, Token: token})
 		}
 	}
@@ -308,21 +320,4 @@ func (s *storm) timePassingOn(plane *harness.ControlPlane) {
 	slices.Sort(latencies[1])
 	through, direct := quantile(latencies[0], 0.5), quantile(latencies[1], 0.5)
 	s.record("a lease's renewal: passed on, direct, added, median ms", "%.2f %.2f %+.2f", through, direct, through-direct)
-}
-
-// recordUsage measures the servers over one whole round of the nodes' heartbeats.
-func (s *storm) recordUsage(plane *harness.ControlPlane) {
-	const period = 10 * time.Second
-	measure := func(name string, servers []*harness.Server) (finish func()) {
-		before, _ := s.usage(servers)
-		return func() {
-			after, gigabytes := s.usage(servers)
-			s.record("steady: all "+name+", cores and GB", "%.2f %.2f", (after-before)/period.Seconds(), gigabytes)
-		}
-	}
-	if s.servers[0] != plane.APIServers[0] {
-		defer measure("caches", s.servers)()
-	}
-	defer measure("kube-apiservers", plane.APIServers)()
-	time.Sleep(period)
 }

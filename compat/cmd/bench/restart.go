@@ -37,16 +37,14 @@ type storm struct {
 	noteRestart          func(scenario string, start time.Time, seconds map[string][]float64)
 	// administrator, if set, reads while the fleet comes back.
 	administrator *rest.Config
-	// plane and etcds are those of a real control plane, and machines those that it runs on, if any.
-	plane    *harness.ControlPlane
-	etcds    []*harness.Server
+	// plane and the rest are set only for a real control plane. etcds are the stores if those are etcd.
+	plane         *harness.ControlPlane
+	stores, etcds []*harness.Server
+	etcdTraffic
+	// machines are set only if one is to be lost.
 	machines harness.Machines
-	// onceInSync, if set, runs as soon as the fleet has synced.
+	// onceInSync, if set, runs whenever a new fleet has synced.
 	onceInSync func()
-	// whileSteady, if set, runs between the fleet's first sync and the restart.
-	whileSteady func()
-	// beforeRestart, if set, returns what to run once the fleet is fresh again.
-	beforeRestart func(scenario string) (whenFresh func())
 }
 
 // restart restarts all servers under a fleet that is in sync, and records how soon the fleet is fresh again.
@@ -65,10 +63,11 @@ func (s *storm) restart(scenario string) {
 		defer s.inheritSockets()()
 	}
 	run := s.begin(scenario)
-	whenFresh, stopReading := func() {}, func() {}
-	if s.beforeRestart != nil {
-		whenFresh = s.beforeRestart(scenario)
+	whenFresh, stopReading, recordCopies := func() {}, func() {}, func() {}
+	if s.plane != nil {
+		whenFresh = s.measureRestart(scenario)
 	}
+	var apiServerReady time.Time
 
 	s.crew.takeTraffic()
 	stopped := time.Now()
@@ -100,10 +99,13 @@ func (s *storm) restart(scenario string) {
 				s.stop(all, syscall.SIGKILL)
 			}
 		}
+		// etcd's counters are read while there is time for it, so that the outage does not grow.
+		time.Sleep(time.Until(stopped.Add(s.outage - time.Second/2)))
+		recordCopies = s.measureCopies(scenario)
 		time.Sleep(time.Until(stopped.Add(s.outage)))
 		question, measure = Question{Start: time.Now()}, "fresh"
 		stopReading = s.readAsAdministrator(scenario)
-		s.start(all)
+		apiServerReady = s.start(all)
 	}
 	seconds := s.crew.await(question)
 	fresh := time.Now()
@@ -112,12 +114,27 @@ func (s *storm) restart(scenario string) {
 	}
 
 	s.recordTimes(scenario, seconds, measure)
+	if !apiServerReady.IsZero() {
+		s.recordFromReadiness(scenario, seconds, apiServerReady.Sub(question.Start).Seconds())
+	}
 	if behaviour != "relist" {
 		s.recordRelists(scenario, stopped)
 	}
 	stopReading()
 	whenFresh()
+	recordCopies()
 	run.end(stopped, question.Start, fresh)
+}
+
+// recordFromReadiness records the times to fresh less the seconds that the first kube-apiserver took to be ready, which no cache can shorten.
+func (s *storm) recordFromReadiness(scenario string, seconds map[string][]float64, ready float64) {
+	s.record(scenario+": the first kube-apiserver's readiness, s", "%.2f", ready)
+	for _, class := range []string{nodeClass, controllerClass} {
+		if times := seconds[class]; times != nil {
+			s.record(scenario+": from that readiness on, "+class+", p50 p99 last, s", "%.2f %.2f %.2f",
+				quantile(times, 0.5)-ready, quantile(times, 0.99)-ready, quantile(times, 1)-ready)
+		}
+	}
 }
 
 // churn starts the writes. The function that it returns stops them.

@@ -84,10 +84,7 @@ func (s *storm) recordCosts(when string, period time.Duration, plane *harness.Co
 	}
 	s.record(when+": write p99, ms", "%.0f", quantile(millisecondsSince(began, stopWrites()), 0.99))
 	s.record(when+": informers that listed, %", "%.1f", s.crew.relists(began).percent())
-	counts := s.requests(plane.APIServers)
-	for name, count := range before {
-		counts[name] -= count
-	}
+	counts := s.requestsSince(before, plane.APIServers)
 	var commonest []string
 	for _, name := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })[:5] {
 		commonest = append(commonest, fmt.Sprintf("%.0f %s", counts[name]/period.Seconds(), name))

@@ -35,8 +35,8 @@ func (s *storm) begin(scenario string) run {
 		s.onceInSync()
 	}
 	time.Sleep(settling)
-	if s.whileSteady != nil {
-		s.whileSteady()
+	if s.plane != nil {
+		s.recordUsage()
 	}
 	return run{s, scenario, stopWrites}
 }
@@ -73,9 +73,17 @@ func (r run) end(stopped, start, fresh time.Time) {
 	r.record(r.scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))
 	r.record(r.scenario+": writes from the start on, p99 last, ms", "%.0f %.0f", quantile(sinceStart, 0.99), quantile(sinceStart, 1))
 	log.Print("the slowest write of each second, ms: ", slowestBySecond(start, writes))
+	if r.pods.Delegate != nil {
+		r.recordPile(r.scenario, start, writes)
+	}
 	refused := slices.DeleteFunc(writes, func(write fleet.Timing) bool { return !write.WasRefused })
 	r.record(r.scenario+": writes that the store refused at first", "%d", len(refused))
-	r.crew.check()
+	if r.plane != nil {
+		failures := r.crew.failures(start)
+		r.record(r.scenario+": failed from the start on: lease renewals, kubelets' writes", "%d %d", failures.Renewals, failures.Writes)
+	}
+	waits := r.crew.check()
+	r.record(r.scenario+": an informer's longest wait for a write, p99 last, s", "%.2f %.2f", quantile(waits, 0.99), quantile(waits, 1))
 	log.Print("every informer holds what was written")
 	r.crew.tell("Stop", None{})
 }

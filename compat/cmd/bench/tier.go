@@ -77,10 +77,12 @@ func (s *storm) stop(servers []*harness.Server, signal syscall.Signal) {
 }
 
 // start starts servers, admits each as soon as it passes the health check, and returns once all are ready.
-func (s *storm) start(servers []*harness.Server) {
+// It gives the moment at which the first kube-apiserver of a real control plane was ready, if it started any.
+func (s *storm) start(servers []*harness.Server) (apiServerReady time.Time) {
 	client, err := s.trust.HTTPClient()
 	require.NoError(s, err)
 	var starts sync.WaitGroup
+	var first sync.Once
 	began := time.Now()
 	for _, server := range servers {
 		starts.Go(func() {
@@ -93,10 +95,14 @@ func (s *storm) start(servers []*harness.Server) {
 				s.admit(server, true)
 			}
 			server.Await()
+			if s.plane != nil && slices.Contains(s.plane.APIServers, server) {
+				first.Do(func() { apiServerReady = time.Now() })
+			}
 			log.Printf("%s is ready after %.1f s", server.Name, time.Since(began).Seconds())
 		})
 	}
 	starts.Wait()
+	return apiServerReady
 }
 
 // A cache holds requests until it can answer them, so it needs no check. When all kube-apiservers are down, their clients

@@ -39,6 +39,8 @@ const podsOfNodes = "nodes' pods"
 type Member struct {
 	Class string
 	Node  int
+	// Address numbers the address from which it reaches HAProxy.
+	Address int
 	// A node's kube-proxy shows either Proxy or Token. An add-on shows Token.
 	Identity, Proxy pki.Pair
 	Token           string
@@ -63,6 +65,9 @@ type Worker struct {
 	ledgers map[string]*fleet.Ledger
 	traffic trafficMeter
 	balancer
+	// statusManagers has one for each node.
+	statusManagers               map[int]*statusManager
+	failedRenewals, failedWrites failureLog
 
 	// running ends when the clients are stopped.
 	running context.Context
@@ -101,6 +106,10 @@ func (w *Worker) Number(_ None, number *int) error {
 func (w *Worker) Take(share Share, _ *None) error {
 	w.share = share
 	setVerbose(share.Verbose)
+	w.statusManagers = map[int]*statusManager{}
+	for _, member := range share.Members {
+		w.statusManagers[member.Node] = &statusManager{}
+	}
 	for resource := range share.Keys {
 		w.ledgers[resource] = &fleet.Ledger{}
 	}
@@ -169,7 +178,7 @@ func (w *Worker) start(classes ...string) {
 func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Subscription {
 	connect := func(identity pki.Pair) *rest.Config {
 		config := clientConfig(w.share.URL, w.share.CA, identity)
-		config.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) { return w.dial(ctx, member.Node) }
+		config.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) { return w.dial(ctx, member.Address) }
 		config.Wrap(w.traffic.wrap)
 		return fleet.Observed(config)
 	}
@@ -190,7 +199,8 @@ func (w *Worker) subscriptions(ctx context.Context, member Member) []kubelet.Sub
 		return []kubelet.Subscription{kubelet.Pods(api, "spec.nodeName="+name)}
 	}
 	api := kubelet.NewClient(connect(member.Identity))
-	go (&kubelet.Lease{Client: api, Node: name}).Keep(ctx)
+	go (&kubelet.Lease{Client: api, Node: name, OnFailure: func() { w.failedRenewals.note(ctx) }}).Keep(ctx)
+	w.statusManagers[member.Node].session.Store(&session{ctx, api})
 	// Pod N runs on node N.
 	configMaps, secrets := w.share.Mounts(member.Node)
 	proxy := connect(member.Proxy)

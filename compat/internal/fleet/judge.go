@@ -78,6 +78,11 @@ func (v version) is(revision int64) bool {
 	return v.deleted && revision == 0 || !v.deleted && v.revision == revision
 }
 
+func (v version) describes(object Object) bool {
+	held := digest(object)
+	return held == v.digest || v.formerDigest != 0 && held == v.formerDigest
+}
+
 // LongestInterruption is the longest that the reader took to be fresh again after losing a watch since start.
 // It returns false if it is not fresh by now.
 func (r *Reader) LongestInterruption(start, now time.Time) (longest time.Duration, isOver bool) {
@@ -124,7 +129,7 @@ func (r *Reader) Check() (behind error) {
 		}
 		delete(seen, key)
 		held, exists, _ := r.informer.GetStore().GetByKey(key)
-		isHeld := func(v version) bool { return exists != v.deleted && (!exists || digest(held.(Object)) == v.digest) }
+		isHeld := func(v version) bool { return exists != v.deleted && (!exists || v.describes(held.(Object))) }
 		if last := written[len(written)-1]; unseen > 0 || !isHeld(last) {
 			if !slices.ContainsFunc(written, isHeld) {
 				return fmt.Errorf("%s: the last write was %+v, but the informer holds %.3000s", key, last, fmt.Sprint(held))

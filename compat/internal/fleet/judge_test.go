@@ -56,6 +56,23 @@ func TestCheckFindsEachKindOfWrongAnswer(t *testing.T) {
 	assert.Error(t, relisted(readerThatSaw(t, podAt(4), 2, 1, 4)).Check(), "going back")
 }
 
+func TestAfterAnUpgradeOnlyTheNewFormPassesUnlessTheOldStaysValid(t *testing.T) {
+	newForm, neither := podAt(4), podAt(4)
+	newForm.Spec.SchedulerName, neither.Spec.NodeName = "default", "elsewhere"
+	check := func(holds *corev1.Pod, oldStaysValid bool) error {
+		r := readerThatSaw(t, holds, 4)
+		assert.False(t, r.ledger.ChangeForm(podAt(4), oldStaysValid), "the same form")
+		assert.False(t, r.ledger.ChangeForm(podAt(5), oldStaysValid), "a revision that was not written")
+		assert.True(t, r.ledger.ChangeForm(newForm, oldStaysValid))
+		return r.Check()
+	}
+	assert.NoError(t, check(newForm, false))
+	assert.Error(t, check(podAt(4), false))
+	assert.NoError(t, check(newForm, true))
+	assert.NoError(t, check(podAt(4), true))
+	assert.Error(t, check(neither, true))
+}
+
 func TestCheckCallsAReaderBehindOnlyIfNothingIsWrong(t *testing.T) {
 	assert.ErrorIs(t, readerThatSaw(t, podAt(2), 1, 2).Check(), ErrBehind)
 	assert.ErrorIs(t, readerThatSaw(t, podAt(4), 1, 2).Check(), ErrBehind, "only the handler is")

@@ -26,6 +26,8 @@ type version struct {
 	deleted  bool
 	// digest covers every field of the object, its resourceVersion included.
 	digest uint64
+	// formerDigest, unless it is 0, is that of a form from before an upgrade, which a reader may still hold.
+	formerDigest uint64
 	// acknowledged is in nanoseconds of Unix time.
 	acknowledged int64
 }
@@ -45,14 +47,35 @@ type Entry struct {
 	Revision int64
 	Deleted  bool
 	Digest   uint64
+	// IsNewForm marks no write, but a new form of the key's last one. FormerDigest is set if the old form stays valid.
+	IsNewForm    bool
+	FormerDigest uint64
 	// At is when it was acknowledged, and Newest the highest revision by then.
 	At     time.Time
 	Newest int64
 }
 
+// EntryOf describes the write that left an object as it must be served.
+func EntryOf(object Object) Entry {
+	return Entry{Key: Key(object), Revision: revisionOf(object), Digest: digest(object)}
+}
+
 // Put records an object as it must be served.
-func (l *Ledger) Put(object Object) {
-	l.record(Entry{Key: Key(object), Revision: revisionOf(object), Digest: digest(object)})
+func (l *Ledger) Put(object Object) { l.record(EntryOf(object)) }
+
+// ChangeForm records that an upgraded server shows an object otherwise with no new write, and reports whether that is so.
+// Nobody may be writing or checking the object.
+func (l *Ledger) ChangeForm(object Object, oldStaysValid bool) bool {
+	entry := EntryOf(object)
+	states := l.since(entry.Key, entry.Revision)
+	if len(states) > 1 || !states[0].is(entry.Revision) || states[0].digest == entry.Digest {
+		return false
+	}
+	if entry.IsNewForm = true; oldStaysValid {
+		entry.FormerDigest = states[0].digest
+	}
+	l.record(entry)
+	return true
 }
 
 // Delete records a deletion.
@@ -74,7 +97,12 @@ func (l *Ledger) add(entry Entry) {
 	if l.versions == nil {
 		l.versions = map[string][]version{}
 	}
-	l.versions[entry.Key] = append(l.versions[entry.Key], version{entry.Revision, entry.Deleted, entry.Digest, entry.At.UnixNano()})
+	if versions := l.versions[entry.Key]; entry.IsNewForm {
+		last := &versions[len(versions)-1]
+		last.digest, last.formerDigest = entry.Digest, entry.FormerDigest
+	} else {
+		l.versions[entry.Key] = append(versions, version{revision: entry.Revision, deleted: entry.Deleted, digest: entry.Digest, acknowledged: entry.At.UnixNano()})
+	}
 	l.entries = append(l.entries, entry)
 }
 

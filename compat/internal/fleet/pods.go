@@ -18,7 +18,12 @@ import (
 type Population struct {
 	Seed        uint64
 	Pods, Nodes int
+	// MountsPerNode, if it exceeds MountsPerPod, is how many config maps and secrets each node's first pod uses.
+	MountsPerNode int
 }
+
+// MountsPerPod is how many config maps and secrets every pod uses.
+const MountsPerPod = 5
 
 const (
 	podsPerApp       = 50
@@ -35,18 +40,28 @@ func (Population) Namespace(pod int) string {
 
 func (Population) app(pod int) string { return fmt.Sprintf("app-%05d", pod/podsPerApp) }
 
-func (p Population) name(pod int) string { return fmt.Sprintf("%s-%07d", p.app(pod), pod) }
+// Name is the pod's name in its namespace.
+func (p Population) Name(pod int) string { return fmt.Sprintf("%s-%07d", p.app(pod), pod) }
 
 // Key is the pod's NAMESPACE/NAME.
-func (p Population) Key(pod int) string { return p.Namespace(pod) + "/" + p.name(pod) }
+func (p Population) Key(pod int) string { return p.Namespace(pod) + "/" + p.Name(pod) }
 
 // Mounts names the config maps and the secrets that the pod uses, which its node may therefore read.
 func (p Population) Mounts(pod int) (configMaps, secrets []string) {
 	app := p.app(pod)
-	return []string{"kube-root-ca.crt", app + "-settings", app + "-flags"}, []string{app + "-tls", app + "-registry"}
+	configMaps, secrets = []string{"kube-root-ca.crt", app + "-settings", app + "-flags"}, []string{app + "-tls", app + "-registry"}
+	for number := MountsPerPod; pod < p.Nodes && number < p.MountsPerNode; number++ {
+		if name := fmt.Sprint(app, "-file-", number); number%2 == 0 {
+			configMaps = append(configMaps, name)
+		} else {
+			secrets = append(secrets, name)
+		}
+	}
+	return configMaps, secrets
 }
 
-func (p Population) node(pod int) int {
+// Node numbers the node that the pod runs on.
+func (p Population) Node(pod int) int {
 	if pod < p.Nodes {
 		return pod
 	}
@@ -57,7 +72,7 @@ func (p Population) node(pod int) int {
 func (p Population) Keys() (all []string, byNode [][]string) {
 	byNode = make([][]string, p.Nodes)
 	for pod := range p.Pods {
-		key, node := p.Key(pod), p.node(pod)
+		key, node := p.Key(pod), p.Node(pod)
 		all, byNode[node] = append(all, key), append(byNode[node], key)
 	}
 	return all, byNode
@@ -74,7 +89,7 @@ func (p Population) Count() (all, permanent int) { return p.Pods, p.Nodes }
 func (p Population) Object(pod, serial int) Stored {
 	own, shared := rand.New(rand.NewPCG(p.Seed, uint64(pod))), rand.New(rand.NewPCG(^p.Seed, uint64(pod/podsPerApp)))
 	hex := func(from *rand.Rand) string { return fmt.Sprintf("%016x%016x", from.Uint64(), from.Uint64()) }
-	app, node, started := p.app(pod), p.node(pod), metav1.NewTime(time.Unix(1773480413, 0))
+	app, node, started := p.app(pod), p.Node(pod), metav1.NewTime(time.Unix(1773480413, 0))
 	hostIP, podIP := fmt.Sprintf("10.0.%d.%d", node/256%256, node%256), fmt.Sprintf("100.%d.%d.%d", pod>>16&255, pod>>8&255, pod&255)
 	container := corev1.Container{
 		Name: "main", Image: fmt.Sprintf("registry.example.com/%s:1.%d", app, shared.IntN(200)), ImagePullPolicy: corev1.PullIfNotPresent,
@@ -92,7 +107,7 @@ func (p Population) Object(pod, serial int) Stored {
 	result := &corev1.Pod{
 		TypeMeta: metav1.TypeMeta{Kind: "Pod", APIVersion: "v1"},
 		ObjectMeta: metav1.ObjectMeta{
-			Namespace: p.Namespace(pod), Name: p.name(pod), UID: types.UID(hex(own)), CreationTimestamp: started,
+			Namespace: p.Namespace(pod), Name: p.Name(pod), UID: types.UID(hex(own)), CreationTimestamp: started,
 			Labels:      map[string]string{"app": app, "owner": p.Namespace(pod), "pod-template-hash": hex(shared)[:10]},
 			Annotations: map[string]string{"write": fmt.Sprint(serial)},
 			OwnerReferences: []metav1.OwnerReference{{

@@ -42,6 +42,9 @@ type Writer struct {
 	RetriesRefusals bool
 	// Resolver, if set, lets writes outlast the loss of etcd's leader. Each is repeated until its outcome is known.
 	Resolver clientv3.Watcher
+	// Delegate, if set after Load, has somebody else change an object whose last write has this revision. Nothing is then
+	// deleted, and any number of writes may wait, but only one for each object.
+	Delegate func(number, serial int, revision int64) (Entry, error)
 
 	seed    uint64
 	store   clientv3.KV
@@ -92,7 +95,9 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]T
 		timings []Timing
 	)
 	// kube-apiserver bounds its writes too. With no bound, etcd would never recover from a stall.
-	writes.SetLimit(1000)
+	if w.Delegate == nil {
+		writes.SetLimit(1000)
+	}
 	offering, stopOffering := context.WithCancel(ctx)
 	random := rand.New(rand.NewPCG(w.seed, uint64(w.Ledger.Newest())))
 	count, permanent := w.Count()
@@ -110,7 +115,9 @@ func (w *Writer) Churn(ctx context.Context, perSecond float64) (stop func() ([]T
 			for tries := 0; w.slots[number].busy.Load() && tries < 100; tries++ {
 				number = draw()
 			}
-			w.slots[number].busy.Store(true)
+			if w.slots[number].busy.Swap(true) && w.Delegate != nil {
+				continue
+			}
 			remove := random.IntN(20) == 0 && number >= permanent
 			writes.Go(func() error {
 				refusals, err := 0, w.write(ctx, number, remove)
@@ -152,6 +159,15 @@ func (w *Writer) write(ctx context.Context, number int, remove bool) error {
 	slot, key := &w.slots[number], w.Key(number)
 	slot.Lock()
 	defer slot.Unlock()
+	if w.Delegate != nil {
+		slot.serial++
+		entry, err := w.Delegate(number, slot.serial, slot.revision)
+		if err == nil {
+			slot.revision = entry.Revision
+			w.Ledger.record(entry)
+		}
+		return err
+	}
 	prefix := w.Prefix()
 	if remove && slot.revision != 0 {
 		revision, err := w.commit(ctx, clientv3.OpDelete(prefix+key), slot.revision)

@@ -32,6 +32,8 @@ func NewNode(name string) *corev1.Node {
 type Lease struct {
 	Client kubernetes.Interface
 	Node   string
+	// OnFailure, if set, is told of each of Keep's renewals that fails.
+	OnFailure func()
 	// last is nil until the first renewal, and after one that failed.
 	last *coordinationv1.Lease
 }
@@ -65,7 +67,9 @@ func (l *Lease) Keep(ctx context.Context) {
 			return
 		case <-time.After(wait):
 			// A lease outlasts three failed renewals.
-			_ = l.Renew(ctx)
+			if l.Renew(ctx) != nil && l.OnFailure != nil {
+				l.OnFailure()
+			}
 		}
 	}
 }
