@@ -28,7 +28,7 @@ def check(rig):
     rig.cache(EDGE2, "--edge", "--collections", "small.toml", "--prefix", "/small/", "--tenant", "/small/", "--allow-empty-prefix")
     path = "/apis/example.com/v1/{}?fieldSelector=spec.host=n1".format
     for kind in small:
-        need(get(EDGE2, path(kind))[0] == 200, "a small kind was refused")
+        need(get(EDGE2, "/tenants/small" + path(kind))[0] == 200, "a small kind was refused")
     answers = []
 
     def agent(kind):

@@ -13,9 +13,9 @@ KIND = '[[collection]]\ngroup = "example.com"\nversion = "v1"\nkind = "Task"\npl
 
 
 def check(rig):
-    def serve_copy(*flags):
+    def serve_copy(*flags, root=""):
         cache = rig.cache(FULL, "--prefix", "/blue/", *flags)
-        need(until(lambda: get(FULL, "/api/v1/pods")[0] == 200, 30), "the copy is not served")
+        need(until(lambda: get(FULL, f"{root}/api/v1/pods")[0] == 200, 30), "the copy is not served")
         return cache
 
     rig.store()
@@ -23,7 +23,7 @@ def check(rig):
     for prefix in ("/registry/", "/blue/"):
         Kv(STORE).put_all([(f"{prefix}pods/default/a", pod("a")), (f"{prefix}example.com/tasks/default/web", '{"spec":{}}')])
     if not CONTROL:
-        cache = serve_copy("--tenant", "/blue/")
+        cache = serve_copy("--tenant", "/blue/", root="/tenants/blue")
         need(until(lambda: change_record(rig, "show", "--prefix", "/blue/"), 30), "the cache made no record")
         rig.kill(cache)
     if not change_record(rig, "move", "--from", "/registry/", "--to", "/blue/"):

@@ -23,7 +23,7 @@ def check(rig):
         rig.spawn(port, "cache", "--upstream", url(STORE + 1), *TENANT, "--prefix", f"/t{port}/", "--tenant", f"/t{port}/")
         rig.ready(port)
     paths = [*map(OWN.format, range(1, 16)), "/api/v1/pods?fieldSelector=spec.nodeName=n1"]
-    others = [begin(port, path + "&watch=true", 200) for port in tenants for path in paths]
+    others = [begin(port, f"/tenants/t{port}{path}&watch=true", 200) for port in tenants for path in paths]
     need(all(watch.status == 200 for watch in others), "the other edge's watches failed")
     second.send_signal(signal.SIGSTOP)  # So that the edge follows the first member.
     rig.spawn(EDGE, "cache", "--upstream", url(STORE, STORE + 1), *FLAGS)

@@ -13,12 +13,13 @@ from operator_rig import CONTROL
 from switched_relay import Relay
 
 LINK = BASE + 3
+PODS = "/tenants/blue/api/v1/pods"
 
 
 def create(name):
     connection = http.client.HTTPConnection("127.0.0.1", FULL, timeout=20)
     body = {"apiVersion": "v1", "kind": "Pod", "metadata": {"name": name}}
-    connection.request("POST", "/api/v1/namespaces/d/pods", json.dumps(body), {"Content-Type": "application/json"})
+    connection.request("POST", "/tenants/blue/api/v1/namespaces/d/pods", json.dumps(body), {"Content-Type": "application/json"})
     return connection.getresponse().status
 
 
@@ -32,7 +33,7 @@ def check(rig):
     rig.ready(FULL)
     need(create("second") == 201, "the cache takes no object")
     kv.call("KV/DeleteRange", f1="/blue/pods/", f2="/blue/pods0")
-    need(names(FULL) == [], "the cache does not list the emptied prefix")
+    need(names(FULL, PODS) == [], "the cache does not list the emptied prefix")
 
     link.cut()
     for _ in range(10):
@@ -40,10 +41,10 @@ def check(rig):
         time.sleep(0.3)
     need(CONTROL or kv.call("KV/Compact", f1=revision), "etcd was not compacted")
     link.heal()
-    if until(lambda: names(FULL) == [], 20, 0.5):
+    if until(lambda: names(FULL, PODS) == [], 20, 0.5):
         need(create("next") == 201, "the cache lists, but takes no object")
         return []
-    listed, (ready, why) = get(FULL, "/api/v1/pods")[0], get(FULL, "/readyz")
+    listed, (ready, why) = get(FULL, PODS)[0], get(FULL, "/readyz")
     return [f"20 s after the link's return, a list gets {listed}, a create {create('next')}, and /readyz {ready} {why!r}"]
 
 

@@ -12,6 +12,7 @@ from etcdrig import ETCDS, FULL, FULL2, TOOLS, Kv, etcd, etcdctl, get, main, nam
 from operator_rig import CONTROL
 
 BLUE = ["--prefix", "/blue/", "--tenant", "/blue/"]
+PODS = "/tenants/blue/api/v1/pods"
 
 
 def check(rig):
@@ -24,7 +25,7 @@ def check(rig):
     need(etcdctl(port, "snapshot", "save", rig.dir / "backup.db").returncode == 0, "no backup")
     kv.put("/blue/pods/d/web", pod("web"))
     cache = rig.cache(FULL, *BLUE)
-    need(names(FULL) == ["web"], "the pod is not listed")
+    need(names(FULL, PODS) == ["web"], "the pod is not listed")
 
     rig.kill(*servers)
     shutil.rmtree(rig.dir / name)
@@ -35,11 +36,11 @@ def check(rig):
     if CONTROL:
         rig.kill(cache)
         rig.spawn(FULL, "cache", "--upstream", url(port), *BLUE)
-    if not until(lambda: names(FULL) == [], 8):
-        need(until(lambda: b"--prefix" in get(FULL, "/api/v1/pods")[1], 20), "the cache refuses for another reason")
+    if not until(lambda: names(FULL, PODS) == [], 8):
+        need(until(lambda: b"--prefix" in get(FULL, PODS)[1], 20), "the cache refuses for another reason")
         return []
     time.sleep(3)
-    return [f"the cache listed no pods, and 3 s later gave {names(FULL)}, with /readyz {get(FULL, '/readyz')[0]}"]
+    return [f"the cache listed no pods, and 3 s later gave {names(FULL, PODS)}, with /readyz {get(FULL, '/readyz')[0]}"]
 
 
 main(check)

@@ -77,6 +77,25 @@ func TestKubectlReadsFromTheCache(t *testing.T) {
 	})
 }
 
+func TestKubectlWorksUnderATenantsPath(t *testing.T) {
+	t.Parallel()
+	tidemark := harness.Up(t, "--cache-arg=--prefix=/blue/", "--cache-arg=--tenant=/blue/")
+	kubectl := func(args string) []string { return harness.Kubectl(t, tidemark.Kubeconfig, strings.Fields(args)...) }
+	assert.Contains(t, harness.MustRun(t, "", kubectl("config view")...), tidemark.Cache.HTTP+"/tenants/blue")
+
+	// Validation and explain follow the links in the OpenAPI document.
+	harness.MustRun(t, `{"apiVersion":"v1","kind":"ConfigMap","metadata":{"name":"first"}}`, kubectl("apply -f -")...)
+	assert.Contains(t, harness.MustRun(t, "", kubectl("explain configmaps")...), "ConfigMap")
+	watch := harness.Background(t, "kubectl", kubectl("get configmaps -w")...)
+	watch.AwaitOutput("first")
+	harness.MustRun(t, "", kubectl("create configmap second")...)
+	watch.AwaitOutput("second")
+
+	output, err := harness.Run(t, "", kubectl("get configmap first --ignore-not-found --server "+tidemark.Cache.HTTP)...)
+	assert.Error(t, err, output)
+	t.Log(output)
+}
+
 const widgetCollection = `[[collection]]
 group = "example.com"
 version = "v1"

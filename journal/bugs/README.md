@@ -297,7 +297,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [New apiservice leaves old objects](new_apiservice_leaves_old_objects.md)
 - [After an export, a lock had two holders](export_gives_lock_two_holders.md)
 - [The way back from a move lowered the revision](way_back_freezes_kube_apiserver.md)
-- [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md) (**open**)
+- [Resume at other tenant keeps objects](resume_at_other_tenant_keeps_objects.md)
 - [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md)
 - [Early move spares old caches clients](early_move_spares_old_caches_clients.md)
 - [Proxy makes client write twice](proxy_makes_client_write_twice.md)

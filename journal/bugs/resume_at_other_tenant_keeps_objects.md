@@ -1,6 +1,6 @@
 # Resume at other tenant keeps objects
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -17,11 +17,19 @@ Status: open.
 | A list at an edge, and a resume at a full cache of the same tenant | A needless 410 |
 | A resume from a bookmark | A needless 410. The prototype left bookmarks alone, since one that stood still would let a quiet tenant's clients fall behind compaction |
 
-**Left to try.** The request itself has to name its tenant. Neither way was built, since each stops every existing second tenant until all its clients are set up anew:
+**Options.** The request itself has to name its tenant. Either way stops every existing second tenant until its clients are set up anew:
 
 | Way | What it closes | What it costs |
 | --- | --- | --- |
 | Refuse a second tenant that has no TLS, or the first one's serving CA | A balancer that passes TCP through. One that ends TLS itself, or a client that trusts both CAs, still gets the wrong answer | A second PKI, and a record of each tenant's CAs that survives their rotation |
-| Serve a second tenant only under a path of its own, such as `/tenants/blue/` | Every balancer, with no record and no TLS | A new server URL for each client. Clients that find their server by `KUBERNETES_SERVICE_HOST` cannot have a path. A rolling upgrade needs one release that serves both paths first |
+| Serve a second tenant only under a path of its own, such as `/tenants/blue/` | Every balancer, with no record and no TLS | A new server URL for each client. Clients that find their server by `KUBERNETES_SERVICE_HOST` cannot have a path. |
 
-**Test.** `bugs/scripts/resume_at_other_tenant_keeps_objects.py`, which is expected to fail.
+**Fix.** The path (`crates/kube/src/tenant.rs`). Three things differ from the first plan:
+
+- Another tenant's request gets 421, not 404. A get or a delete would take a 404 to mean that the object is gone.
+- An edge passes a read on without the path. It already sends a hash of the keys that it means, which the full cache checks. So edges and full caches can be upgraded in any order.
+- The path alone left two ways in which two tenants shared one. A cache could leave out `--tenant` for a prefix that had been declared as a tenant, so the record now names its tenant, and such a cache is refused. And a prefix whose clients had moved away could be declared for new clients, which `collections apply` now refuses. A record that 0.7.0 wrote names no tenant, so there the flag alone decides.
+
+OpenAPI's links have no path. client-go puts its server's path before a link that starts with `/openapi/v3`.
+
+**Test.** `crates/tidemark/tests/cluster/http_api/tenants.rs`, `TestKubectlWorksUnderATenantsPath`, and the script with its cases `path` and `no_flag`.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidemark_kube::TenantPath;
 use tidemark_net::SecurityArgs;
 
 use crate::http::AnonymousWrites;
@@ -94,6 +95,15 @@ impl Options {
         let prefix = &mut self.settings.mirror.prefix;
         if self.gateway.is_on() && !prefix.is_empty() && !prefix.starts_with('/') {
             prefix.insert(0, '/');
+        }
+    }
+
+    /// What its clients add to its URL. In front of kube-apiserver that is nothing, since each cluster
+    /// has its own CA.
+    pub fn tenant_path(&self) -> TenantPath {
+        match self.gateway.is_on() {
+            true => TenantPath::default(),
+            false => TenantPath::of(&self.settings.mirror.tenant),
         }
     }
 

@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use serde_json::json;
 use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_gateway::Gateway;
-use tidemark_kube::{Catalog, Declaration};
+use tidemark_kube::{Catalog, Declaration, Status, TenantPath};
 use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::{Mirror, Need};
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
@@ -81,7 +81,12 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         listener.limits = Limits::KUBE_APISERVER;
     }
     listener.limits.stall = options.settings.stall_timeout;
-    tracing::info!(address = %listener.local_addr(), "serving the Kubernetes API");
+    let tenant_path = options.tenant_path();
+    tracing::info!(
+        address = %listener.local_addr(),
+        path = Some(tenant_path.as_str()).filter(|it| !it.is_empty()),
+        "serving the Kubernetes API"
+    );
     let etcd_listener = options
         .etcd_listen
         .as_deref()
@@ -153,6 +158,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         registry,
         steering.clone(),
         told_to_stop.clone(),
+        tenant_path,
     );
     let _shedding = AbortOnDropHandle::new(tokio::spawn({
         let (mirror, scheduler) = (cache.mirror.clone(), cache.http().scheduler.clone());
@@ -198,6 +204,7 @@ fn http_routes(
     mut registry: Registry,
     steering: Steering,
     told_to_stop: CancellationToken,
+    tenant_path: TenantPath,
 ) -> HttpRoutes {
     if let Some(gateway) = &gateway {
         gateway.register(&mut registry);
@@ -236,6 +243,7 @@ fn http_routes(
     HttpRoutes {
         router,
         reads,
+        tenant_path: tenant_path.into(),
         cache,
         oversight,
     }
@@ -248,6 +256,7 @@ struct HttpRoutes {
     /// A cache on its own answers every other path than [`OWN_PATHS`] from this. Going through the
     /// router would take a fifth as long again as a resumed watch does.
     reads: Option<Arc<HttpApi>>,
+    tenant_path: Arc<TenantPath>,
     cache: Arc<Cache>,
     oversight: Arc<Oversight>,
 }
@@ -262,7 +271,7 @@ impl Service for HttpRoutes {
             && HttpApi::impersonates(request.headers())
             && !monitoring::HEALTH_PATHS.contains(&path)
         {
-            let refusal = api.refuse_impersonation(&request.into_parts().0);
+            let refusal = api.refuse_at_once(&request.into_parts().0, Status::no_impersonation());
             return Box::pin(std::future::ready(Ok(refusal)));
         }
         let is_client = !OWN_PATHS.contains(&path);
@@ -280,6 +289,10 @@ impl Service for HttpRoutes {
             let responding = self.router.respond(Request::from_parts(request, body));
             return Box::pin(async move { responding.await.inspect(audited) });
         }
+        if let Err(refusal) = enter_tenant(&self.tenant_path, &mut request) {
+            let refusal = api.refuse_at_once(&request, refusal);
+            return Box::pin(std::future::ready(Ok(refusal)));
+        }
         // A future of its own, so that no read carries the size of a write.
         if request.method != http::Method::GET {
             return Box::pin(async move {
@@ -293,6 +306,24 @@ impl Service for HttpRoutes {
             Ok(api.respond(peer, &request).await)
         })
     }
+}
+
+/// Takes the tenant's path off a request for the Kubernetes API, or refuses it as another tenant's.
+fn enter_tenant(tenant: &TenantPath, request: &mut Parts) -> Result<(), Status> {
+    if HttpApi::names_its_keys(request) {
+        return Ok(());
+    }
+    let rest = tenant.strip(request.uri.path())?;
+    if !tenant.as_str().is_empty() {
+        let rest = match request.uri.query() {
+            Some(query) => format!("{rest}?{query}"),
+            None => rest.to_owned(),
+        };
+        let mut uri = std::mem::take(&mut request.uri).into_parts();
+        uri.path_and_query = Some(rest.try_into().expect("it was the end of a valid one"));
+        request.uri = uri.try_into().expect("only its path has changed");
+    }
+    Ok(())
 }
 
 /// HAProxy's `agent-check` reads only the first line, and takes from it the word that ends in `%`.

@@ -14,6 +14,7 @@ use crate::declaration::Declaration;
 use crate::meaning::Meaning;
 use crate::own_keys::{THIS_WRITE, normal_prefix};
 use crate::record_of_0_5::{Entry, RecordOf05};
+use crate::tenant::FIRST_TENANT;
 
 /// Raise it for a change that a reader of this format may not ignore. Further keys at the top are
 /// ignored, and a further key in a collection makes [that collection](crate::Collection::unknown_key)
@@ -28,6 +29,10 @@ pub struct CollectionsRecord {
     /// Where the clients of this prefix have gone. It is served no longer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<String>,
+    /// Whose clients it serves, unless they are the first tenant's. 0.7.0 leaves this out, and the
+    /// caches' flags alone then say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
     /// What it has beside the default collections.
     pub collections: Declaration,
     /// An earlier revision may have been served under another prefix, or under a lost record.
@@ -72,6 +77,7 @@ impl Default for CollectionsRecord {
         Self {
             format: FORMAT,
             moved_to: None,
+            tenant: None,
             collections: Declaration::default(),
             since: 0,
             claimed_at: 0,
@@ -163,6 +169,14 @@ impl CollectionsRecord {
             self.namespaces_since = THIS_WRITE;
         }
         self
+    }
+
+    /// The record to write for the clients of `tenant`, which ends in one slash.
+    pub fn of_tenant(self, tenant: &str) -> Self {
+        Self {
+            tenant: (tenant != FIRST_TENANT).then(|| tenant.into()),
+            ..self
+        }
     }
 
     /// The record to write if no read may go on from before that write.

@@ -249,6 +249,15 @@ impl Status {
         Self::new(421, "MisdirectedRequest", why)
     }
 
+    /// 421: the request is for another tenant than this cache's, whose path is `own`. A client would
+    /// take a 404 to mean that its object is gone.
+    pub fn other_tenant(own: &str) -> Self {
+        let why = format!(
+            "this cache serves its tenant's Kubernetes API only under {own}/: correct the server's URL, or the balancer"
+        );
+        Self::new(421, "MisdirectedRequest", why)
+    }
+
     /// 500: the answer depends on the value at `key`, which is malformed or foreign.
     pub fn unreadable(key: &[u8], decoded: &Decoded) -> Self {
         let cause = match decoded {

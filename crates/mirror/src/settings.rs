@@ -16,7 +16,7 @@ pub struct Settings {
     /// The keys to cache. Collections lie under it, or under /registry/ if it is empty
     #[arg(long, default_value = "/registry/")]
     pub prefix: String,
-    /// Set it to --prefix if this cache has other clients than the caches of the store's first prefix
+    /// Set it to --prefix if this cache has other clients than the caches of the store's first prefix. They then add /tenants/PREFIX to its URL
     // It lets several fleets share one store. It is off because nothing else tells a second tenant from
     // a change of --prefix, across which a client could resume and miss changes. Turn it on for a
     // prefix whose clients have never read another. See journal/definitions-in-the-feed.md.

@@ -50,7 +50,7 @@ pub struct Options {
     /// Grant secrets to this command's readers and writers
     #[arg(long, help_heading = crate::config::REQUEST)]
     secrets: bool,
-    /// Also write NAME.kubeconfig for each client, with this URL of a cache or of their balancer
+    /// Also write NAME.kubeconfig for each client, with this URL of a cache or of their balancer, and a second tenant's path
     #[arg(long, value_name = "URL", help_heading = crate::config::REQUEST, value_parser = https_url)]
     server: Option<String>,
     /// Also replace files that the new certificates do not merely renew
@@ -75,12 +75,13 @@ fn name(text: &str) -> anyhow::Result<String> {
 }
 
 fn https_url(text: &str) -> anyhow::Result<String> {
-    let url = tidemark_net::parse_url(text)?;
+    let (origin, path) = text.split_at(text.find("/tenants/").unwrap_or(text.len()));
+    let url = tidemark_net::parse_url(origin)?;
     ensure!(
         url.starts_with("https://"),
         "a certificate is of use only with https://"
     );
-    Ok(url)
+    Ok(url + path.trim_end_matches('/'))
 }
 
 /// It names the files beside it, so that the four can be copied to the client's machine together.

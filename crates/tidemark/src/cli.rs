@@ -163,6 +163,13 @@ impl Cli {
             Err(error) => clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")).exit(),
         }
     }
+
+    /// What a process that this one starts with `argv` will make of it.
+    pub fn of_child(argv: &[String]) -> anyhow::Result<Self> {
+        let arguments = argv.iter().map(Into::into).collect();
+        let arguments = config::complete(Self::command(), arguments, &config::environment())?;
+        Ok(Self::try_parse_from(arguments)?)
+    }
 }
 
 /// A revision that was left in the settings would start a later history at numbers already used.

@@ -2,13 +2,14 @@
 
 use serde_json::{Value, json};
 
-use crate::manifest::Manifest;
+use crate::cli::{Cli, Command};
+use crate::manifest::{Cache, Manifest};
 
 /// The file of `tidemark up`, with one context for each cache.
 pub fn of_administrator(manifest: &Manifest) -> String {
     let administrator = manifest.administrator.as_ref();
     let clusters = manifest.caches.iter().map(|cache| {
-        let mut cluster = json!({"server": cache.http});
+        let mut cluster = json!({"server": server_of(cache)});
         if let Some(files) = administrator {
             cluster["certificate-authority"] = json!(files.ca);
         }
@@ -19,6 +20,14 @@ pub fn of_administrator(manifest: &Manifest) -> String {
         |files| json!({"client-certificate": files.cert, "client-key": files.key}),
     );
     render(&Vec::from_iter(clusters), "admin", user)
+}
+
+/// Where a cache that is running serves the Kubernetes API.
+fn server_of(cache: &Cache) -> String {
+    match Cli::of_child(&cache.process.argv).map(|cli| cli.command) {
+        Ok(Command::Cache(options)) => [&cache.http, options.tenant_path().as_str()].concat(),
+        _ => cache.http.clone(),
+    }
 }
 
 /// One context for each of the named `clusters`. The first is the current one.

@@ -483,6 +483,12 @@ impl Drop for PassedOn {
 }
 
 impl HttpApi {
+    /// Whether `request` is an edge's read. That comes without a tenant's path, since its [`KEYS`] say
+    /// more. Edges and full caches of releases that have no such paths therefore work with this one.
+    pub(crate) fn names_its_keys(request: &Parts) -> bool {
+        request.headers.contains_key(KEYS) && request.headers.contains_key(ON_BEHALF_OF)
+    }
+
     /// If `request` is an edge's, follows what the edge writes to its `body`.
     pub fn listen_to_edge(request: &mut Parts, body: Body) {
         if request.headers.contains_key(ON_BEHALF_OF)

@@ -20,9 +20,10 @@ impl HttpApi {
             .any(|it| it.as_str().starts_with("impersonate-"))
     }
 
-    pub(crate) fn refuse_impersonation(&self, head: &Parts) -> Response<Body> {
+    /// Refuses a request before it has been classified.
+    pub(crate) fn refuse_at_once(&self, head: &Parts, why: Status) -> Response<Body> {
         let peer = head.extensions.get().expect("the server adds it");
-        let refusal = Err(Status::no_impersonation());
+        let refusal = Err(why);
         self.count_unserved(peer, head, &refusal);
         self.deliver(peer, head, refusal)
     }

@@ -178,7 +178,13 @@ impl Definitions {
         let served = record.map_err(|why| unusable(&why)).and_then(|record| {
             if let Some(to) = &record.moved_to {
                 return Err(format!(
-                    "the clients of {prefix} have moved to {to}: give this cache --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`, or serve it to other clients after `tidemark collections apply --prefix {prefix} --tenant {prefix}`"
+                    "the clients of {prefix} have moved to {to}: give this cache --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`"
+                ));
+            }
+            if let Some(tenant) = record.tenant.as_ref().filter(|it| own.would_misroute(it)) {
+                return Err(format!(
+                    "{prefix} belongs to the tenant {tenant}: give this cache --tenant {tenant}, or, if the clients of {0} are to move there, run `tidemark collections move --from {0} --to {prefix}`",
+                    own.tenant
                 ));
             }
             let catalog = self.catalog_for(own, &record);
@@ -249,6 +255,12 @@ impl Definitions {
 }
 
 impl Own {
+    /// Whether it would serve the objects of `tenant` under the path of another prefix's clients. In
+    /// front of kube-apiserver there are no such paths, since each cluster has its own CA.
+    fn would_misroute(&self, tenant: &str) -> bool {
+        self.catalog.declaration().is_some() && self.tenant != tenant && self.tenant != self.prefix
+    }
+
     /// The collections of its file, if that declares any.
     fn file(&self) -> Option<&Catalog> {
         let declares = self.catalog.declaration().is_some_and(|it| !it.is_empty());

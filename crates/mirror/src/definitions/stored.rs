@@ -139,6 +139,7 @@ impl Stored {
     ) -> Result<TxnRequest, NotRecorded> {
         let implied = self.implied(catalog);
         let record = implied.clone().changed_to(catalog, &self.tenant);
+        let record = record.of_tenant(&self.tenant);
         if self.prefix == self.tenant || self.is_listed {
             return Ok(self.replace(&record));
         }

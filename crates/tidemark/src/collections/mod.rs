@@ -41,7 +41,7 @@ pub enum Collections {
         /// A declared collection that FILE leaves out on purpose, such as tasks.example.com. Its objects stay stored
         #[arg(long, value_name = "RESOURCE", value_delimiter = ',', requires = "name", help_heading = REQUEST)]
         drop: Vec<String>,
-        /// The caches' --tenant. It matters for a prefix that has no record, or whose clients have moved
+        /// The caches' --tenant. It matters for a prefix that has no record
         #[arg(long, value_name = "PREFIX", help_heading = REQUEST, value_parser = NonEmptyStringValueParser::new())]
         tenant: Option<String>,
         #[command(flatten)]
@@ -231,14 +231,14 @@ impl Store {
                 stored.replace(&record.changed_to(&catalog, prefix))
             }
             Some(record) => {
+                // They have kept their path, which a new tenant of this prefix would get too.
                 if let Some(to) = record.ok().and_then(|it| it.moved_to) {
-                    ensure!(
-                        tenant.is_some() && stored.tenant == *prefix,
-                        "the clients of {prefix} have moved to {to}: give --prefix {to}, or add --tenant {prefix} if other clients are to use it"
+                    bail!(
+                        "the clients of {prefix} have moved to {to}: give --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`"
                     );
                 }
                 let record = CollectionsRecord::default().changed_to(&catalog, prefix);
-                stored.replace(&record.renewed())
+                stored.replace(&record.of_tenant(&stored.tenant).renewed())
             }
         };
         older.rule_out(self, &catalog, &mut write).await?;
@@ -263,7 +263,8 @@ impl Store {
         let served = served.filter(|it| it.moved_to.is_none());
         let catalog = served.as_ref().unwrap_or(&left).catalog(&to.prefix)?;
         check_move_keeps(&left.catalog(&to.prefix)?, &catalog, &to.prefix)?;
-        let record = CollectionsRecord::default().changed_to(&catalog, &to.prefix);
+        let mut record = CollectionsRecord::default().changed_to(&catalog, &to.prefix);
+        record.tenant.clone_from(&left.tenant);
         let defaults = Catalog::new(&from.prefix, "")?;
         let older = CachesOf05::read(self, &defaults, &from.prefix, DEFAULT_PREFIX).await?;
         let mut write = to.move_here(&record.renewed(), &from, left);

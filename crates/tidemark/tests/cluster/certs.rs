@@ -260,6 +260,15 @@ async fn a_kubeconfig_is_replaced_only_to_renew_it() {
 }
 
 #[tokio::test]
+async fn a_kubeconfig_keeps_a_tenants_path() {
+    let pki = authority().await;
+    let flags = ["--admin=a", "--server=https://127.0.0.1:1/tenants/blue/"];
+    Output::of(certs(pki.path(), &flags)).await.success();
+    let file = fs::read_to_string(pki.path().join("a.kubeconfig")).unwrap();
+    assert!(file.contains(r#""https://127.0.0.1:1/tenants/blue""#));
+}
+
+#[tokio::test]
 async fn the_name_of_a_kubeconfig_has_no_colon() {
     let pki = authority().await;
     let issue = |names| Output::of(certs(pki.path(), &[names, SERVER]));

@@ -17,6 +17,7 @@ use super::{eventually, name_of, patiently};
 pub struct Http {
     security: Security,
     url: String,
+    tenant_path: String,
     http2: bool,
     headers: Vec<(String, String)>,
 }
@@ -27,6 +28,7 @@ impl Http {
         Self {
             security: security.clone(),
             url: url.to_owned(),
+            tenant_path: String::new(),
             http2: false,
             headers: Vec::new(),
         }
@@ -36,6 +38,14 @@ impl Http {
     pub fn http2(self) -> Self {
         Self {
             http2: true,
+            ..self
+        }
+    }
+
+    /// The same with `tenant_path` before each path that starts with `/api`.
+    pub fn under(self, tenant_path: &str) -> Self {
+        Self {
+            tenant_path: tenant_path.to_owned(),
             ..self
         }
     }
@@ -57,6 +67,10 @@ impl Http {
         path: &str,
         body: Bytes,
     ) -> anyhow::Result<Response<Incoming>> {
+        let path = &match path.starts_with("/api") {
+            true => format!("{}{path}", self.tenant_path),
+            false => path.to_owned(),
+        };
         let mut request = Request::builder().method(method);
         for (name, value) in &self.headers {
             request = request.header(name, value);

@@ -205,7 +205,11 @@ impl Node {
 
     /// An administrator's HTTP/1.1 client.
     pub fn http(&self) -> Http {
-        Http::new(&self.security, &self.url)
+        let arguments = self.arguments.lock();
+        let mut words = arguments.iter().flat_map(|it| it.splitn(2, '='));
+        let tenant = words.find(|it| *it == "--tenant").and(words.next());
+        let path = tenant.map(tidemark_kube::TenantPath::of);
+        Http::new(&self.security, &self.url).under(path.unwrap_or_default().as_str())
     }
 
     /// The sum of the samples called `name`, or of the one written exactly as `name{labels}`.

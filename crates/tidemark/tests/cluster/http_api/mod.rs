@@ -18,6 +18,7 @@ mod prefixes;
 mod proven_definitions;
 mod record_of_collections;
 mod split_revisions;
+mod tenants;
 mod transport;
 mod watches;
 mod websockets;

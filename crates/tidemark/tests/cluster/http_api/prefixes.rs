@@ -97,6 +97,10 @@ async fn a_tenant_that_is_declared_costs_the_other_nothing() {
             assert!(cluster.cli(&undeclared).await.failure().contains(MOVE));
             let declare = "tidemark collections apply --prefix /moved/ --tenant /moved/";
             run(&cluster, declare).await;
+            expect_refusals(other, before, "--tenant /moved/").await;
+            other.arguments.lock().push(arguments[1].into());
+            other.restart().await;
+            other.ready().await;
         }
         assert_eq!(other.http().names(PODS).await, ["b"]);
         assert!(!pods_expire(&cluster, own, before).await);
@@ -151,9 +155,11 @@ async fn the_first_prefix_to_get_an_object_needs_no_declaration() {
         unused.reached(listed).await;
         expect_refusals(unused, listed, "have moved to /moved/").await;
 
-        let refusal = cluster.cli(&["collections", "apply"]).await.failure();
-        assert!(refusal.contains("--tenant /registry/"), "{refusal}");
-        run(&cluster, "tidemark collections apply --tenant /registry/").await;
+        let back = "tidemark collections move --from /moved/ --to /registry/";
+        let second_tenant = ["collections", "apply", "--tenant=/registry/"];
+        let refusal = cluster.cli(&second_tenant).await.failure();
+        assert!(refusal.contains(back), "{refusal}");
+        run(&cluster, &format!("{back} --allow-differences")).await;
         assert_eq!(unused.http().names(PODS).await, ["c"]);
     }
 }

@@ -13,7 +13,7 @@ use crate::harness::{Cluster, Node, patiently, until};
 
 type Socket = WebSocketStream<Box<dyn Io>>;
 
-async fn open(cache: &Node, path: &str) -> Result<Socket, Error> {
+pub(super) async fn open(cache: &Node, path: &str) -> Result<Socket, Error> {
     open_accepting(cache, path, "application/json").await
 }
 
@@ -33,7 +33,7 @@ async fn next_message(socket: &mut Socket) -> Message {
     message.expect("the socket is open").unwrap()
 }
 
-async fn next_event(socket: &mut Socket) -> Value {
+pub(super) async fn next_event(socket: &mut Socket) -> Value {
     match next_message(socket).await {
         Message::Text(text) => serde_json::from_str(&text).unwrap(),
         other => panic!("{other:?} is no event"),
