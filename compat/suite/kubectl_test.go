@@ -93,7 +93,7 @@ func TestKubectlWorksUnderATenantsPath(t *testing.T) {
 
 	output, err := harness.Run(t, "", kubectl("get configmap first --ignore-not-found --server "+tidemark.Cache.HTTP)...)
 	assert.Error(t, err, output)
-	t.Log(output)
+	assert.Contains(t, output, "only under /tenants/blue/")
 }
 
 const widgetCollection = `[[collection]]

@@ -23,9 +23,13 @@ impl HttpApi {
     /// Refuses a request before it has been classified.
     pub(crate) fn refuse_at_once(&self, head: &Parts, why: Status) -> Response<Body> {
         let peer = head.extensions.get().expect("the server adds it");
+        // kubectl shows this, but not the body of a refusal during discovery.
+        let advice = super::warning(&why.message);
         let refusal = Err(why);
         self.count_unserved(peer, head, &refusal);
-        self.deliver(peer, head, refusal)
+        let mut response = self.deliver(peer, head, refusal);
+        response.headers_mut().insert(http::header::WARNING, advice);
+        response
     }
 }
 

@@ -79,7 +79,7 @@ async fn a_cache_and_an_edge_serve_everything_under_their_tenants_path() {
         let event = next_event(&mut socket.unwrap()).await;
         assert_eq!(name_of(&event["object"]), name);
     }
-    let passed_on = "tidemark_cache_passed_on_total";
+    let passed_on = "tidemark_cache_passed_on_reads_total";
     assert!(cluster.caches[2].metric(passed_on).await >= 3.0);
 }
 
