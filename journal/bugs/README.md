@@ -348,6 +348,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A write that mends one item's null can store a new null in another](stored_null_moves_to_other_item.md)
 - [With only the API, a cache whose watch opens inside a transaction loses the rest of it for good](watch_inside_revision_loses_its_rest.md)
 - [After a documented restore of etcd that undoes a move, running caches list no objects](restored_etcd_before_move_lists_nothing.md)
+- [A write that mends one stored null could put another into a new item](mended_null_lets_another_in.md)
 
 ## Security
 
@@ -1019,7 +1020,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md) (**open**)
 - [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md) (**open**)
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
-- [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md) (**open**)
+- [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md)
 - [While kube-apiserver is down, a cache tells a stranger which custom kinds are defined](outage_shows_custom_kinds.md)
 
 ## Tests

@@ -1,6 +1,6 @@
 # A kept null makes its item fail `oneOf`, so every change to its list gets 422
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -8,6 +8,8 @@ Status: open.
 
 The reverse shows too. A write that removes `file` and leaves only the null passes `oneOf`, where kube-apiserver gives 422.
 
-**Cause.** The null now stays, and the validator counts it as a member. `violations` (`crates/kube/src/schema/violations.rs`) excuses only errors at the null itself, and that of `oneOf` is at the item. Validating the object without its kept nulls would match Kubernetes.
+**Cause.** The null now stays, and the validator counts it as a member. `violations` (`crates/kube/src/schema/violations.rs`) excuses only errors at the null itself, and that of `oneOf` is at the item.
 
-**Test.** `bugs/scripts/kept_null_freezes_list.py`.
+**Fix.** The object is [validated without its kept nulls](mended_null_lets_another_in.md), as in Kubernetes.
+
+**Test.** The cases with `sources` in `crates/kube/tests/protocol/unnamed_values.rs`, and `bugs/scripts/kept_null_freezes_list.py`.

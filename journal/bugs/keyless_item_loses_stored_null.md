@@ -1,6 +1,6 @@
 # A change to one item of a list without keys removes the stored nulls of all its items
 
-Status: fixed.
+Status: fixed. [A later fix](mended_null_lets_another_in.md) has replaced this one's rule for nulls, and its tests.
 
 **Found by** a model tester of the latest fixes.
 

@@ -1,6 +1,6 @@
 # A write that mends one item's null can store a new null in another
 
-Status: fixed.
+Status: fixed. [A later fix](mended_null_lets_another_in.md) has replaced this one, and closed what it left.
 
 **Found by** a model tester of the latest fixes.
 

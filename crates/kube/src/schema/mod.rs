@@ -7,6 +7,7 @@
 mod dialect;
 mod embedded;
 mod normalize;
+mod nulls;
 mod past;
 mod pattern;
 mod violations;

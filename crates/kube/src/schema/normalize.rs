@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value};
 
-use super::past::{Leftovers, PastItems, has_keys, is_same, is_same_except};
+use super::past::{DroppedFields, PastItems, has_keys, is_same, is_same_except, pair_without_keys};
 use super::{Schema, schema_of_member};
 use crate::field_error::Path;
 use crate::status::Status;
@@ -40,7 +40,7 @@ impl Schema {
     ) -> Result<Vec<String>, Status> {
         let mut normalizer = Normalizer::new(budget);
         if let Some(stored) = stored {
-            normalizer.leftovers = Leftovers::new(&self.root, object, stored);
+            normalizer.dropped = DroppedFields::new(&self.root, object, stored);
         }
         // Neither a label nor the status may change what the object asks for.
         normalizer.defaults_root =
@@ -63,7 +63,10 @@ struct Normalizer<'a> {
     unknown: Vec<String>,
     budget: &'a mut Budget,
     defaults_root: bool,
-    leftovers: Leftovers<'a>,
+    dropped: DroppedFields<'a>,
+    /// Whether it is inside a changed list without keys. That is validated as a whole, so all of it
+    /// needs its defaults.
+    is_in_changed_list: bool,
 }
 
 impl<'a> Normalizer<'a> {
@@ -72,7 +75,8 @@ impl<'a> Normalizer<'a> {
             unknown: Vec::new(),
             budget,
             defaults_root: true,
-            leftovers: Leftovers::default(),
+            dropped: DroppedFields::default(),
+            is_in_changed_list: false,
         }
     }
 
@@ -92,17 +96,22 @@ impl<'a> Normalizer<'a> {
         match value {
             Value::Object(members) => self.members(schema, members, stored, path, keeps_unknown),
             Value::Array(items) => {
-                // A changed list without keys is validated as a whole, so all of it needs its defaults.
-                let past = PastItems::new(schema, stored.filter(|_| has_keys(schema)));
-                for (index, item) in items.iter_mut().enumerate() {
-                    let stored = past.find(item);
-                    let is_kept = stored.is_some_and(|it| is_same(item, it))
-                        || item.is_null() && self.leftovers.has(schema, None, item);
-                    if !is_kept {
+                let counterparts = match has_keys(schema) {
+                    true => {
+                        let past = PastItems::new(schema, stored);
+                        items.iter().map(|it| past.find(it)).collect()
+                    }
+                    false => pair_without_keys(items, stored),
+                };
+                let was_in_changed_list = self.is_in_changed_list;
+                self.is_in_changed_list |= !has_keys(schema);
+                for (index, (item, stored)) in items.iter_mut().zip(counterparts).enumerate() {
+                    if self.is_in_changed_list || !stored.is_some_and(|it| is_same(item, it)) {
                         let path = Path::Item(&path, index);
                         self.value(&schema["items"], item, stored, path, keeps_unknown)?;
                     }
                 }
+                self.is_in_changed_list = was_in_changed_list;
                 Ok(())
             }
             _ => Ok(()),
@@ -130,10 +139,6 @@ impl<'a> Normalizer<'a> {
         }
         let is_resource =
             matches!(path, Path::Root) || schema["x-kubernetes-embedded-resource"] == true;
-        // If it is known what this map was, only that tells whether a null in it is new.
-        let may_be_stored_null = |leftovers: &Leftovers, name: &str| {
-            stored.is_none() && leftovers.has(schema, Some(name), &Value::Null)
-        };
         let mut outcome = Ok(());
         members.retain(|name, member| {
             let path = Path::Member(&path, name);
@@ -142,8 +147,16 @@ impl<'a> Normalizer<'a> {
                 _ if outcome.is_err() => true,
                 _ if is_resource && OF_EVERY_RESOURCE.contains(&name.as_str()) => true,
                 Some(Value::Bool(true)) => true,
-                _ if stored.is_some_and(|it| is_same(member, it)) => true,
-                Some(_) if member.is_null() && may_be_stored_null(&self.leftovers, name) => true,
+                _ if !self.is_in_changed_list && stored.is_some_and(|it| is_same(member, it)) => {
+                    true
+                }
+                Some(schema)
+                    if member.is_null()
+                        && stored == Some(&Value::Null)
+                        && schema["default"].is_null() =>
+                {
+                    true
+                }
                 Some(schema) => {
                     outcome = self.value(schema, member, stored, path, false);
                     !member.is_null() || schema["nullable"] == true
@@ -151,8 +164,8 @@ impl<'a> Normalizer<'a> {
                 None if keeps_unknown => true,
                 None => {
                     // Even a multiplied one stays, since nothing says which of them is the new one.
-                    let stays = self.leftovers.has(schema, Some(name), member);
-                    let is_new = !stays || self.leftovers.is_multiplied(schema, Some(name), member);
+                    let stays = self.dropped.has(schema, name, member);
+                    let is_new = !stays || self.dropped.is_multiplied(schema, name, member);
                     if is_new && self.unknown.len() < MAX_WARNINGS {
                         self.unknown.push(path.to_string());
                     }

@@ -46,26 +46,55 @@ impl<'a> PastItems<'a> {
     }
 }
 
-/// What a stored object has left from an earlier schema: fields that this one lacks, and nulls that it
-/// forbids. Nothing says for sure what has become of an item of a list or map, so a write may keep these
-/// in any item. Only their number shows that it has added one.
+/// For each of the `new` items of a list without keys, the stored one that it may be: an equal one, or
+/// else the one at its index. No stored item stands for two.
+pub(super) fn pair_without_keys<'a>(
+    new: &[Value],
+    stored: Option<&'a Value>,
+) -> Vec<Option<&'a Value>> {
+    let Some(stored) = stored.and_then(Value::as_array) else {
+        return vec![None; new.len()];
+    };
+    let mut indexes = HashMap::<_, Vec<usize>>::new();
+    for (index, item) in stored.iter().enumerate().rev() {
+        indexes.entry(Alike(item)).or_default().push(index);
+    }
+    let mut unpaired = Vec::from_iter(stored.iter().map(Some));
+    // Of several equal items, those that are still in their places come first.
+    let mut paired =
+        Vec::from_iter(new.iter().enumerate().map(|(index, item)| {
+            (unpaired.get_mut(index)?).take_if(|stored| is_same(item, stored))
+        }));
+    for (item, pair) in new.iter().zip(&mut paired).filter(|(_, it)| it.is_none()) {
+        if let Some(equal) = indexes.get_mut(&Alike(item)) {
+            *pair = std::iter::from_fn(|| equal.pop()).find_map(|it| unpaired[it].take());
+        }
+    }
+    for (pair, in_place) in paired.iter_mut().zip(unpaired) {
+        *pair = pair.or(in_place);
+    }
+    paired
+}
+
+/// The fields of a stored object that an earlier schema had, and this one lacks. Nothing says for sure
+/// what has become of an item of a list or map, so a write may keep these in any item. Only their number
+/// shows that it has added one.
 #[derive(Default)]
-pub(super) struct Leftovers<'a> {
+pub(super) struct DroppedFields<'a> {
     /// How many more of each the stored object has than the new one.
-    surplus: HashMap<Leftover<'a>, Cell<isize>>,
+    surplus: HashMap<DroppedField<'a>, Cell<isize>>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
-struct Leftover<'a> {
-    /// The node of the schema for the map or list that holds it.
+struct DroppedField<'a> {
+    /// The node of the schema for the map that holds it.
     holder: *const Value,
-    /// An item of a list has none.
-    name: Option<&'a str>,
+    name: &'a str,
     value: Alike<'a>,
 }
 
-impl<'a> Leftover<'a> {
-    fn new(holder: &Value, name: Option<&'a str>, value: &'a Value) -> Self {
+impl<'a> DroppedField<'a> {
+    fn new(holder: &Value, name: &'a str, value: &'a Value) -> Self {
         let value = Alike(value);
         Self {
             holder,
@@ -75,13 +104,13 @@ impl<'a> Leftover<'a> {
     }
 }
 
-impl<'a> Leftovers<'a> {
+impl<'a> DroppedFields<'a> {
     pub fn new(schema: &Value, new: &Value, stored: &'a Value) -> Self {
         let mut surplus = HashMap::<_, Cell<isize>>::new();
-        for_each_leftover(schema, stored, &mut |it| {
+        for_each_dropped(schema, stored, &mut |it| {
             *surplus.entry(it).or_default().get_mut() += 1
         });
-        for_each_leftover(schema, new, &mut |it| {
+        for_each_dropped(schema, new, &mut |it| {
             if let Some(count) = surplus.get(&it) {
                 count.set(count.get() - 1);
             }
@@ -89,39 +118,30 @@ impl<'a> Leftovers<'a> {
         Self { surplus }
     }
 
-    /// Whether a map or list under this very node of the schema had the value.
-    pub fn has(&self, holder: &Value, name: Option<&str>, value: &Value) -> bool {
+    /// Whether a map under this very node of the schema had the value.
+    pub fn has(&self, holder: &Value, name: &str, value: &Value) -> bool {
         self.surplus
-            .contains_key(&Leftover::new(holder, name, value))
+            .contains_key(&DroppedField::new(holder, name, value))
     }
 
     /// Whether it did, and the new object has the value there more often.
-    pub fn is_multiplied(&self, holder: &Value, name: Option<&str>, value: &Value) -> bool {
-        let count = self.surplus.get(&Leftover::new(holder, name, value));
+    pub fn is_multiplied(&self, holder: &Value, name: &str, value: &Value) -> bool {
+        let count = self.surplus.get(&DroppedField::new(holder, name, value));
         count.is_some_and(|it| it.get() < 0)
-    }
-
-    /// Calls `found` with each forbidden null in `new` that the write has only kept.
-    pub fn for_each_kept_null(&self, schema: &Value, new: &Value, mut found: impl FnMut(&Value)) {
-        for_each_leftover(schema, new, &mut |it| {
-            if it.value.0.is_null() && self.surplus.get(&it).is_some_and(|count| count.get() >= 0) {
-                found(it.value.0);
-            }
-        });
     }
 }
 
-fn for_each_leftover<'a>(holder: &Value, value: &'a Value, found: &mut impl FnMut(Leftover<'a>)) {
-    let items = items(value).map(|it| (None, it.0, Some(&holder["items"])));
-    let members =
-        members(value).map(|(name, it)| (Some(&**name), it.0, schema_of_member(holder, name)));
-    for (name, inner, schema) in items.chain(members) {
-        match schema {
-            Some(schema) if !inner.is_null() || schema["nullable"] == true => {
-                for_each_leftover(schema, inner, found);
-            }
+fn for_each_dropped<'a>(
+    holder: &Value,
+    value: &'a Value,
+    found: &mut impl FnMut(DroppedField<'a>),
+) {
+    items(value).for_each(|it| for_each_dropped(&holder["items"], it.0, found));
+    for (name, Alike(member)) in members(value) {
+        match schema_of_member(holder, name) {
+            Some(schema) => for_each_dropped(schema, member, found),
             None if holder["x-kubernetes-preserve-unknown-fields"] == true => {}
-            _ => found(Leftover::new(holder, name, inner)),
+            None => found(DroppedField::new(holder, name, member)),
         }
     }
 }

@@ -7,7 +7,8 @@ use jsonschema::ValidationError;
 use jsonschema::error::{TypeKind, ValidationErrorKind as Kind};
 use serde_json::Value;
 
-use super::past::{Leftovers, PastItems, has_keys, is_same, key_of_item};
+use super::nulls::without_forbidden_nulls;
+use super::past::{PastItems, has_keys, is_same, key_of_item};
 use super::{Schema, schema_of_member};
 use crate::field_error::{FieldError, Path};
 use crate::status::Status;
@@ -37,12 +38,14 @@ impl Schema {
         if old.is_some_and(|it| !self.concerns_change(object, it)) {
             return Ok(errors);
         }
+        let object = &*without_forbidden_nulls(&self.root, object, budget)?;
+        let old = old.map(|it| without_forbidden_nulls(&self.root, it, budget));
+        let old = old.transpose()?;
+        let old = old.as_deref();
         if let Err(first) = self.validator.validate(object) {
             let mut unchanged = Unchanged::new();
             if let Some(old) = old {
                 find_unchanged(&self.root, [object, old], &mut unchanged);
-                let leftovers = Leftovers::new(&self.root, object, old);
-                leftovers.for_each_kept_null(&self.root, object, |it| _ = unchanged.insert(it));
             }
             let if_new = |error: ValidationError| {
                 path_if_changed(&error, object, &unchanged)

@@ -18,7 +18,7 @@ fn catalog() -> Catalog {
     let [ports, rows] =
         [port, object(json!({"a": text}))].map(|it| json!({"type": "array", "items": it}));
     let mut spec = object(json!({"image": text, "replicas": three, "ports": ports, "rows": rows}));
-    let mut step = object(json!({"name": text, "queue": text, "lane": three}));
+    let mut step = object(json!({"name": text, "queue": text, "lane": three, "url": text}));
     step["required"] = json!(["name", "queue"]);
     spec["properties"]["steps"] = json!({
         "type": "array", "items": step,
@@ -26,6 +26,9 @@ fn catalog() -> Catalog {
     });
     spec["properties"]["named"] =
         json!({"type": "object", "additionalProperties": object(json!({"a": text}))});
+    let mut source = object(json!({"file": text, "url": text}));
+    source["oneOf"] = json!([{"required": ["file"]}, {"required": ["url"]}]);
+    spec["properties"]["sources"] = json!({"type": "array", "items": source});
     spec["properties"]["sizes"] = json!({"type": "array", "items": three});
     let status = object(json!({"load": {"type": "number"}}));
     let mut schema = object(json!({"spec": spec, "status": status, "tier": three}));
@@ -233,49 +236,78 @@ fn a_dropped_field_stays_in_one_of_two_equal_items_and_under_a_new_name_in_a_map
     assert_eq!(spec["named"], json!({"new": {"note": 3}}));
 }
 
-#[test]
-fn a_stored_null_stays_in_an_item_that_nothing_identifies() {
-    let stored = task(json!({
-        "ports": [{"weight": 1}, {"weight": null}],
-        "rows": [{"a": null}, {"a": null}],
-        "sizes": [1, null],
-        "steps": [{"name": "a", "queue": null, "lane": 1}],
-        "named": {"old": {"a": null}},
-    }));
-    let body = json!([
-        {"op": "remove", "path": "/spec/ports/0"},
-        {"op": "add", "path": "/spec/rows/0/a", "value": "b"},
-        {"op": "remove", "path": "/spec/sizes/0"},
-        {"op": "add", "path": "/spec/steps/0/name", "value": "b"},
-        {"op": "move", "from": "/spec/named/old", "path": "/spec/named/new"},
-    ]);
-    let expected = json!({
-        "ports": [{"weight": null}],
-        "rows": [{"a": "b"}, {"a": null}],
-        "sizes": [null],
-        "steps": [{"name": "b", "queue": null, "lane": 1}],
-        "named": {"new": {"a": null}},
-        "replicas": 3,
-    });
-    assert_eq!(
-        patch("", &body.to_string(), &stored).unwrap().object["spec"],
-        expected
-    );
+/// The list `name` after a merge patch has replaced it, or the code of the refusal.
+fn replace_list(name: &str, stored: &Value, new: &Value) -> Result<Value, u16> {
+    let body = json!({"spec": {name: new}}).to_string();
+    let outcome = patch("", &body, &task(json!({name: stored}))).map_err(|it| it.code)?;
+    Ok(outcome.object["spec"][name].clone())
 }
 
 #[test]
-fn a_stored_null_lets_no_new_one_in() {
-    let step = |name| json!({"name": name, "queue": null});
-    let stored = task(json!({"rows": [{"a": null}], "steps": [step("a")], "ports": []}));
-    let prepend = |list, item| {
-        let body = json!([{"op": "add", "path": format!("/spec/{list}/0"), "value": item}]);
-        patch("", &body.to_string(), &stored)
-    };
-    for (list, item) in [("rows", json!({"a": null})), ("steps", step("b"))] {
-        assert_eq!(prepend(list, item).err().map(|it| it.code), Some(422));
+fn a_stored_null_stays_in_an_item_that_keeps_its_key_or_its_content_or_its_place() {
+    let (file, moved) = (json!({"file": "a", "url": null}), json!({"file": "b"}));
+    let step = |url| json!([{"name": "a", "queue": null, "lane": 1, "url": url}]);
+    for (list, stored, new) in [
+        ("steps", step("a"), step("b")),
+        ("sources", json!([file, moved]), json!([moved, file])),
+        ("sources", json!([file]), json!([moved, file, moved])),
+        (
+            "sources",
+            json!([file]),
+            json!([{"file": "c", "url": null}]),
+        ),
+        ("sources", json!([file, file]), json!([moved, file])),
+    ] {
+        assert_eq!(replace_list(list, &stored, &new), Ok(new));
     }
-    let object = prepend("ports", json!({"weight": null})).unwrap().object;
-    assert_eq!(object["spec"]["ports"], json!([{"weight": 3}]));
+}
+
+#[test]
+fn any_other_null_is_removed_or_defaulted_or_refused_as_in_kubernetes() {
+    let step = |name, queue: Option<&str>| json!({"name": name, "queue": queue});
+    let row = json!({"a": null});
+    let port = |weight: Option<i32>| json!({"weight": weight});
+    for (list, stored, new, expected) in [
+        (
+            "rows",
+            json!([row]),
+            json!([row, row]),
+            Ok(json!([row, {}])),
+        ),
+        (
+            "sources",
+            json!([{"file": "a", "url": null}, {"url": "b"}]),
+            json!([{"file": "a"}, {"file": "b", "url": null}, {"file": "c", "url": null}]),
+            Ok(json!([{"file": "a"}, {"file": "b"}, {"file": "c"}])),
+        ),
+        (
+            "ports",
+            json!([port(None), port(Some(5))]),
+            json!([port(Some(1)), port(None)]),
+            Ok(json!([port(Some(1)), port(Some(3))])),
+        ),
+        (
+            "sizes",
+            json!([null, 1]),
+            json!([2, null]),
+            Ok(json!([2, 3])),
+        ),
+        (
+            "steps",
+            json!([step("a", None)]),
+            json!([step("a", Some("slow")), step("b", None)]),
+            Err(422),
+        ),
+        // A null is not one of the two that the item must have.
+        (
+            "sources",
+            json!([{"file": "a", "url": null}]),
+            json!([{"url": null}]),
+            Err(422),
+        ),
+    ] {
+        assert_eq!(replace_list(list, &stored, &new), expected, "{new}");
+    }
 }
 
 #[test]
