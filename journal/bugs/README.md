@@ -846,6 +846,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)
 - [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md) (**open**)
 - [With only the API, a cache that is starting answers a later page with 410](starting_cache_expires_page.md) (**open**)
+- [A stalled watch ended at its deadline inside a revision, and with no bookmark](deadline_ends_watch_inside_revision.md)
 
 ## Smaller
 

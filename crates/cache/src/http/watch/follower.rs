@@ -114,7 +114,7 @@ impl Follower {
 
     /// Renders about a chunk of the changes up to `through`.
     pub fn read(&mut self, through: Revision) -> Result<Progress, Failure> {
-        let mut is_caught_up = false;
+        let (mut is_caught_up, mut goal) = (false, self.cursor.position());
         if !self.cursor.has_deferred() {
             let mut head = self.read_revisions(through)?;
             // A break between two chunks would leave the client at a revision that it cannot resume
@@ -128,7 +128,8 @@ impl Follower {
                     break;
                 }
             }
-            is_caught_up = self.cursor.position() >= head.min(through);
+            goal = head.min(through);
+            is_caught_up = self.cursor.position() >= goal;
         }
         self.read_deferred().map_err(Failure::Other)?;
         if !self.output.is_empty() {
@@ -137,6 +138,7 @@ impl Follower {
         Ok(Progress {
             has_written: !self.output.is_empty(),
             is_caught_up,
+            goal,
             position: self.position(),
         })
     }

@@ -113,10 +113,10 @@ impl Watcher {
             }
             Next::Act(Action::Read { through }) => {
                 let through = *through;
-                self.read(through)
+                self.read(now, through)
             }
             Next::Act(Action::ReadToResumePoint) => match self.follower.resume_point() {
-                Ok(through) => self.read(through),
+                Ok(through) => self.read(now, through),
                 Err(split) => {
                     self.next = Next::HoldBack(self.search(split), split);
                     None
@@ -125,7 +125,7 @@ impl Watcher {
             Next::HoldBack(search, split) => {
                 let through = ready!(search.poll_unpin(cx)).unwrap_or(*split);
                 self.follower.release(through);
-                self.read(through)
+                self.read(now, through)
             }
             Next::Act(Action::Wait { until }) => {
                 let until = *until;
@@ -162,9 +162,9 @@ impl Watcher {
     }
 
     /// `None` if the watch has failed, and has written its error.
-    fn read(&mut self, through: Revision) -> Option<Input> {
+    fn read(&mut self, now: Instant, through: Revision) -> Option<Input> {
         self.follow_audience();
-        match self.follower.read(through) {
+        match self.follower.read(through.min(self.lifecycle.limit(now))) {
             // It gets all that there is first, since no watch of a deleted kind can resume.
             Ok(progress) if self.is_withdrawn && progress.is_idle() => Some(Input::Withdrawn),
             Ok(progress) => Some(Input::Read(progress)),

@@ -60,6 +60,8 @@ pub enum Input {
 pub struct Progress {
     pub has_written: bool,
     pub is_caught_up: bool,
+    /// The revision that it would have reached if a chunk had no limit. The cache had it already.
+    pub goal: Revision,
     pub position: Position,
 }
 
@@ -118,7 +120,7 @@ enum State {
     Following { owes_bookmark: bool },
     /// Reads once more, and ends with a bookmark. At a split revision it first looks further.
     Leaving(Option<Reason>),
-    /// Reads on to the resume point that was found, and ends with a bookmark there.
+    /// Reads on to a resume point, but not beyond this revision, and ends with a bookmark there.
     Finishing(Option<Reason>, Revision),
 }
 
@@ -126,6 +128,8 @@ pub struct Lifecycle {
     plan: Plan,
     state: State,
     has_sent: bool,
+    /// The latest read, with the highest goal of all so far.
+    progress: Progress,
     /// When the watch starts to leave. It is never after `plan.ends`.
     leaves: Instant,
     /// When the next wait runs out. It is never after `leaves`.
@@ -143,6 +147,12 @@ impl Lifecycle {
                 owes_bookmark: false,
             },
             has_sent,
+            progress: Progress {
+                has_written: false,
+                is_caught_up: true,
+                goal: Revision(0),
+                position: Position::Unreached,
+            },
             leaves: plan.ends,
             due: first_due.min(plan.ends),
             split: None,
@@ -166,18 +176,30 @@ impl Lifecycle {
         self.due = self.due.min(deadline);
     }
 
+    /// No read goes beyond this revision. A client that has not read for a while must not be sent
+    /// what was written since the deadline.
+    pub fn limit(&self, now: Instant) -> Revision {
+        match self.is_overdue(now) {
+            true => self.progress.goal,
+            false => NO_LIMIT,
+        }
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        (self.plan.deadline).is_some_and(|it| now.duration_since(it) > DEADLINE_GRACE)
+    }
+
     pub fn step(&mut self, now: Instant, input: Input) -> Step {
         if let Input::Read(progress) = input {
             self.has_sent |= progress.has_written;
-        }
-        // A client that has not read for a while must not be sent what was written since the deadline.
-        if (self.plan.deadline).is_some_and(|it| now.duration_since(it) > DEADLINE_GRACE) {
-            return self.end(now, Position::Unreached, None);
+            let goal = progress.goal.max(self.progress.goal);
+            self.progress = Progress { goal, ..progress };
         }
         match (self.state, input) {
             (_, Input::Evacuated(position)) => self.end(now, position, Some(Reason::Evacuation)),
             (_, Input::Dropped(position)) => self.end(now, position, None),
             (_, Input::Withdrawn) => self.end(now, Position::Unreached, None),
+            _ if self.is_overdue(now) => self.finish(now, None, self.progress.goal),
             (_, Input::Read(read)) if read.position == Position::InsideRevision => self.read(),
             (_, Input::Woken) => self.read(),
 
@@ -209,7 +231,7 @@ impl Lifecycle {
                     Position::Split(revision) if can_advance && self.plan.takes_bookmarks => {
                         Action::Search(revision).into()
                     }
-                    position => self.end(now, position, reason),
+                    _ => self.finish(now, reason, read.goal),
                 }
             }
             (State::Leaving(reason), Input::Searched(Some(point))) => {
@@ -220,12 +242,29 @@ impl Lifecycle {
                 self.end(now, Position::Unreached, reason)
             }
 
-            (State::Finishing(reason, _), Input::Read(read)) => match read.is_caught_up {
-                true => self.end(now, read.position, reason),
-                false => self.read(),
-            },
+            (State::Finishing(reason, last), Input::Read(_)) => self.finish(now, reason, last),
             (_, Input::Searched(_)) => unreachable!("only a leaving watch searches"),
         }
+    }
+
+    /// Ends the watch if its client can resume, or if nothing up to `last` is left to read.
+    fn finish(&mut self, now: Instant, reason: Option<Reason>, last: Revision) -> Step {
+        let Progress {
+            position,
+            is_caught_up,
+            ..
+        } = self.progress;
+        let ends = match position {
+            Position::InsideRevision => false,
+            Position::Unreached | Position::Resumable => true,
+            Position::PastSplit => is_caught_up || self.plan.takes_bookmarks,
+            Position::Split(_) => is_caught_up,
+        };
+        if ends {
+            return self.end(now, position, reason);
+        }
+        self.state = State::Finishing(reason, last);
+        self.read()
     }
 
     fn read(&self) -> Step {
@@ -233,6 +272,12 @@ impl Lifecycle {
             State::Finishing(_, point) => point,
             // Only a bookmark can take the client past a split revision.
             State::Following { .. } if self.plan.takes_bookmarks => {
+                return Action::ReadToResumePoint.into();
+            }
+            // If its client stalls in this read, it is too late to look for a resume point afterwards.
+            State::Leaving(None)
+                if self.plan.takes_bookmarks && self.plan.deadline == Some(self.leaves) =>
+            {
                 return Action::ReadToResumePoint.into();
             }
             State::Following { .. } | State::Leaving(_) => NO_LIMIT,

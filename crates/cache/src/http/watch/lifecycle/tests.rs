@@ -3,6 +3,8 @@
 use super::*;
 
 const READ: Action = Action::Read { through: NO_LIMIT };
+/// The newest revision when each read of a story is made.
+const HEAD: Revision = Revision(9);
 const SPLIT: Position = Position::Split(Revision(7));
 
 struct Story(Lifecycle);
@@ -57,6 +59,17 @@ fn progress(position: Position) -> Input {
     Input::Read(Progress {
         has_written: matches!(position, Position::Split(_) | Position::InsideRevision),
         is_caught_up: position != Position::InsideRevision,
+        goal: HEAD,
+        position,
+    })
+}
+
+/// A read that has filled its chunk before it got to [`HEAD`].
+fn behind(position: Position) -> Input {
+    Input::Read(Progress {
+        has_written: true,
+        is_caught_up: false,
+        goal: HEAD,
         position,
     })
 }
@@ -187,14 +200,43 @@ fn a_deadline_that_is_learned_later_ends_the_watch_with_a_bookmark() {
 }
 
 #[test]
-fn a_client_that_stalls_past_its_deadline_is_sent_nothing_more() {
-    for input in [
-        Input::Woken,
-        Input::Due(None),
-        progress(Position::InsideRevision),
-    ] {
+fn a_client_that_stalls_past_its_deadline_is_sent_nothing_more_but_a_bookmark() {
+    for input in [Input::Woken, Input::Due(None), behind(Position::Resumable)] {
         let mut watch = Story::new(true);
         watch.0.end_by(watch.at(3000));
-        assert_eq!(watch.step(9000, input).action, watch.end(9000, false));
+        watch.read(100, Input::Woken, Position::Resumable);
+        let step = watch.step(9000, input);
+        assert_eq!((step.bookmark, step.action), (true, watch.end(9000, false)));
+    }
+}
+
+#[test]
+fn one_that_stalls_inside_a_revision_reads_on_to_a_resume_point_from_before_its_deadline() {
+    for takes_bookmarks in [true, false] {
+        let mut watch = Story::new(takes_bookmarks);
+        watch.0.end_by(watch.at(3000));
+        watch.read(100, Input::Woken, Position::InsideRevision);
+        assert_eq!(watch.0.limit(watch.at(100)), NO_LIMIT);
+        assert_eq!(watch.0.limit(watch.at(9000)), HEAD);
+        for position in [Position::InsideRevision, SPLIT] {
+            let step = watch.step(9000, behind(position));
+            assert_eq!(step, Action::Read { through: HEAD }.into());
+        }
+        let step = watch.step(9000, behind(Position::Resumable));
+        let end = watch.end(9000, false);
+        assert_eq!((step.bookmark, step.action), (takes_bookmarks, end));
+    }
+}
+
+#[test]
+fn a_watch_that_must_leave_during_a_backlog_reads_on_past_a_split_revision() {
+    for (takes_bookmarks, reason) in [(true, Some(Reason::CutOff)), (false, None)] {
+        let mut watch = Story::new(takes_bookmarks);
+        watch.step(60_000, Input::Due(reason));
+        let step = watch.step(60_000, behind(SPLIT));
+        assert_eq!(step, Action::Read { through: HEAD }.into());
+        let step = watch.step(60_000, behind(Position::Resumable));
+        let end = watch.end(60_000, reason.is_some());
+        assert_eq!((step.bookmark, step.action), (takes_bookmarks, end));
     }
 }
