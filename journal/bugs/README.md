@@ -735,6 +735,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of etcd, a cache whose tenant has no objects left stops serving after an outage](outage_stops_emptied_prefix.md)
 - [An idle cache keeps its peak of memory](idle_cache_keeps_its_peak.md)
 - [With only the API and a small window, one reset can keep a cache listing a busy kind again and again](one_reset_keeps_watch_moving.md) (**open**)
+- [Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s](dead_cache_holds_kubelets.md) (**open**)
+- [A client with one stream for each watch hangs at 10,000 watches](many_watch_streams_block_client.md) (**open**)
 
 ## Needless "too old"
 
@@ -847,6 +849,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md) (**open**)
 - [With only the API, a cache that is starting answers a later page with 410](starting_cache_expires_page.md) (**open**)
 - [A stalled watch ended at its deadline inside a revision, and with no bookmark](deadline_ends_watch_inside_revision.md)
+- [A new build of kube-apiserver makes every informer relist](patch_release_relists_fleet.md) (**open**)
+- [A quiet etcd watch is cancelled as compacted when its member restarts](restart_cancels_quiet_etcd_watch.md) (**open**)
+- [Declaring a kind ends the watches of all others](new_kind_ends_every_watch.md) (**open**)
 
 ## Smaller
 
@@ -1023,6 +1028,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
 - [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md)
 - [While kube-apiserver is down, a cache tells a stranger which custom kinds are defined](outage_shows_custom_kinds.md)
+- [`kubectl drain` reports success and leaves the node schedulable](drain_leaves_node_schedulable.md) (**open**)
+- [An operator's limit does not hold for forwarded reads](limit_spares_forwarded_reads.md) (**open**)
+- [A cache forwards only about a thousand of one client's etcd watches](cache_refuses_second_thousand_of_watches.md) (**open**)
+- [The store's limit of 128 operations in a transaction cannot be raised](txn_limit_cannot_be_raised.md) (**open**)
 
 ## Tests
 

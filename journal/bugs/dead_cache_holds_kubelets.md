@@ -1,0 +1,11 @@
+# Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s
+
+Status: open.
+
+**Found by** a model tester of 0.7.0.
+
+**How it showed.** Twenty clients each sent a request every 10 s, as a kubelet renews its lease. After their cache's machine was lost, 19 took over 12 s to learn of it, and the median was 31.6 s. A node turns NotReady after 40 or 50 s. Silent clients are told in time.
+
+**Cause.** TCP sends no keepalives while data is unacknowledged. Since [`tcp-ut` left the file](balancer_cuts_paused_upload.md), only `tcp_retries2` ends such a connection, about 25 s after the request.
+
+**Test.** `bugs/scripts/dead_cache_holds_kubelets.py`, which is expected to fail.
