@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A watch that is 2 s past its deadline [must not be sent later events](watch_outlives_apiservers_timeout.md), so it ended wherever it stood.
 
-**The same mistake elsewhere.** A watch that had to leave during a backlog ended after one chunk, even at a revision of several events, if it took no bookmarks or its cache was sending all watchers away. Other ends, such as a stop or a certificate's expiry, close the connection and take the usual path, which looks for a resume point. An evacuation that has taken the window away cannot read on, but never ends inside a revision.
+**The same mistake elsewhere.** A watch that had to leave during a backlog ended after one chunk, even at a revision of several events, if it took no bookmarks or its cache was sending all watchers away. A stop and a hand-off look for a resume point first. A certificate's expiry resets the connection, which is no clean end. An evacuation that has taken the window away cannot read on, but never ends inside a revision.
 
 **Fix.** The limit is now a revision: the newest that the watch was reading towards before it became overdue. Up to there it reads on until its client can resume, and ends with a bookmark. A watch that leaves during a backlog does the same.
 
