@@ -9,6 +9,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
 
@@ -151,7 +152,9 @@ fn listen(address: SocketAddr, shared: bool) -> io::Result<std::net::TcpListener
     socket.listen(i32::from(u16::MAX))?;
     // Linux closes a dying process's descriptors from the highest down. If the port closed last, its
     // clients would dial it again meanwhile, and then be reset (journal/spare-dials.md).
-    Ok(rustix::io::fcntl_dupfd_cloexec(socket, first_port_descriptor())?.into())
+    let mut descriptors = (0..=first_port_descriptor()).rev();
+    let moved = descriptors.find_map(|lowest| fcntl_dupfd_cloexec(&socket, lowest).ok());
+    Ok(moved.ok_or(Errno::MFILE)?.into())
 }
 
 /// Accepts the next connection, and waits for a slot in which to serve it or tell it why not.

@@ -51,7 +51,8 @@ fn table_size() -> i32 {
     limit.unwrap_or(MOST_DESCRIPTORS).min(1 << 17) as i32
 }
 
-/// Listening sockets take the descriptors from here up, above those of the connections.
+/// Listening sockets take the descriptors from here up, above those of the connections. Once those
+/// are used up, they take the next ones below.
 pub(crate) fn first_port_descriptor() -> i32 {
     table_size() - (table_size() / 2).min(RESERVED as i32)
 }

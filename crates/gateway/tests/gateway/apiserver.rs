@@ -125,6 +125,8 @@ pub struct ApiServer {
 
 impl ApiServer {
     pub fn start(security: &Security, script: Arc<Mutex<Script>>) -> Self {
+        // All tests share one process, and together need more descriptors than a shell allows.
+        tidemark_net::raise_open_file_limit().unwrap();
         let listener = security.bind("127.0.0.1:0").unwrap().open_to_all();
         let url = format!("https://{}", listener.local_addr());
         let own_url = url.clone();

@@ -245,7 +245,6 @@ async fn an_upgraded_connection_carries_bytes_both_ways() {
 async fn strangers_who_never_finish_their_requests_hold_up_neither_a_good_token_nor_a_read() {
     /// As many as one kube-apiserver is sent at once.
     const STRANGERS: usize = 1024;
-    tidemark_net::raise_open_file_limit().unwrap();
     let world = World::new(1);
     let gateway = world.ready_gateway().await;
     for _ in 0..STRANGERS {

@@ -7,7 +7,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
-use crate::harness::{Cluster, Process};
+use crate::harness::{Cluster, Process, wait_for_cores};
 
 /// 2,000 pods of 10 MB in all, 40 agents and 15 writes a second.
 const SCALE: &str = "--scale=0.005";
@@ -33,6 +33,7 @@ fn command(json: &Path, arguments: &[&str]) -> tokio::process::Command {
 
 /// A run bounds its own waits and stops its own cluster, so it is never killed from here.
 async fn run(arguments: &[&str]) -> Results {
+    wait_for_cores();
     let _permit = RUNS.acquire().await.unwrap();
     let json = tempfile::NamedTempFile::new().unwrap();
     let output = command(json.path(), arguments).output().await.unwrap();
@@ -403,6 +404,7 @@ async fn whole_nodes_and_their_controllers_come_back_on_edges() {
 
 #[tokio::test]
 async fn the_roofline_has_each_unit_for_a_cache_and_for_the_floor() {
+    wait_for_cores();
     let _permit = RUNS.acquire().await.unwrap();
     let command = Process::command(["bench", "roofline", SCALE]);
     let output = tokio::process::Command::from(command).output().await;

@@ -330,7 +330,8 @@ async fn no_agent_waits_for_a_member_that_is_alive_and_cut_off_from_the_others()
     let http = cluster.caches[0].http();
     let agent = async |nth| {
         let path = format!("{PODS}?fieldSelector=spec.nodeName=other-{nth}");
-        assert_eq!(http.get(&path).await.status, 200, "agent {nth}");
+        let answer = http.get(&path).await;
+        assert_eq!(answer.status, 200, "agent {nth}: {}", answer.text());
     };
     for wave in 0..10 {
         join_all((100 * wave..100 * (wave + 1)).map(agent)).await;

@@ -16,6 +16,7 @@ pub struct Ports(TcpListener);
 
 impl Ports {
     pub fn claim() -> Self {
+        wait_for_cores();
         // Probing by binding would race with other tests' forks, which hold every socket until exec.
         let is_free = |port: u16| TcpStream::connect(("127.0.0.1", port)).is_err();
         let claim = |base: u16| {

@@ -74,6 +74,7 @@ impl Builder {
     pub fn build(self) -> Cluster {
         static RAISED: std::sync::Once = std::sync::Once::new();
         RAISED.call_once(|| tidemark_net::raise_open_file_limit().unwrap());
+        super::wait_for_cores();
         let directory = tempfile::tempdir().unwrap();
         let authority = self
             .tls

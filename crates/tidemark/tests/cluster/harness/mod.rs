@@ -4,6 +4,7 @@
 //! contested and a proxy can tell from a connection's source which link it belongs to.
 //! Helpers panic on failure, and a failing test prints the end of every node's log.
 
+mod admission;
 mod cluster;
 mod damage;
 mod etcd;
@@ -16,6 +17,7 @@ mod proxy;
 
 use std::time::Duration;
 
+pub use admission::wait_for_cores;
 pub use cluster::{Builder, Cluster};
 pub use damage::*;
 pub use etcd::{Etcd, Watch, prefix_end};
