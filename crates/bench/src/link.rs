@@ -24,7 +24,7 @@ use crate::usage::Usage;
 use crate::workload::{Class, WriteMix};
 use crate::writer::{Pace, Records};
 
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker or a writer that has not reported for this long is gone.
 pub const SILENCE: Duration = Duration::from_secs(30);
@@ -82,6 +82,7 @@ pub struct Setup {
     pub catalog: Catalog,
     pub endpoints: Endpoints,
     pub asks_for_weights: bool,
+    pub nodes_per_address: std::num::NonZeroU32,
 }
 
 /// The agents, or the writes, whose number leaves `position` when divided by `of`.

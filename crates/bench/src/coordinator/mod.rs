@@ -207,6 +207,7 @@ impl Run<'_> {
             catalog: self.books().catalog.clone(),
             asks_for_weights: self.workload.balancer_asks_for_weights
                 && endpoints.balancers.is_empty(),
+            nodes_per_address: self.workload.nodes_per_address,
             endpoints,
         };
         let classes: Vec<_> = self.workload.phases[0].readers.values().cloned().collect();

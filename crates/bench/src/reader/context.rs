@@ -1,6 +1,7 @@
 //! What all the readers of one worker share, and where each of them reads.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +25,16 @@ use crate::workload::{Class, Dialing, Protocol};
 /// Source addresses set aside for each class.
 const ADDRESSES_PER_CLASS: u32 = 1 << 20;
 
+/// The number of a client's source address. The programs of a real node share its address.
+fn address(id: ReaderId, class: &Class, nodes_per_address: NonZeroU32) -> u32 {
+    let agent = id.index / class.watches;
+    if class.dialer == Dialing::Go && !class.program.is_empty() {
+        agent / nodes_per_address
+    } else {
+        (u32::from(id.class) + 1) * ADDRESSES_PER_CLASS + agent
+    }
+}
+
 pub struct Context {
     pub catalog: Catalog,
     pub floors: Floors,
@@ -35,6 +46,7 @@ pub struct Context {
     http: Arc<Balancer>,
     etcd: Arc<Balancer>,
     real_balancers: Vec<Arc<Balancer>>,
+    nodes_per_address: NonZeroU32,
     /// Of the clients that speak HTTP/2, by program and number.
     ways: Mutex<HashMap<(String, u32), Arc<Way>>>,
 }
@@ -58,17 +70,16 @@ impl Context {
             http,
             etcd: balanced(&setup.endpoints.etcd).await?,
             real_balancers: real_balancers.into_iter().map(Balancer::real).collect(),
+            nodes_per_address: setup.nodes_per_address,
             ways: Mutex::default(),
         })
     }
 
     pub(super) fn source(&self, id: ReaderId, class: &Arc<Class>, log: Arc<Log>) -> Result<Source> {
         let agent = id.index / class.watches;
+        let address = address(id, class, self.nodes_per_address);
         let route = |servers: &Arc<Balancer>| {
-            // The programs of a real node share its address.
-            let is_node = class.dialer == Dialing::Go && !class.program.is_empty();
-            let range = if is_node { 0 } else { u32::from(id.class) + 1 };
-            let mut route = Route::new(servers.clone(), range * ADDRESSES_PER_CLASS + agent);
+            let mut route = Route::new(servers.clone(), address);
             if class.one_cache {
                 route.keep_to_first();
             }
@@ -87,7 +98,8 @@ impl Context {
         }
         let servers = match self.real_balancers.len() {
             count if count == 0 || class.one_cache => &self.http,
-            count => &self.real_balancers[agent as usize % count],
+            // Several balancers stand for one, which sees all the dials of an address.
+            count => &self.real_balancers[(address % ADDRESSES_PER_CLASS) as usize % count],
         };
         let new_way = || anyhow::Ok(Way::new(self.dialer(class, agent)?, route(servers)));
         let way = match class.protocol {
@@ -117,4 +129,21 @@ impl Context {
             Some(Err(error)) => Err(anyhow!("own_certificate needs the authority: {error:#}")),
         }
     }
+}
+
+#[test]
+fn nodes_share_an_address_with_all_their_programs_and_other_clients_keep_their_own() {
+    let set = ["nodes_per_address=8".into()];
+    let workload = crate::workload::load("real-nodes", &set, 1.0).unwrap();
+    let addresses = |name: &str| {
+        let class = &workload.phases[0].readers[name];
+        let ids = (0..class.readers()).map(|index| ReaderId { class: 0, index });
+        let each = ids.map(|id| address(id, class, workload.nodes_per_address));
+        std::collections::BTreeSet::from_iter(each)
+    };
+    assert_eq!(addresses("agents").len(), 1000);
+    assert_eq!(addresses("secrets"), addresses("agents"));
+    assert_eq!(addresses("slices"), addresses("agents"));
+    assert_eq!(addresses("controllers").len(), 4);
+    assert!(addresses("controllers").is_disjoint(&addresses("agents")));
 }

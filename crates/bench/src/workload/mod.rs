@@ -3,6 +3,7 @@
 mod file;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub struct Workload {
     /// If there are any, clients go to them and not to the full caches.
     pub edges: u32,
     pub nodes: u32,
+    /// How many real nodes dial from one source address, as they do from behind NAT.
+    pub nodes_per_address: NonZeroU32,
     /// How objects are stored, and read by every class that does not say otherwise.
     pub encoding: Encoding,
     /// The keys of a cluster that the simulator starts, or writes certificates for.
