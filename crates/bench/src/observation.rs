@@ -41,6 +41,8 @@ pub enum Observation {
         answer: Option<Answer>,
         took: Micros,
     },
+    /// The body of a list over HTTP began to arrive, this long after the request was sent.
+    FirstByte(Micros),
     /// A read was still waiting, this long after it was due, when its reader was stopped.
     Abandoned(Micros),
     /// The bytes received since this was last said, before decompression.

@@ -308,15 +308,7 @@ impl Run<'_> {
             &[]
         };
         try_join_all(stopped.iter().map(|cache| cache.stop(Signal::SIGKILL))).await?;
-        eprintln!(
-            "loading {} objects",
-            self.books()
-                .catalog
-                .collections
-                .iter()
-                .map(|each| each.objects)
-                .sum::<u32>()
-        );
+        eprintln!("loading {} objects", self.books().catalog.objects());
         let patience = Duration::from_secs_f64(self.options.wait_for_workers);
         tokio::time::timeout(patience, self.writers.reach(Stage::Connected))
             .await

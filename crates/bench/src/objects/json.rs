@@ -10,7 +10,7 @@ use memchr::memmem::Finder;
 use super::cluster_kinds::{NODE_ENDING, SECRET_ENDING, SERVICE_ENDING, SLICE_ENDING};
 use super::fingerprint::digest;
 use super::object::{Body, CONDITIONS, Object, Pod};
-use super::{Fingerprint, Placement, decimal, key_of, uid_hash};
+use super::{Collection, Fingerprint, Placement, decimal, key_of, uid_hash};
 use crate::workload::Kind;
 
 pub(super) const TIME: &str = "2026-03-14T09:26:53Z";
@@ -29,7 +29,7 @@ finder!(SHARD, r#""shard":""#);
 finder!(UID, r#""uid":""#);
 
 /// How every object of a kind ends. This text occurs nowhere else, so it splits a list's items.
-pub const fn ending(kind: Kind) -> &'static str {
+pub(super) const fn ending(kind: Kind) -> &'static str {
     match kind {
         Kind::Pod => r#""qosClass":"Burstable"}}"#,
         Kind::ConfigMap | Kind::Custom => r#""version":"stable"}}"#,
@@ -39,6 +39,25 @@ pub const fn ending(kind: Kind) -> &'static str {
         Kind::Secret => SECRET_ENDING,
         Kind::Node => NODE_ENDING,
     }
+}
+
+/// A collection's objects end with the second text, where it first comes after the first.
+pub fn ending_in_two_parts(collection: &Collection) -> [&'static str; 2] {
+    match (collection.recorded, collection.kind) {
+        (None, kind) => [ending(kind), ""],
+        (Some(_), Kind::Pod) => [r#""qosClass":""#, r#""}}"#],
+        (Some(_), _) => [r#""renewTime":""#, r#""}}"#],
+    }
+}
+
+/// Replaces an object's name, and its label `shard` if it has one.
+pub(super) fn with_name_and_shard(mut object: Vec<u8>, name: &str, shard: &str) -> Vec<u8> {
+    for (finder, text) in [(&NAME, name), (&SHARD, shard)] {
+        if let Some(span) = string_after(finder, &object) {
+            object.splice(span, text.bytes());
+        }
+    }
+    object
 }
 
 pub(super) fn encode(object: &Object) -> String {

@@ -5,6 +5,7 @@ mod fingerprint;
 pub mod json;
 mod object;
 pub mod protobuf;
+pub mod recorded;
 pub mod wire;
 
 use std::hash::Hasher;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::workload::{Class, Encoding, Kind, Select, Workload};
 pub use fingerprint::{Contents, Fingerprint, fingerprint, placement};
 pub use object::{Object, uid};
+use recorded::Recorded;
 
 /// Numbers every key of every collection. Within a collection, this is also the store's key order.
 pub type KeyId = u32;
@@ -122,9 +124,28 @@ pub struct Collection {
     pub mean_bytes: u32,
     pub writes_per_second: f64,
     pub random: bool,
+    /// If its objects are made from recorded ones, how many of the smallest are left out.
+    pub recorded: Option<usize>,
 }
 
 impl Collection {
+    /// Draws the object at `key` as write number `serial` leaves it, to be written in any encoding.
+    pub fn draw(
+        &self,
+        seed: u64,
+        key: KeyId,
+        placement: Placement,
+        serial: u64,
+    ) -> Box<dyn Fn(Encoding) -> Vec<u8> + '_> {
+        if self.recorded.is_some() {
+            let object = Recorded::new(self, seed, key, placement, serial);
+            Box::new(move |encoding| object.encode(encoding))
+        } else {
+            let object = Object::new(self, seed, key, placement, serial);
+            Box::new(move |encoding| object.encode(encoding))
+        }
+    }
+
     pub fn api_version(&self) -> String {
         match self.group.as_str() {
             "" => "v1".into(),
@@ -291,6 +312,10 @@ impl Catalog {
                     objects,
                     mean_bytes: spec.mean_bytes,
                     random: spec.random,
+                    recorded: spec.recorded.then(|| {
+                        recorded::smallest_to_skip(spec.kind, spec.mean_bytes)
+                            .expect("the workload was validated")
+                    }),
                     writes_per_second: spec.writes_per_second / f64::from(spec.copies),
                 });
             }
@@ -308,6 +333,11 @@ impl Catalog {
             .iter()
             .filter_map(Collection::declaration)
             .collect()
+    }
+
+    /// How many objects are loaded.
+    pub fn objects(&self) -> u32 {
+        self.collections.iter().map(|each| each.objects).sum()
     }
 
     pub fn key_count(&self) -> usize {

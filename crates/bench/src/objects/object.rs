@@ -84,7 +84,7 @@ pub(super) struct Pod {
     pub pod_ip: String,
 }
 
-fn generator(number: u32, seed: u64) -> SmallRng {
+pub(super) fn generator(number: u32, seed: u64) -> SmallRng {
     SmallRng::seed_from_u64(XxHash3_64::oneshot_with_seed(seed, &number.to_le_bytes()))
 }
 

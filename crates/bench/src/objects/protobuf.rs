@@ -5,7 +5,7 @@
 use super::fingerprint::digest;
 use super::object::{Body, CONDITIONS, Object, Pod};
 use super::wire::{Message, at, repeated, take_field};
-use super::{Fingerprint, Placement, decimal, key_of, uid_hash};
+use super::{Collection, Fingerprint, Placement, decimal, key_of, uid_hash};
 
 const MAGIC: &[u8] = b"k8s\0";
 /// An envelope's content encoding and content type, both empty.
@@ -86,7 +86,34 @@ pub(super) fn encode(object: &Object) -> Vec<u8> {
             bare.with_each(2, [pair("settings", settings), pair("version", "stable")])
         }
     };
-    let collection = object.collection;
+    wrap(object.collection, bare)
+}
+
+/// Replaces the name of the object in an envelope, and its label `shard` if it has one.
+pub(super) fn with_name_and_shard(
+    collection: &Collection,
+    envelope: &[u8],
+    name: &str,
+    shard: &str,
+) -> Vec<u8> {
+    let mut rest = unwrap(envelope).expect("it is an envelope");
+    let (_, mut fields) = take_field(&mut rest).expect("an object begins with its metadata");
+    let mut metadata = Message::new();
+    while let (from, Some((number, value))) = (fields, take_field(&mut fields)) {
+        match number {
+            NAME => metadata = metadata.with(NAME, name),
+            LABELS if at(value, &[1]) == b"shard" => {
+                metadata = metadata.with(LABELS, pair("shard", shard));
+            }
+            _ => metadata.0.extend(&from[..from.len() - fields.len()]),
+        }
+    }
+    let mut bare = Message::new().with(METADATA, metadata);
+    bare.0.extend(rest);
+    wrap(collection, bare)
+}
+
+fn wrap(collection: &Collection, bare: Message) -> Vec<u8> {
     let opening = opening(&collection.api_version(), &collection.kind_name);
     let mut envelope = Message(opening).with(OBJECT, bare).0;
     envelope.extend_from_slice(ENVELOPE_END);

@@ -80,6 +80,10 @@ impl Client {
         socket.is_some_and(|socket| socket.peer_addr().is_err())
     }
 
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
     pub fn inflates_once(&self) -> bool {
         self.class.inflate_once
     }

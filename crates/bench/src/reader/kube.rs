@@ -6,8 +6,9 @@ use super::blocks::BlockReader;
 use super::http::{Body, Client};
 use super::parse::{self, ListParser, Page, WatchParser, malformed};
 use super::{Item, Outcome};
+use crate::clock;
 use crate::objects::{Collection, Contents, Filter, Revision, Selector, namespace_name, node_name};
-use crate::observation::{Demand, Interruption};
+use crate::observation::{Demand, Interruption, Observation};
 use crate::workload::{Encoding, Kind};
 
 const HAS_CLUSTER_IP: &str = "fieldSelector=spec.clusterIP%21%3DNone&";
@@ -95,8 +96,16 @@ pub async fn list(
     let mut parser = ListParser::new(collection, encoding);
     let mut first_revision = None;
     loop {
+        let mut asked = first_revision.is_none().then(clock::local);
         let mut body = found(client, &format!("{path}{position}"), encoding).await?;
-        while body.read(|chunk| parser.feed(chunk)).await? {}
+        let mut consume = |chunk: &[u8]| {
+            if let Some(asked) = asked.take() {
+                let waited = clock::local() - asked;
+                client.log().record(Observation::FirstByte(waited));
+            }
+            parser.feed(chunk)
+        };
+        while body.read(&mut consume).await? {}
         let Page { revision, token } = parser.end_page()?;
         if *first_revision.get_or_insert(revision) != revision {
             return Err(malformed("pages differ in revision", path.as_bytes()));

@@ -46,12 +46,15 @@ pub struct Consumption {
     cpu_seconds: Vec<(Micros, f64)>,
     sent_bytes: Vec<(Micros, f64)>,
     resident_bytes: Vec<(Micros, f64)>,
+    /// As sampled, without the peaks between samples.
+    held_bytes: Vec<(Micros, f64)>,
     last_peak: f64,
 }
 
 impl Consumption {
     pub fn record(&mut self, at: Micros, usage: Usage) {
         self.cpu_seconds.push((at, usage.cpu_seconds));
+        self.held_bytes.push((at, usage.resident_bytes));
         // A new peak was reached between this sample and the last.
         let peaked = std::mem::replace(&mut self.last_peak, usage.peak_resident_bytes)
             != usage.peak_resident_bytes;
@@ -100,6 +103,21 @@ impl Consumption {
         figures.set_unless_zero("sent_mb", growth(&self.sent_bytes, span) / MEGABYTE);
         figures
     }
+
+    /// The processor time used in `span`, and the memory held at its end beyond that of the first
+    /// sample, which is taken before the objects are loaded.
+    pub fn per_object(&self, span: &Range<Micros>, objects: u32) -> Figures {
+        let (mut figures, objects) = (Figures::default(), f64::from(objects));
+        let last = self.held_bytes.iter().rfind(|(at, _)| span.contains(at));
+        if let Some(((_, empty), (_, full))) = self.held_bytes.first().zip(last) {
+            figures.set("bytes_per_object", (full - empty) / objects);
+            figures.set(
+                "core_us_per_object",
+                1e6 * self.core_seconds(span) / objects,
+            );
+        }
+        figures
+    }
 }
 
 /// How much a counter rose. A fall means that a new process began again from zero.
@@ -121,6 +139,28 @@ fn growth(samples: &[(Micros, f64)], span: &Range<Micros>) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bytes_per_object_leave_out_the_empty_process_and_passing_peaks() {
+        let mut consumption = Consumption::default();
+        for (at, cpu_seconds, resident_bytes, peak_resident_bytes) in [
+            (0, 1.0, 500.0, 500.0),
+            (100, 2.0, 3000.0, 4000.0),
+            (200, 2.5, 2500.0, 9000.0),
+            (300, 7.0, 8000.0, 9000.0),
+        ] {
+            let usage = Usage {
+                cpu_seconds,
+                resident_bytes,
+                peak_resident_bytes,
+            };
+            consumption.record(at, usage);
+        }
+        let figures = consumption.per_object(&(100..201), 10);
+        assert_eq!(figures.get("bytes_per_object"), Some(200.0));
+        let figures = consumption.per_object(&(100..200), 10);
+        assert_eq!(figures.get("core_us_per_object"), Some(50_000.0));
+    }
 
     #[test]
     fn core_seconds_leave_out_the_killed_process_and_what_came_after_the_span() {

@@ -283,6 +283,7 @@ impl<'a> Measurer<'a> {
             Observation::Abandoned(waited) if *waited > ABANDONED_COUNTS_AFTER => {
                 tally.reads.endless += 1
             }
+            Observation::FirstByte(waited) => tally.first_byte.record(*waited),
             Observation::Dropped(after) => tally.dropped.record(*after),
             Observation::Received(bytes) => tally.bytes += bytes,
             Observation::Connected => tally.connections += 1,
@@ -437,10 +438,14 @@ impl<'a> Measurer<'a> {
                     let counts = tally.since_restart.clone();
                     Restart::new(start_unix, fresh - started, settled - started, counts)
                 });
-                let usage: Vec<_> = processes
-                    .iter()
-                    .map(|process| (process, process.consumption.during(&span)))
-                    .collect();
+                let used = |process: &Process| {
+                    let is_server = matches!(process.sort, Sort::Store | Sort::Cache);
+                    let figures = process.consumption.during(&span).into_iter();
+                    let per_object = (self.workload.figures_per_object && is_server)
+                        .then(|| (process.consumption).per_object(&span, books.catalog.objects()));
+                    Figures::from_iter(figures.chain(per_object.into_iter().flatten()))
+                };
+                let usage = Vec::from_iter(processes.iter().map(|it| (it, used(it))));
                 groups.extend(
                     usage
                         .iter()

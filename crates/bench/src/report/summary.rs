@@ -81,7 +81,7 @@ pub fn processes(each: impl Iterator<Item = Figures>) -> Figures {
     let mut figures = Figures::default();
     for (name, value) in each.flatten() {
         figures.raise(&format!("max_{name}"), value);
-        if name != "peak_mb" {
+        if name != "peak_mb" && !name.ends_with("_per_object") {
             let total = format!("total_{name}");
             figures.set(&total, figures.get(&total).unwrap_or(0.0) + value);
         }

@@ -15,6 +15,7 @@ pub struct Tally {
     pub backlog: Spans,
     pub events: u64,
     pub reads: Spans,
+    pub first_byte: Spans,
     pub dropped: Spans,
     pub connections: u64,
     /// Followers that lost a watch with no restart to explain it, and were not soon fresh again.
@@ -35,6 +36,7 @@ impl Tally {
         self.backlog.merge(&other.backlog);
         self.events += other.events;
         self.reads.merge(&other.reads);
+        self.first_byte.merge(&other.first_byte);
         self.dropped.merge(&other.dropped);
         self.connections += other.connections;
         self.lost_watches += other.lost_watches;
@@ -78,6 +80,8 @@ impl Tally {
         figures.set_unless_zero("reads_unfinished", self.reads.endless as f64);
         self.reads
             .describe("read", Unit::Milliseconds, &mut figures);
+        self.first_byte
+            .describe("first_byte", Unit::Milliseconds, &mut figures);
         self.dropped
             .describe("dropped", Unit::Seconds, &mut figures);
         let counts = [

@@ -3,7 +3,10 @@
 use anyhow::{Context, Result, bail, ensure};
 use toml::{Table, Value};
 
-use super::{Action, Class, Dialing, Fault, FaultKind, Kind, Protocol, Select, Workload};
+use super::{
+    Action, Class, CollectionSpec, Dialing, Fault, FaultKind, Kind, Protocol, Select, Workload,
+};
+use crate::objects::recorded;
 
 macro_rules! workloads {
     ($($name:literal),* $(,)?) => {
@@ -59,6 +62,12 @@ const BUILT_IN: &[(&str, &str)] = workloads![
     "ultra",
     "ultra-faults",
     "ultra-real",
+    "real-pods",
+    "real-pods-json",
+    "real-pods-large",
+    "footprint",
+    "footprint-leases",
+    "ten-million",
 ];
 
 const DEFAULTS: &str = include_str!("../../workloads/defaults.toml");
@@ -241,6 +250,10 @@ fn validate(workload: &Workload) -> Result<()> {
             collection.copies == 1 || (collection.copies > 1 && collection.kind == Kind::Custom),
             "collections.{name}: only a custom kind can have copies"
         );
+        if collection.recorded {
+            validate_recorded(workload, collection)
+                .with_context(|| format!("collections.{name}"))?;
+        }
     }
     for (name, factor) in workload.phases.iter().flat_map(|phase| &phase.bursts) {
         ensure!(
@@ -281,6 +294,25 @@ fn validate(workload: &Workload) -> Result<()> {
             "readers.{name}: a phase can change only count, rate, retry, initial, after_break and lifetime_seconds"
         );
     }
+    Ok(())
+}
+
+fn validate_recorded(workload: &Workload, collection: &CollectionSpec) -> Result<()> {
+    ensure!(
+        matches!(collection.kind, Kind::Pod | Kind::Lease),
+        "only pods and leases can be recorded"
+    );
+    ensure!(!collection.random, "recorded objects cannot be random");
+    let largest = recorded::largest_bytes(collection.kind);
+    ensure!(
+        collection.mean_bytes <= largest,
+        "mean_bytes is above the largest recorded object's {largest}"
+    );
+    ensure!(
+        workload.nodes <= recorded::MOST_NODES,
+        "recorded objects can name at most {} nodes",
+        recorded::MOST_NODES
+    );
     Ok(())
 }
 
@@ -329,6 +361,14 @@ fn validate_class(workload: &Workload, class: &Class) -> Result<()> {
     ensure!(
         class.select != Select::Node || collection.kind == Kind::Pod,
         "only pods have a node"
+    );
+    let by_label = matches!(
+        class.select,
+        Select::LabelEquals | Select::LabelBelow | Select::LabelDiffers
+    );
+    ensure!(
+        !(by_label && collection.recorded && collection.kind == Kind::Lease),
+        "recorded leases have no labels"
     );
     ensure!(
         class.select != Select::ClusterIp || collection.kind == Kind::Service,

@@ -22,6 +22,8 @@ pub struct Workload {
     pub about: String,
     /// The figures on the last line, each `PHASE.CLASS.FIGURE`.
     pub headline: Vec<String>,
+    /// Adds each process's memory and processor time, divided by the number of objects, to its figures.
+    pub figures_per_object: bool,
     pub stores: u32,
     pub caches: u32,
     /// If there are any, clients go to them and not to the full caches.
@@ -60,6 +62,9 @@ pub struct CollectionSpec {
     /// Fills the objects out with random text, which compresses poorly.
     #[serde(default)]
     pub random: bool,
+    /// Makes the pods or leases from those that a real control plane stored.
+    #[serde(default)]
+    pub recorded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

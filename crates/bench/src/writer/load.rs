@@ -9,7 +9,7 @@ use tidemark_proto::etcdserverpb::DeleteRangeRequest;
 use super::store::{PATIENCE, REQUEST_TIMEOUT};
 use super::{Books, Timeouts, Writer};
 
-use crate::objects::{Collection, NAMESPACE_PREFIX};
+use crate::objects::{Collection, NAMESPACE_PREFIX, recorded};
 use crate::workload::Kind;
 
 /// The most operations that etcd allows in a transaction.
@@ -39,7 +39,12 @@ impl Writer {
                 .take(collection.objects as usize)
                 .map(|key| planner.place(key))
                 .collect();
-            let size = (BATCH_BYTES / collection.mean_bytes.max(1)).clamp(1, BATCH_OBJECTS);
+            let size = match collection.recorded {
+                None => BATCH_BYTES / collection.mean_bytes.max(1),
+                // Replicas lie together, so a whole batch can be of the largest size.
+                Some(_) => 2 * BATCH_BYTES / recorded::largest_bytes(collection.kind),
+            };
+            let size = size.clamp(1, BATCH_OBJECTS);
             batches.extend(all.chunks(size as usize).map(<[_]>::to_vec));
         }
         let send = |batch: Vec<_>| {

@@ -35,7 +35,7 @@ use twox_hash::XxHash3_64;
 use crate::check::{Effect, Version, Write};
 use crate::clock::{self, Micros};
 use crate::link::{Share, Stage};
-use crate::objects::{Catalog, Collection, Object, Revision, fingerprint};
+use crate::objects::{Catalog, Collection, Revision, fingerprint};
 use crate::workload::{Encoding, Phase, WriteMix};
 pub use books::{Books, Records, Sample};
 use plan::{Operation, Planner};
@@ -261,12 +261,12 @@ impl Writer {
             let serial = self
                 .serial
                 .fetch_add(self.share.of.into(), Ordering::Relaxed);
-            let object = Object::new(collection, self.catalog.seed, id, placement, serial);
-            let value = Bytes::from(object.encode(collection.stored));
+            let encode = collection.draw(self.catalog.seed, id, placement, serial);
+            let value = Bytes::from(encode(collection.stored));
             let digest = |value: &[u8]| fingerprint(value).expect("objects have names").digest;
             let digests = Encoding::ALL.map(|encoding| match encoding == collection.stored {
                 true => digest(&value),
-                false if collection.converted => digest(&object.encode(encoding)),
+                false if collection.converted => digest(&encode(encoding)),
                 false => 0,
             });
             let effect = Effect {

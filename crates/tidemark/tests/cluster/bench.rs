@@ -290,6 +290,34 @@ async fn objects_stored_in_one_encoding_are_right_in_the_other_across_a_restart(
     }
 }
 
+/// The recording has kube-apiserver's own bytes in both encodings, so this also holds conversion to them.
+#[tokio::test]
+async fn real_pods_are_right_in_the_other_encoding_across_both_restarts() {
+    for [workload, other] in [["real-pods", "json"], ["real-pods-json", "protobuf"]] {
+        let other = format!("--set=readers.controllers.encoding={other}");
+        let by_list = "--set=readers.controllers.initial=list";
+        run(&[workload, TWO_CONTROLLERS, by_list, &other])
+            .await
+            .promises_kept()
+            .expect("relist.agents.synced", |synced| synced >= AGENTS)
+            .expect("relist.controllers.synced", |synced| synced >= 2.0);
+    }
+}
+
+#[tokio::test]
+async fn the_footprint_of_pods_and_of_leases_has_all_its_figures() {
+    for workload in ["footprint", "footprint-leases"] {
+        let brief = ["loaded", "restarted"].map(|phase| format!("--set=phase.{phase}.seconds=2"));
+        run(&[workload, &brief[0], &brief[1]])
+            .await
+            .promises_kept()
+            .expect("restarted.stores.max_bytes_per_object", |bytes| bytes > 0.0)
+            .expect("restarted.caches.max_bytes_per_object", |bytes| bytes > 0.0)
+            .expect("json.caches.max_core_us_per_object", |time| time > 0.0)
+            .expect("json.json.first_byte_max_ms", |time| time > 0.0);
+    }
+}
+
 #[tokio::test]
 async fn twenty_shards_together_read_the_collection_once() {
     let results = run(&[

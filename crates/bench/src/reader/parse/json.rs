@@ -4,7 +4,7 @@ use memchr::memmem::{self, Finder};
 use serde::Deserialize;
 
 use super::{Format, INITIAL_EVENTS_END, ListSum, Page, Status, malformed};
-use crate::objects::json::{ending, fingerprint};
+use crate::objects::json::{ending_in_two_parts, fingerprint};
 use crate::objects::{Collection, Fingerprint, Revision};
 use crate::observation::{Event, EventKind};
 use crate::reader::{Item, Outcome};
@@ -65,7 +65,7 @@ pub struct Json {
     opening: String,
     /// The same members in the other order.
     other_opening: String,
-    ending: Finder<'static>,
+    ending: [Finder<'static>; 2],
     /// The current page's text up to its first item, once that has all arrived.
     head: Option<Vec<u8>>,
 }
@@ -77,9 +77,16 @@ impl Json {
         Self {
             opening: format!(r#"{{{kind}{version}"metadata":"#),
             other_opening: format!(r#"{{{version}{kind}"metadata":"#),
-            ending: Finder::new(ending(collection.kind)),
+            ending: ending_in_two_parts(collection).map(Finder::new),
             head: None,
         }
+    }
+
+    /// Where the first item that ends after `start` does so.
+    fn end_of_item(&self, input: &[u8], start: usize) -> Option<usize> {
+        self.ending.iter().try_fold(start, |from, part| {
+            Some(from + part.find(&input[from..])? + part.needle().len())
+        })
     }
 
     /// A list's items may leave out their kind.
@@ -146,8 +153,7 @@ impl Format for Json {
             start = found + ITEMS.len();
             self.head = Some(input[..start].to_vec());
         }
-        while let Some(found) = self.ending.find(&input[start..]) {
-            let end = start + found + self.ending.needle().len();
+        while let Some(end) = self.end_of_item(input, start) {
             let text = input[start..end].trim_ascii_start();
             let text = text.strip_prefix(b",").unwrap_or(text).trim_ascii_start();
             sum.add(self.item(text)?, text)?;
