@@ -855,6 +855,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [An edge that had made room for a slice refused it anyway](edge_with_room_refuses_slice.md)
 - [An anonymous write could get 502 where kube-apiserver had answered 403](goaway_loses_early_answer.md)
 - [A later page was told to retry although its CRD had changed](page_retried_after_crd_change.md)
 - [A cache with another cluster's prefix wrote its defaults there](wrong_prefix_holds_defaults.md)

@@ -484,10 +484,13 @@ impl Table {
 
     /// Drops the oldest contents that nobody is reading, and then such entries, while there are too
     /// many. Returns whether that was enough.
+    ///
+    /// Streams add to the count from other threads. It stops just under the limit, so it must not look
+    /// again once it has found room.
     fn make_room(&mut self) -> bool {
         for _ in 0..EVICTION_STEPS {
             if self.bytes() <= self.max_bytes {
-                break;
+                return true;
             }
             let Some((_, slice)) = self.evictable.pop_first() else {
                 break;
@@ -502,8 +505,10 @@ impl Table {
             }
         }
         for _ in 0..EVICTION_STEPS.min(self.reviews.len()) {
-            let is_full = self.bytes() > self.max_bytes;
-            let Some((due, earlier, slice)) = self.reviews.pop_front_if(|_| is_full) else {
+            if self.bytes() <= self.max_bytes {
+                return true;
+            }
+            let Some((due, earlier, slice)) = self.reviews.pop_front() else {
                 break;
             };
             let entry = self.entries.get_mut(&slice).expect("it is under review");

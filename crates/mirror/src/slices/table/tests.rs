@@ -1,3 +1,5 @@
+use std::sync::atomic::AtomicBool;
+
 use tidemark_history::{History, HistoryId, KeyRange};
 use tidemark_kube::Catalog;
 use tidemark_slices::{Filter, Part};
@@ -270,4 +272,28 @@ fn a_few_asks_find_exactly_the_readers_whose_pasts_are_too_large() {
         }
         assert!(asks <= 8, "{asks} asks");
     }
+}
+
+#[test]
+fn a_slice_that_arrives_on_another_thread_takes_no_readers_room() {
+    let mut rig = Rig::new(true);
+    rig.table.tick(50 * ENTRY_BYTES);
+    let (meter, is_done) = (rig.table.meter(), AtomicBool::new(false));
+    let refused = std::thread::scope(|scope| {
+        // A stream counts a slice's memory before it takes the table's lock.
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                meter.fetch_add(5 * ENTRY_BYTES, Relaxed);
+                meter.fetch_sub(5 * ENTRY_BYTES, Relaxed);
+            }
+        });
+        let refused = (0..20_000).find(|number| {
+            let mut reader = rig.read(&key(&format!("absent-{number}")), STATE);
+            let is_refused = refusal(&mut reader).is_some();
+            (!is_refused).then(|| rig.answer()).is_none()
+        });
+        is_done.store(true, Relaxed);
+        refused
+    });
+    assert_eq!(refused, None);
 }
