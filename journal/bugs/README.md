@@ -128,6 +128,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [A permitted user got 403 while kube-apiserver started](starting_apiserver_forbids_reads.md)
 - [With only the API, a cache listed a custom resource by its old definition](cut_off_watches_hide_changed_crd.md)
 - [The old history is served while the founder's disk is missing](founders_disk_is_missing.md)
 - [A Lock call that is cancelled at etcd itself frees a lock that a cache has granted on the same lease](direct_lock_call_frees_holder.md) (**open**)

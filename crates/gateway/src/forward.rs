@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 use crate::apiservers::{
-    ApiServers, AsCaller, Connection, OUR_MARK, Subjects, USUAL_PREFIX, remove_headers,
+    ApiServers, AsCaller, Connection, OUR_MARK, Sent, Subjects, USUAL_PREFIX, remove_headers,
 };
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
@@ -122,13 +122,17 @@ impl Errand<'_> {
             None => Some(servers.stranger_turn(!body.is_end_stream()).await?),
             Some(_) => None,
         };
-        let (response, stream) = request.send(servers, body).await?;
+        let Sent {
+            response,
+            connection,
+            ..
+        } = request.send(servers, body).await?;
         // A tunnel that kube-apiserver has not taken over would speak with the front proxy's certificate.
         if response.status() == StatusCode::SWITCHING_PROTOCOLS && !self.is_upgrade() {
             let why = "kube-apiserver switched protocols, which the request did not ask for";
             return Err(Refusal::OutcomeUnknown(why.into()));
         }
-        Ok((self.relay(servers, response), stream))
+        Ok((self.relay(servers, response), connection))
     }
 
     pub fn guard(&self, servers: &Arc<ApiServers>) -> Guard {

@@ -27,6 +27,8 @@ pub enum Refusal {
     LevelIsFull(String),
     /// kube-apiserver gave no review in time. A read is then left to it, as the caller.
     NoReview(String),
+    /// A kube-apiserver that is not ready has refused the caller, which says nothing about its rights.
+    NotReady,
     /// The kind was withdrawn from memory or redefined while the read waited.
     KindChanged,
     /// kube-apiserver dropped a client authority after the caller's certificate was judged.
@@ -64,6 +66,7 @@ impl fmt::Display for Refusal {
             }
             Self::RetryLater(why) | Self::OutcomeUnknown(why) => formatter.write_str(why),
             Self::LevelIsFull(name) => write!(formatter, "the priority level {name} is full"),
+            Self::NotReady => formatter.write_str("kube-apiserver is not ready, so it cannot tell whether the request is allowed"),
             Self::KindChanged => formatter.write_str("the kind has just changed"),
             Self::AuthoritiesChanged => {
                 formatter.write_str("kube-apiserver's client authorities have just changed")
@@ -90,6 +93,7 @@ impl From<Refusal> for Response<Body> {
             Refusal::RetryLater(_)
             | Refusal::LevelIsFull(_)
             | Refusal::NoReview(_)
+            | Refusal::NotReady
             | Refusal::KindChanged => Some(rand::random_range(1..=3)),
             // A leader has only ten seconds in which to find a cache that can renew its lease.
             Refusal::Unreachable(_) | Refusal::AuthoritiesChanged => Some(1),
@@ -100,6 +104,7 @@ impl From<Refusal> for Response<Body> {
             | Refusal::RetryLater(_)
             | Refusal::LevelIsFull(_)
             | Refusal::NoReview(_)
+            | Refusal::NotReady
             | Refusal::AuthoritiesChanged
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
             Refusal::Unauthorized | Refusal::NeedsToken => {

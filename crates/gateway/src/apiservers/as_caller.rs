@@ -9,14 +9,16 @@ use axum::body::Body;
 use http::header::{AUTHORIZATION, HOST};
 use http::request::Parts;
 use http::uri::PathAndQuery;
-use http::{HeaderValue, Request, Response};
+use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
+use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::Link;
 use super::server::{own_message, read_whole};
+use super::startup::Startup;
 use super::unknown_headers::UnknownHeaders;
 use super::{Answer, ApiServers, Connection, Lane, Query, Server, Subjects};
 use crate::caller::Credential;
@@ -29,8 +31,13 @@ const EXTRA_ATTEMPTS: usize = 3;
 /// on a request after 60 s by default.
 const HTTP1_PATIENCE: Duration = Duration::from_secs(70);
 
-/// A response, and the HTTP/2 connection on which it occupies a stream until its body ends.
-pub type Sent = (Response<Incoming>, Option<Arc<Connection>>);
+/// kube-apiserver's answer to a caller.
+pub struct Sent {
+    pub response: Response<Incoming>,
+    /// The HTTP/2 connection on which it occupies a stream until its body ends.
+    pub connection: Option<Arc<Connection>>,
+    startup: Startup,
+}
 
 /// A request that kube-apiserver is to take for the caller's own.
 pub struct AsCaller<'a> {
@@ -49,13 +56,14 @@ pub struct AsCaller<'a> {
 
 impl ApiServers {
     /// Asks a question in the caller's name. A token travels only in its header, because
-    /// admission webhooks are shown the body.
+    /// admission webhooks are shown the body. It also returns whether a no in the answer
+    /// [can be believed](super::startup).
     pub async fn ask_as(
         &self,
         caller: &Credential,
         is_known: bool,
         query: Query<'_>,
-    ) -> anyhow::Result<Answer> {
+    ) -> anyhow::Result<(Answer, bool)> {
         let (mut head, _) = own_message(&query)?.into_parts();
         if let Credential::Bearer(token) = caller {
             let mut bearer = HeaderValue::try_from(format!("Bearer {token}"))?;
@@ -74,20 +82,22 @@ impl ApiServers {
         // newer objects from another. The reviews of a token or of a path show nobody any object.
         let must_reach_etcd = self.is_api_only()
             && (query.body).is_some_and(|it| it["spec"]["resourceAttributes"].is_object());
+        let mut may_deny = false;
         let asking = async {
             for _ in 0..=EXTRA_ATTEMPTS {
                 let sent = request.send(self, own_message(&query)?.into_body()).await?;
-                let connection = sent.1.as_ref().expect("it does not need HTTP/1.1");
+                let connection = sent.connection.as_ref().expect("it does not need HTTP/1.1");
                 if !must_reach_etcd
-                    || !sent.0.status().is_success()
+                    || !sent.response.status().is_success()
                     || self.reaches_etcd_at(connection).await?
                 {
-                    return Ok(sent);
+                    may_deny = sent.startup != Startup::Unproven;
+                    return Ok((sent.response, sent.connection));
                 }
             }
             bail!("no kube-apiserver that answered is known to reach etcd")
         };
-        read_whole(asking).await
+        Ok((read_whole(asking).await?, may_deny))
     }
 }
 
@@ -105,13 +115,14 @@ impl AsCaller<'_> {
         {
             let server = order[failures % order.len()];
             let Failed { why, progress } = match self.attempt(servers, server, body).await {
-                Ok(sent) => return Ok(sent),
+                Ok(sent) => return self.screen(server, sent).await,
                 Err(failed) => failed,
             };
             failure = format!("{why:#}");
             match progress {
                 Progress::TurnedAway => turned_away += 1,
                 Progress::Distrusted => return Err(Refusal::AuthoritiesChanged),
+                Progress::TooEarly => return Err(Refusal::NotReady),
                 Progress::BrokenBody => return Err(Refusal::BrokenBody),
                 Progress::Unknown if !self.is_repeatable => {
                     let why = format!("kube-apiserver was lost during the request: {failure}");
@@ -121,6 +132,23 @@ impl AsCaller<'_> {
             }
         }
         Err(Refusal::Unreachable(failure))
+    }
+
+    /// Fails if the answer is a refusal that cannot be believed. It is the client who asks again.
+    async fn screen(&self, server: &Server, sent: Sent) -> Result<Sent, Refusal> {
+        let refusals = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN];
+        let needs_proof = refusals.contains(&sent.response.status()) && !self.is_proxied_write();
+        match needs_proof && !server.was_ready(sent.startup).await {
+            true => Err(Refusal::NotReady),
+            false => Ok(sent),
+        }
+    }
+
+    /// kube-apiserver refuses a write before it acts, but a pod or a node behind its proxy may refuse after.
+    /// A 429 in place of that refusal would have the client write twice.
+    fn is_proxied_write(&self) -> bool {
+        let path = || percent_decode_str(self.head.uri.path()).decode_utf8_lossy();
+        !self.head.method.is_safe() && path().split('/').any(|it| it == "proxy")
     }
 
     /// The lane of the HTTP/2 connections that this caller may share. kube-apiserver closes one on
@@ -141,12 +169,13 @@ impl AsCaller<'_> {
     ) -> Result<Sent, Failed> {
         server.unanswered.fetch_add(1, Relaxed);
         scopeguard::defer! { server.unanswered.fetch_sub(1, Relaxed); }
+        let token = self.head.headers.get(AUTHORIZATION);
         let preparing = async {
             let shared = match self.shared_lane() {
                 Some(lane) => Some(server.connection(lane).await?),
                 None => None,
             };
-            if let (Some(shared), Some(token)) = (&shared, self.head.headers.get(AUTHORIZATION))
+            if let (Some(shared), Some(token)) = (&shared, token)
                 && servers.checks_each_connection()
             {
                 let is_ready = servers.is_ready_at(shared, token).await;
@@ -158,13 +187,31 @@ impl AsCaller<'_> {
             };
             let head = self.head_for(server, shared.as_deref(), unshared.as_mut());
             let head = head.await?;
-            let connection = match shared {
-                None if unshared.is_none() => Some(server.exclusive_connection().await?),
-                shared => shared,
+            let (connection, startup) = match (shared, &mut unshared) {
+                (shared, Some(sender)) => {
+                    let names = shared.as_ref().and_then(|it| it.identity_headers.as_ref());
+                    let link = &mut Link::Unshared(server, sender);
+                    (None, server.startup_on(link, names, token).await)
+                }
+                (shared, None) => {
+                    let (connection, startup) = checked(server, shared, token).await?;
+                    (Some(connection), startup)
+                }
             };
-            anyhow::Ok((head, connection, unshared))
+            anyhow::Ok((head, connection, unshared, startup))
         };
-        let (head, connection, unshared) = preparing.await.map_err(Failed::unsent)?;
+        let (head, connection, unshared, startup) = preparing.await.map_err(Failed::unsent)?;
+        // One that has lost etcd may lack a right that was granted through another.
+        let has_a_better = !server.is_ready.load(Relaxed) && !servers.is_none_ready();
+        let startup = if has_a_better {
+            Startup::Unproven
+        } else {
+            startup
+        };
+        if startup == Startup::Unproven && self.is_proxied_write() {
+            let (why, progress) = (Refusal::NotReady.into(), Progress::TooEarly);
+            return Err(Failed { why, progress });
+        }
         // The connection may be the first to a process that has dropped the caller's authority.
         if self.shared_lane() == Some(Lane::FrontProxy)
             && servers.named_authorities.have_shrunk_since(self.judged_by)
@@ -175,14 +222,22 @@ impl AsCaller<'_> {
         let request = Request::from_parts(head, body);
         if let Some(mut sender) = unshared {
             let answer = timeout(HTTP1_PATIENCE, sender.try_send_request(request)).await;
-            return Ok((answer.map_err(|_| Failed::unanswered(&server.url))??, None));
+            return Ok(Sent {
+                response: answer.map_err(|_| Failed::unanswered(&server.url))??,
+                connection: None,
+                startup,
+            });
         }
         let connection = connection.expect("there is one connection or the other");
         let response = match self.shared_lane() {
             Some(_) => server.send_on(&connection, request).await?,
             None => server.send_exclusively(&connection, request).await?,
         };
-        Ok((response, Some(connection)))
+        Ok(Sent {
+            response,
+            connection: Some(connection),
+            startup,
+        })
     }
 
     async fn head_for(
@@ -219,4 +274,27 @@ impl AsCaller<'_> {
         }
         Ok(head)
     }
+}
+
+/// The `shared` connection, or else an exclusive one, with what is known of the process at its end.
+async fn checked(
+    server: &Server,
+    shared: Option<Arc<Connection>>,
+    token: Option<&HeaderValue>,
+) -> anyhow::Result<(Arc<Connection>, Startup)> {
+    if let Some(shared) = shared {
+        let startup = server.startup_at(&shared, token).await;
+        return Ok((
+            shared,
+            startup.unwrap_or_else(|| server.startup_at_address()),
+        ));
+    }
+    let exclusive = server.exclusive_connection().await?;
+    Ok(match server.startup_at(&exclusive, token).await {
+        Some(startup) => (exclusive, startup),
+        None => (
+            server.exclusive_connection().await?,
+            server.startup_at_address(),
+        ),
+    })
 }

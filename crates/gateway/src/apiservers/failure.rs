@@ -23,6 +23,8 @@ pub enum Progress {
     TurnedAway,
     /// It was held back, because its caller's certificate has to be judged again.
     Distrusted,
+    /// It was held back, because a refusal of it could be neither believed nor replaced by 429.
+    TooEarly,
     /// The body that we were given for it broke off.
     BrokenBody,
     Unknown,

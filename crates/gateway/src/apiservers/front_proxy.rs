@@ -137,6 +137,12 @@ impl IdentityHeaders {
     /// Needs no review: kube-apiserver forbids its administrators' group nothing, so to a member it says
     /// that the path does not exist.
     async fn does_a_group_count(&self, link: &mut Link<'_>) -> anyhow::Result<bool> {
+        let asking = link.ask(Query::get(FORBIDDEN_PATH, JSON), self.as_administrator()?);
+        Ok(asking.await?.status == StatusCode::NOT_FOUND)
+    }
+
+    /// The headers of a made-up user whom no authorizer is asked about.
+    pub(super) fn as_administrator(&self) -> anyhow::Result<HeaderMap> {
         let member = User {
             name: NOBODY.into(),
             groups: vec!["system:masters".into()],
@@ -144,8 +150,7 @@ impl IdentityHeaders {
         };
         let mut headers = HeaderMap::new();
         self.write(&member, &mut headers)?;
-        let answer = link.ask(Query::get(FORBIDDEN_PATH, JSON), headers).await?;
-        Ok(answer.status == StatusCode::NOT_FOUND)
+        Ok(headers)
     }
 
     /// Checks that the names are honoured on `link`. If they were not, every caller would run as

@@ -15,11 +15,14 @@ use super::{ApiServers, Connection, JSON, Lane, Query, Server, ServerReport};
 use crate::rounds::Rounds;
 
 const READYZ: Query = Query::get("/readyz", "*/*");
+/// Flow control exempts this path, so a server that is only busy still answers.
+pub(super) const READYZ_BUT_FOR_ETCD: Query =
+    Query::get("/readyz?exclude=etcd&exclude=etcd-readiness", "*/*");
 /// kube-apiserver answers a get from etcd, and every cluster has this object.
 const FROM_ETCD: Query = Query::get("/apis/apiregistration.k8s.io/v1/apiservices/v1.", JSON);
 /// How long the readiness of a connection's process counts.
 const READINESS_LIFETIME: Duration = Duration::from_secs(1);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// As long as it takes for a lost ping to end an HTTP/2 connection.
 const MAX_SILENCE: Duration = Duration::from_secs(15);
 
@@ -83,8 +86,9 @@ impl ApiServers {
             Ok(Ok(answer)) => answer.status.is_success(),
             _ => false,
         };
-        if !is_ready {
-            self.all().for_each(Server::retire_callers_connections);
+        match is_ready {
+            true => connection.startup.note_ready(),
+            false => self.all().for_each(Server::retire_callers_connections),
         }
         *latest = Some((Instant::now(), is_ready));
         Some(is_ready)
@@ -190,10 +194,8 @@ pub(super) fn release_in(version: &Value) -> anyhow::Result<String> {
     })
 }
 
-/// Flow control exempts this path, so a server that is only busy still answers.
 async fn reach_of_unready(server: &Server) -> Reach {
-    let but_for_etcd = Query::get("/readyz?exclude=etcd&exclude=etcd-readiness", "*/*");
-    match timeout(CHECK_TIMEOUT, server.ask(but_for_etcd)).await {
+    match timeout(CHECK_TIMEOUT, server.ask(READYZ_BUT_FOR_ETCD)).await {
         Ok(Ok(answer)) if answer.status.is_success() => Reach::WithoutStore,
         Ok(Ok(answer)) if answer.status != StatusCode::UNAUTHORIZED => Reach::Up,
         _ => Reach::Gone,

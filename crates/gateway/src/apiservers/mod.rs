@@ -18,6 +18,7 @@ mod process;
 mod server;
 mod spread;
 mod standing;
+mod startup;
 mod unknown_headers;
 
 use std::collections::BTreeMap;
@@ -34,7 +35,7 @@ use tidemark_net::Security;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
-pub use self::as_caller::AsCaller;
+pub use self::as_caller::{AsCaller, Sent};
 pub use self::client_authorities::ClientAuthorities;
 pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};

@@ -36,7 +36,9 @@ use super::handshake::start_http2;
 use super::health::Readiness;
 use super::named_authorities::{NamedAuthorities, SubjectRecorder, Subjects};
 use super::process::Process;
+use super::startup::StartupCheck;
 use super::unknown_headers::UnknownHeaders;
+use crate::rounds::Rounds;
 
 /// In the `Via` header of all that we send, so that a cache can tell if it comes back.
 pub const OUR_MARK: HeaderValue = HeaderValue::from_static("1.1 tidemark");
@@ -81,6 +83,8 @@ pub struct Server {
     pub(super) last_late_review: Mutex<Option<Instant>>,
     /// How many requests of callers wait for the beginning of its answer.
     pub(super) unanswered: AtomicUsize,
+    /// Of its readiness, for callers whose own connections cannot be asked.
+    pub(super) checks_after_refusals: Rounds<(), bool>,
 }
 
 #[derive(Default)]
@@ -100,6 +104,7 @@ pub struct Connection {
     /// On our own lane, the process at the other end.
     pub process: Option<Process>,
     pub(super) readiness: Readiness,
+    pub(super) startup: StartupCheck,
     /// How many requests were given up on it before their answer began.
     abandoned: AtomicUsize,
     /// How many streams it may carry. The server can ask for fewer than we would use.
@@ -121,7 +126,10 @@ impl Connection {
         // Go queues a request while its handlers are busy, even one that has been cancelled. With
         // four times its limit of streams in that queue, it closes the connection on everybody.
         let is_at_risk = self.abandoned.load(Relaxed) > 2 * self.max_streams.load(Relaxed);
-        !self.sender.is_closed() && !is_at_risk && Arc::ptr_eq(&self.credentials, credentials)
+        !self.sender.is_closed()
+            && !is_at_risk
+            && !self.startup.has_failed()
+            && Arc::ptr_eq(&self.credentials, credentials)
     }
 }
 
@@ -220,6 +228,7 @@ impl Server {
             unshared_end: Mutex::default(),
             last_late_review: Mutex::default(),
             unanswered: AtomicUsize::new(0),
+            checks_after_refusals: Rounds::default(),
         })
     }
 
@@ -442,6 +451,7 @@ impl Server {
             sender,
             process,
             readiness: Readiness::new(self),
+            startup: StartupCheck::default(),
             max_streams,
             abandoned: AtomicUsize::new(0),
             identity_headers,

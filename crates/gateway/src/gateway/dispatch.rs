@@ -195,6 +195,13 @@ impl Gateway {
             ..unchanged
         };
         let (mut response, stream) = self.send(&errand, body).await?;
+        // It was spared these checks, as a caller who would be turned away.
+        if why.is_denial() && response.status().is_success() {
+            self.require_trusted_revision(visit).await?;
+            if !self.servers.is_api_only() {
+                Box::pin(self.leave_old_form(visit)).await?;
+            }
+        }
         self.metrics
             .count_request(request, &response, Way::PassedOn.as_str(), why.label());
         if let Some(watch) = watch {

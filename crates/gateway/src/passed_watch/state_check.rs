@@ -84,9 +84,9 @@ pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Par
                 needs_http1: false,
                 is_repeatable: true,
             };
-            let (response, _stream) = request.send(&servers, Body::empty()).await?;
-            ensure!(response.status().is_success(), "the list fails");
-            let page = Wire::new(response).page().await?;
+            let list = request.send(&servers, Body::empty()).await?;
+            ensure!(list.response.status().is_success(), "the list fails");
+            let page = Wire::new(list.response).page().await?;
             Ok(page.token.is_empty() && covers(sent, opened, &page.items().await?))
         };
         let outcome = timeout(PATIENCE, listing);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use http::{Method, StatusCode};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -188,7 +188,7 @@ struct Reviewer<T> {
     servers: Arc<ApiServers>,
     path: &'static str,
     read: fn(&Answer) -> anyhow::Result<T>,
-    rounds: Rounds<Question, Result<T, String>>,
+    rounds: Rounds<Question, Result<T, Refusal>>,
     kept: Kept<T>,
     in_flight: Queue,
     sent: Counter,
@@ -236,11 +236,14 @@ impl<T: Clone + Default + PartialEq + Send + 'static> Reviewer<T> {
         };
         let ask = async |turn| {
             let answer = self.ask(caller.clone(), is_known, review, turn).await;
-            answer.map_err(|why| format!("{why:#}"))
+            answer.map_err(|why| match why.downcast_ref() {
+                // To pass the read on would cost a resume its past, which a new process lacks.
+                Some(Refusal::NotReady) => Refusal::NotReady,
+                _ => Refusal::NoReview(format!("{why:#}")),
+            })
         };
         match timeout(MAX_WAIT, self.rounds.share(question.clone(), turn, ask)).await {
-            Ok(answer) => (answer.map_err(Refusal::NoReview))
-                .inspect(|it| self.kept.keep(question, asked, it)),
+            Ok(answer) => answer.inspect(|it| self.kept.keep(question, asked, it)),
             // kube-apiserver does answer, and to pass the read on would only add to its load.
             Err(_) => Err(Refusal::RetryLater(
                 "too many reads wait for their reviews".into(),
@@ -268,14 +271,15 @@ impl<T: Clone + Default + PartialEq + Send + 'static> Reviewer<T> {
             let mut asking = pin!(servers.ask_as(&caller, is_known, query));
             let in_time = timeout(PATIENCE, &mut asking).await;
             let is_late = in_time.is_err();
-            let answer =
-                in_time
-                    .context("it is late")
-                    .flatten()
-                    .and_then(|answer| match answer.status {
-                        StatusCode::UNAUTHORIZED => Ok(T::default()),
-                        _ => read(&answer),
-                    });
+            let answer = in_time.context("it is late").flatten();
+            let answer = answer.and_then(|(answer, may_deny)| {
+                let verdict = match answer.status {
+                    StatusCode::UNAUTHORIZED => T::default(),
+                    _ => read(&answer)?,
+                };
+                ensure!(may_deny || verdict != T::default(), Refusal::NotReady);
+                Ok(verdict)
+            });
             is_failing.store(answer.is_err(), Relaxed);
             _ = tell.send(answer);
             if is_late {

@@ -43,6 +43,8 @@ pub struct Script {
     /// That of each connection, by the client's end.
     pub processes: HashMap<SocketAddr, u64>,
     pub denying_process: Option<u64>,
+    /// It has yet to read its RBAC objects, so it fails `/readyz` and refuses callers.
+    pub starting_process: Option<u64>,
     pub metrics: String,
     pub pods: Vec<Value>,
     /// How many pods each page says that there are after it.
@@ -316,7 +318,9 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
     let mut unpublished = script.unpublished_user_headers.iter();
     let unpublished = unpublished.find_map(|name| request.headers.get(*name)?.to_str().ok());
-    let denies = Some(process_of(script, request)) == script.denying_process || script.denies;
+    let process = Some(process_of(script, request));
+    let is_starting = process == script.starting_process;
+    let denies = process == script.denying_process || script.denies || is_starting;
     let names_masters = |name: &&str| {
         request
             .headers
@@ -325,7 +329,12 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
     };
     match path.rsplit('/').next().unwrap() {
         "version" => (200, json!({"gitVersion": script.release})),
-        "readyz" if script.is_unready || script.unready == url => (500, json!({})),
+        "readyz" if request.headers.contains_key("authorization") && caller(request).is_none() => {
+            (401, json!({}))
+        }
+        "guarded" if caller(request).is_none() => (401, json!({})),
+        "guarded" => (if denies { 403 } else { 200 }, json!({})),
+        "readyz" if is_starting || script.is_unready || script.unready == url => (500, json!({})),
         "readyz" if script.has_lost_etcd && !query.contains("exclude=etcd") => (500, json!({})),
         "readyz" | "api" | "apis" => (200, json!({})),
         "customresourcedefinitions" => (200, json!({"items": script.definition.as_slice()})),

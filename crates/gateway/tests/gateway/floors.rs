@@ -226,3 +226,16 @@ async fn a_kind_is_passed_on_while_the_store_will_not_note_its_return() {
     until_it_goes_to(&gateway, &ann, PODS, "memory").await;
     assert_eq!(note(&world)["is_elsewhere"], false);
 }
+
+#[tokio::test]
+async fn a_resume_that_its_review_denies_and_kube_apiserver_allows_is_held_to_the_floor() {
+    let world = World::new(1);
+    set_note(&world, json!({"since": 50}));
+    world.script.lock().denies = true;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    for (revision, is_served) in [(49, false), (50, true)] {
+        let resume = format!("{PODS}?watch=1&resourceVersion={revision}");
+        let answer = get(&gateway, &ann, &resume, &[]).await;
+        assert_eq!(answer.headers().contains_key("served-by"), is_served);
+    }
+}

@@ -14,5 +14,6 @@ mod processes;
 mod resumes;
 mod rights;
 mod second_tries;
+mod startup;
 mod watch_timeouts;
 mod world;
