@@ -211,6 +211,56 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			assert.Regexp(t, `"code":410|"gone-2"`, event)
 		})
 
+		for kind, hasSecondWatch := range map[string]bool{"shim": true, "wedge": false} {
+			name := fmt.Sprint("a moved watch leaves out a change that is overwritten, and a second watch works: ", hasSecondWatch)
+			run(name, func(t *testing.T, reader managedReader, proxy *processProxy) {
+				path, create := define(t, kind, "gone-1", "gone-2")
+				_, revision := reader.fromMemory(path)
+				next := reader.watch(path+"?", revision)
+				etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
+				uid := cluster.Kubectl("get --raw " + path + "/gone-2")
+				uid = regexp.MustCompile(`"uid":"[^"]+"`).FindString(uid)
+				var isTaken atomic.Bool
+				proxy.answer(func(request *http.Request) bool {
+					isShortWatch := request.URL.Query().Get("timeoutSeconds") == "3"
+					return isShortWatch && !hasSecondWatch || isLongWatch(request) && !isTaken.Swap(true)
+				}, func(w http.ResponseWriter, request *http.Request) {
+					if !isLongWatch(request) {
+						w.WriteHeader(http.StatusTooManyRequests)
+						return
+					}
+					assert.EqualValues(t, 2, sure(etcd.Delete(t.Context(), "/registry/example.com/"+kind+"s/gone-", clientv3.WithPrefix())).Deleted)
+					create("gone-2")
+					forwarder.ServeHTTP(&withoutEvent{ResponseWriter: w, text: uid}, request)
+				})
+				proxy.breakLongWatches()
+				event := next()
+				if strings.Contains(event, `"gone-1"`) {
+					event = next()
+				}
+				assert.Regexp(t, `"code":410|"DELETED".*"gone-2"`, event)
+			})
+		}
+
+		run("the changes during a move reach watchers", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "dent", "a")
+			_, revision := reader.fromMemory(path)
+			next := reader.watch(path+"?", revision)
+			var isTaken atomic.Bool
+			proxy.answer(func(request *http.Request) bool {
+				return isLongWatch(request) && !isTaken.Swap(true)
+			}, func(w http.ResponseWriter, request *http.Request) {
+				for number := range 20 {
+					create(fmt.Sprint("n", number))
+				}
+				forwarder.ServeHTTP(w, request)
+			})
+			proxy.breakLongWatches()
+			for number := range 20 {
+				require.Contains(t, next(), fmt.Sprintf(`"name":"n%d"`, number))
+			}
+		})
+
 		run("watchers do not wait for a frozen list", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "bolt", "a")
 			_, revision := reader.fromMemory(path)

@@ -45,8 +45,6 @@ pub struct Barrier {
     is_watching: bool,
     /// The store was no further than this when the long watch opened, if that is known yet.
     opened_by: Option<i64>,
-    /// The latest revision of which the long watch may have left out a part. No earlier list clears a doubt.
-    distrusted: Option<i64>,
     /// How often a process that vouched for the objects has been lost. The next may have another
     /// history or other defaults, under the same revisions. The lack of a first list counts too.
     doubts: Doubt,
@@ -92,7 +90,6 @@ impl Barrier {
             has_gone_back: false,
             is_watching: false,
             opened_by: None,
-            distrusted: None,
             doubts: Doubt(1),
             cleared: Doubt(0),
             trusted_until: None,
@@ -197,18 +194,6 @@ impl Barrier {
         self.opened_by.is_none_or(|it| revision <= it)
     }
 
-    pub fn distrusts(&self) -> bool {
-        self.distrusted.is_some()
-    }
-
-    /// No read passes until a list at or after `revision` has equalled the cache's objects.
-    pub fn distrust(&mut self, revision: i64) {
-        self.distrusted = self.distrusted.max(Some(revision));
-        if self.is_trusted() {
-            self.raise_doubt();
-        }
-    }
-
     /// No read passes until a list that begins after this has cleared it.
     pub fn raise_doubt(&mut self) {
         if self.is_trusted() {
@@ -244,9 +229,7 @@ impl Barrier {
 
     /// A list of all of `revision` has equalled the cache's objects.
     pub fn clear(&mut self, doubt: Doubt, revision: i64) {
-        if Some(revision) >= self.distrusted {
-            (self.cleared, self.distrusted) = (doubt, None);
-        }
+        self.cleared = doubt;
         self.deliver(Mark::whole(revision));
     }
 

@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::barrier::Barrier;
 use super::mark::Mark;
+use super::recount::{Count, Recount};
+use super::requests::watch_cache_revision;
 use super::seams::Seam;
 use super::upstream::KindUpstream;
 use super::{MAX_MISSES, PATIENCE, RETRY};
@@ -35,9 +37,9 @@ const FETCHES_AT_ONCE: usize = 16;
 /// A long watch that has yet to be read.
 pub struct Opened {
     response: Response<Incoming>,
-    after: i64,
-    /// Its changes up to here are left out, since the first list has them.
-    pub start: i64,
+    pub after: i64,
+    /// Its process had reached this revision before, so it has not opened inside an earlier one.
+    reached: i64,
 }
 
 impl Opened {
@@ -46,6 +48,7 @@ impl Opened {
         kind: &Kind,
         mut connection: Dedicated<'_>,
     ) -> Result<Self, Failure> {
+        let reached = watch_cache_revision(&mut connection, kind).await?;
         let path = kind.watch_path(after, WATCH_SECONDS) + "&allowWatchBookmarks=true";
         let opening = connection.open(Query::get(&path, kind.accept()));
         let response = (timeout(OPEN_TIMEOUT, opening).await).context("it does not answer")??;
@@ -53,7 +56,7 @@ impl Opened {
         Ok(Self {
             response,
             after,
-            start: after,
+            reached,
         })
     }
 }
@@ -65,6 +68,8 @@ enum End {
     Stalled,
     /// That process cannot go on from the position.
     TooOld,
+    /// It may have opened inside a revision that changed several objects.
+    MayLackChanges,
 }
 
 impl KindUpstream {
@@ -80,12 +85,15 @@ impl KindUpstream {
             let is_miss = match opened {
                 Ok(Some(watch)) => {
                     if std::mem::replace(&mut has_watched, true) {
-                        self.open_seam().await;
+                        self.open_seam(|_| {}).await;
                     } else {
                         self.prover.open_watch();
                     }
                     let end = self.relay(watch, stall).await;
                     self.prover.with_barrier(Barrier::lose_watch);
+                    if end == End::MayLackChanges {
+                        return "its watch has opened at a revision that changed several objects";
+                    }
                     if position() > before || began.elapsed() > 2 * OPEN_TIMEOUT {
                         (misses, last_well) = (0, Instant::now());
                     }
@@ -122,11 +130,12 @@ impl KindUpstream {
         }
     }
 
-    /// Has the cache hold back what the watch brings from now on, if a list is due.
-    async fn open_seam(&self) {
+    /// Has the cache hold back what the watch brings from now on, if a list is due after `step`.
+    async fn open_seam(&self, step: impl FnOnce(&mut Barrier)) {
         let Ok(permit) = self.news.reserve().await else {
             return;
         };
+        self.prover.with_barrier(step);
         let seam = Seam {
             doubt: self.prover.open_watch(),
             revision: self.prover.with_barrier(|it| it.position()),
@@ -142,7 +151,7 @@ impl KindUpstream {
         Opened {
             response,
             after,
-            start,
+            reached,
         }: Opened,
         stall: Duration,
     ) -> End {
@@ -154,13 +163,9 @@ impl KindUpstream {
                 frame
             })
         }));
-        let (began, mut was_behind, mut mark) = (Instant::now(), false, Mark::whole(start));
+        let (began, mut was_behind, mut mark) = (Instant::now(), false, Mark::whole(after));
         let (mut completing, mut has_ended) = (FuturesOrdered::new(), false);
-        let mut needs_seam = false;
-        let is_listed = |news: &Replayed| match news {
-            Replayed::Change(change) => (after + 1..=start).contains(&change.version.revision),
-            _ => false,
-        };
+        let mut recount = Recount::new(self);
         loop {
             has_new_bytes.store(false, Relaxed);
             let may_read = !has_ended && completing.len() < FETCHES_AT_ONCE;
@@ -170,9 +175,7 @@ impl KindUpstream {
                 next = timeout(stall, wire.replayed()), if may_read => {
                     if let Ok(next) = next {
                         has_ended = matches!(next, None | Some(Replayed::TooOld));
-                        if !next.as_ref().is_some_and(is_listed) {
-                            completing.push_back(self.complete(next));
-                        }
+                        completing.push_back(self.complete(next));
                     } else if completing.is_empty() {
                         if was_behind && !has_new_bytes.load(Relaxed) {
                             return End::Stalled;
@@ -188,31 +191,39 @@ impl KindUpstream {
                 Err(end) => return end,
             };
             mark = mark.after(&news);
-            let is_suspect = self
-                .prover
-                .with_barrier(|it| it.may_have_opened_in(mark.revision));
-            let is_distrusted = is_suspect && matches!(news, Replayed::Change(_));
-            needs_seam |= is_distrusted;
-            // Later changes could overwrite what the watch has left out.
-            if !is_suspect
-                && std::mem::take(&mut needs_seam)
-                && self.prover.with_barrier(|it| it.distrusts())
-            {
-                self.open_seam().await;
+            let is_suspect = matches!(news, Replayed::Change(_))
+                && mark.revision >= reached.max(after + 1)
+                && (self.prover).with_barrier(|it| it.may_have_opened_in(mark.revision));
+            let mut needs_list = false;
+            if is_suspect {
+                match recount.changes_of(mark.revision).await {
+                    Count::One => {}
+                    Count::Several => return End::MayLackChanges,
+                    Count::Unknown => needs_list = true,
+                }
+            } else {
+                recount.close();
             }
             _ = self.room.subscribe().wait_for(|it| *it >= 0).await;
             self.room.send_modify(|it| *it -= news.room_taken());
             // In this order, so that no position is announced ahead of a change below it.
             _ = self.news.send(News::Watched(news)).await;
+            // A list at this very revision shows what is missing, before later changes can overwrite it.
+            if needs_list {
+                self.open_seam(|it| {
+                    it.raise_doubt();
+                    it.deliver(mark);
+                })
+                .await;
+            }
             let lags = self.prover.with_barrier(|it| {
-                if is_distrusted {
-                    it.distrust(mark.revision);
-                }
                 it.deliver(mark);
                 it.take_lag()
             });
             self.announce().await;
-            if lags && began.elapsed() > STALLS_TO_CATCH_UP * stall {
+            if lags && began.elapsed() > STALLS_TO_CATCH_UP * stall
+                || needs_list && self.seams.is_full()
+            {
                 return End::Stalled;
             }
         }

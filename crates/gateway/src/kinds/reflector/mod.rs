@@ -10,6 +10,7 @@ mod feed;
 mod lister;
 mod mark;
 mod prover;
+mod recount;
 mod requests;
 mod seams;
 mod survey;
@@ -72,8 +73,6 @@ pub struct Reflector {
 struct Start {
     release: Pinned,
     watch: Opened,
-    /// Whether it begins at a revision that was read after the watch had opened.
-    is_past_opening: bool,
     conduct: Conduct,
 }
 
@@ -206,17 +205,9 @@ impl Reflector {
             // Without etcd a resume needs the list too, so that is never put off.
             is_large: false,
         };
-        let mut watch = Opened::after(revision, kind, connection).await?;
-        // Beginning after the revision in which the watch may have opened saves a second list.
-        let later = match timeout(WARMING_TIMEOUT, dial_and_probe(release.server(), kind)).await {
-            Ok(Ok((_, probe))) => revision_of(&probe).ok().filter(|it| *it >= revision),
-            _ => None,
-        };
-        watch.start = later.unwrap_or(revision);
         Ok(Start {
+            watch: Opened::after(revision, kind, connection).await?,
             release,
-            watch,
-            is_past_opening: later.is_some(),
             conduct,
         })
     }
@@ -244,12 +235,11 @@ impl Reflector {
         Start {
             release,
             watch,
-            is_past_opening,
             conduct,
         }: Start,
         spread: Arc<Spread>,
     ) -> Reason {
-        let revision = watch.start;
+        let revision = watch.after;
         let defined_at = *self.defined_at.get_or_insert(revision);
         let (
             Shared {
@@ -289,11 +279,6 @@ impl Reflector {
             oldest_accepted: Arc::default(),
             release,
         });
-        if is_past_opening {
-            upstream
-                .prover
-                .with_barrier(|it| it.note_opened_by(revision));
-        }
         routes.note_location(kind, revision, conduct);
         routes.note_defined_at(kind, defined_at);
         let reflection = Reflection {

@@ -79,6 +79,16 @@ pub async fn probe(connection: &mut Dedicated<'_>, kind: &Kind) -> Result<Answer
     (timeout(PROBE_TIMEOUT, probing).await).context("it does not answer")?
 }
 
+/// The revision that the process's watch cache has reached. A consistent probe may be answered by etcd instead.
+pub async fn watch_cache_revision(
+    connection: &mut Dedicated<'_>,
+    kind: &Kind,
+) -> Result<i64, Failure> {
+    let path = probe_path(kind) + "&resourceVersion=0";
+    let asking = timeout(PROBE_TIMEOUT, connection.ask(Query::get(&path, JSON)));
+    Ok(revision_of(&asking.await.context("it does not answer")??)?)
+}
+
 /// Whether the process passes `revision` within `patience`. It has then taken in all of its changes.
 pub async fn passes(
     connection: &mut Dedicated<'_>,

@@ -208,21 +208,13 @@ fn a_store_that_stands_still_is_listed_if_no_bookmark_comes() {
 }
 
 #[test]
-fn a_revision_in_which_the_watch_may_have_opened_needs_a_list_of_its_own() {
+fn a_watch_may_have_opened_in_any_revision_up_to_the_first_probe_after_it() {
     let mut barrier = listed_at(10);
+    barrier.note_opened_by(10);
     barrier.lose_watch();
-    let doubt = barrier.open_watch();
+    barrier.open_watch();
     assert!(barrier.may_have_opened_in(12), "no probe has ruled it out");
     barrier.note_opened_by(11);
+    barrier.note_opened_by(12);
     assert!(barrier.may_have_opened_in(11) && !barrier.may_have_opened_in(12));
-
-    barrier.distrust(11);
-    barrier.deliver(Mark::whole(10).after_change(11).after_change(12));
-    barrier.clear(doubt, 10);
-    assert_eq!(barrier.listable(), None);
-    barrier.clear(doubt, 11);
-    assert_eq!(barrier.listable(), Some(11));
-
-    barrier.distrust(12);
-    assert!(barrier.doubt().is_some(), "a watch may bring it late");
 }
