@@ -124,7 +124,10 @@ impl Memory for ApiOnlyMemory {
     }
 
     async fn finish(&self, kind: &KindName) {
-        let upstream = (self.kinds.kinds.read().get(kind)).and_then(|it| it.upstream.clone());
+        // Before its first list a kind has no watchers, and nothing that could be flushed.
+        let upstream = (self.kinds.kinds.read().get(kind))
+            .filter(|it| it.history.view().has_state)
+            .and_then(|it| it.upstream.clone());
         if let Some(upstream) = upstream {
             _ = tokio::time::timeout(FLUSH_TIMEOUT, upstream.flush()).await;
             tokio::time::sleep(LAST_DELETIONS).await;
