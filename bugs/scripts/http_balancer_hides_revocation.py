@@ -2,24 +2,27 @@
 
 The cluster's address is HAProxy, which ends TLS, checks /readyz and deals out requests: reviews to the second kube-apiserver, the rest
 to the first. The second loses etcd. A user's binding is deleted, and then a config map is written. No kube-apiserver shows it to that
-user, so a cache with only the API must not. CONTROL=1 leaves the second kube-apiserver its etcd.
+user, so a cache with only the API must not. It may refuse such a balancer. With the case "tcp", HAProxy passes TCP on, and the cache
+must serve. CONTROL=1 leaves the second kube-apiserver its etcd.
 """
 
 from concurrent.futures import ThreadPoolExecutor
 
 from api_only import *
 
+PASSES_TCP = "tcp" in sys.argv
 MAPS, BINDINGS = f"{DEFAULT}/configmaps", f"{RBAC}/namespaces/default/rolebindings"
 
 
 def start_balancer(rig):
     for name in ("server.crt", "server.key"):
         rig.append(name, to="server.pem")
-    lines = ["global", "nbthread 2", "maxconn 200", "listen cluster", "mode http", "balance roundrobin"]
-    lines += [f"bind 127.0.0.1:{BALANCER} ssl crt server.pem alpn h2,http/1.1"]
+    mode, front, back = ("tcp", "", "") if PASSES_TCP else ("http", "ssl crt server.pem alpn h2,http/1.1", "ssl")
+    lines = ["global", "nbthread 2", "maxconn 200", "listen cluster", f"mode {mode}", "balance roundrobin"]
+    lines += [f"bind 127.0.0.1:{BALANCER} {front}"]
     lines += ["timeout connect 5s", "timeout client 1h", "timeout server 1h", "option httpchk GET /readyz"]
-    lines += [f"server api-{port} 127.0.0.1:{port} check check-ssl ca-file ca.crt ssl" for port in APIS[:2]]
-    lines += [f"use-server api-{APIS[1]} if {{ path_end reviews }}", f"use-server api-{API} if TRUE"]
+    lines += [f"server api-{port} 127.0.0.1:{port} check check-ssl ca-file ca.crt {back}" for port in APIS[:2]]
+    lines += [f"use-server api-{APIS[1]} if {{ path_end reviews }}", f"use-server api-{API} if TRUE"] * (not PASSES_TCP)
     (rig.dir / "haproxy.cfg").write_text("\n".join(lines) + "\n")
     rig.wait_ready("haproxy", rig.spawn("haproxy", "haproxy", "-f", "haproxy.cfg"), lambda: read(rig, BALANCER, "/readyz"))
 
@@ -32,7 +35,8 @@ def check(rig):
     Relay(SPARE, lambda: [STORE], lambda: (lambda _: flowing.wait(), lambda _: flowing.wait()))
     start_api(rig, APIS[1], etcd=f"http://127.0.0.1:{SPARE}")
     start_balancer(rig)
-    start_cache(rig, CACHE, BALANCER)
+    if refuses_balancer(rig, MAPS):
+        return ["the cache refuses a balancer that passes TCP on"] * PASSES_TCP
     from_memory(rig, CACHE, f"{MAPS}?resourceVersion=0")
     rig.write(f"{DEFAULT}/serviceaccounts", {"metadata": {"name": "app"}})
     app = [("Authorization", "Bearer " + rig.write(f"{DEFAULT}/serviceaccounts/app/token", {"spec": {}})["status"]["token"])]

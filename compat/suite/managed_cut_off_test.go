@@ -95,7 +95,7 @@ func (p *cutOffProxy) startCache(t *testing.T, cluster *harness.Managed, reader 
 	return startCacheBehind(t, cluster, server)
 }
 
-// startCacheBehind starts the server, and a cache that takes it for kube-apiserver.
+// startCacheBehind starts the server, and a cache that takes it for kube-apiserver on our word.
 func startCacheBehind(t *testing.T, cluster *harness.Managed, server *httptest.Server) *harness.Server {
 	server.EnableHTTP2 = true
 	server.StartTLS()
@@ -105,6 +105,7 @@ func startCacheBehind(t *testing.T, cluster *harness.Managed, server *httptest.S
 	cache := cluster.StartCaches(1)[0]
 	cache.Crash()
 	cache.Argv[slices.Index(cache.Argv, "--kubeconfig")+1] = harness.TokenKubeconfig(t, server.URL, authority, cluster.Kubectl("create token -n tidemark tidemark"))
+	cache.Argv = append(cache.Argv, "--balancer-passes-tcp")
 	cache.Launch().Await()
 	t.Cleanup(func() { cache.Crash() })
 	return cache

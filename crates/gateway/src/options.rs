@@ -20,6 +20,13 @@ pub struct Options {
     // every secret of the cluster. Turn it on if many clients list them all. See journal/api-only.md.
     #[arg(long, conflicts_with = "upstream")]
     pub cache_secrets: bool,
+    /// With no --upstream, take the operator's word that TLS ends at kube-apiserver. It is for a balancer
+    /// that passes TCP on and routes by server name, which hides that from the cache
+    // It lets a cache work behind such a balancer. It is off because behind one that ends TLS, a cache can
+    // keep old defaults and miss a revocation. Turn it on only if the cache refuses an address that you know
+    // to pass TCP on. See journal/where-tls-ends.md.
+    #[arg(long, conflicts_with = "upstream")]
+    pub balancer_passes_tcp: bool,
     /// How long a review that accepts a token or allows a read is used again, up to 5s. A revoked
     /// permission then goes on working for that long. Not with --upstream
     // It saves a client that polls 4 ms a read, and kube-apiserver 2 ms of processor time. It is off

@@ -19,6 +19,7 @@ mod server;
 mod spread;
 mod standing;
 mod startup;
+mod tls_end;
 mod unknown_headers;
 
 use std::collections::BTreeMap;
@@ -111,7 +112,10 @@ impl ApiServers {
         let named_authorities = Arc::<NamedAuthorities>::default();
         let server = |url: &String| {
             let named = named_authorities.clone();
-            Server::new(url, security.clone(), credentials.clone(), named)
+            let mut server = Server::new(url, security.clone(), credentials.clone(), named)?;
+            server.tls_end =
+                (options.is_api_only && !options.balancer_passes_tcp).then(Default::default);
+            anyhow::Ok(server)
         };
         let servers: Vec<_> = urls.iter().map(server).collect::<Result<_, _>>()?;
         let unchecked = servers.iter().map(|server| ServerReport {
@@ -265,7 +269,8 @@ impl ApiServers {
                 self.reload();
             }
         };
-        tokio::join!(join_all(checks), reloads);
+        let tls_ends = self.servers.iter().map(Server::keep_checking_tls_end);
+        tokio::join!(join_all(checks), join_all(tls_ends), reloads);
     }
 
     async fn keep_checking_one(&self, index: usize) {

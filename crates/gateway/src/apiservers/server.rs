@@ -37,6 +37,7 @@ use super::health::Readiness;
 use super::named_authorities::{NamedAuthorities, SubjectRecorder, Subjects};
 use super::process::Process;
 use super::startup::StartupCheck;
+use super::tls_end::TlsEnd;
 use super::unknown_headers::UnknownHeaders;
 use crate::rounds::Rounds;
 
@@ -67,6 +68,8 @@ pub struct Server {
     pub(super) transport_security: ArcSwapOption<HeaderValue>,
     pub(super) security: Security,
     pub(super) credentials: Arc<ArcSwap<Credentials>>,
+    /// `None` if it does not matter where TLS ends, or the operator has vouched for that.
+    pub(super) tls_end: Option<TlsEnd>,
     named_authorities: Arc<NamedAuthorities>,
     /// Where our own latest dials have led, newest first.
     reached: Mutex<VecDeque<Process>>,
@@ -220,6 +223,7 @@ impl Server {
             transport_security: ArcSwapOption::empty(),
             security,
             credentials,
+            tls_end: None,
             named_authorities,
             reached: Mutex::default(),
             processes_met: AtomicUsize::new(0),
@@ -585,6 +589,7 @@ impl Server {
         credentials: &Credentials,
         config: ClientConfig,
     ) -> anyhow::Result<impl Io + use<>> {
+        self.ensure_tls_ends_there().await?;
         let host = self.authority.host().trim_matches(['[', ']']);
         let name = credentials.contents.kubeconfig.server_name.as_deref();
         let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;

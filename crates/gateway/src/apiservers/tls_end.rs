@@ -1,0 +1,197 @@
+//! Checks that TLS ends at kube-apiserver, and not at a balancer in front of it.
+//!
+//! A cache with only the Kubernetes API relies on each connection staying with one process. A balancer that
+//! ends TLS can give each request to another. Every kube-apiserver makes a certificate for its own loopback
+//! client, and shows it to whoever asks for that server name. Such a balancer shows its own instead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use parking_lot::Mutex;
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::server::CONNECT_TIMEOUT;
+use super::{CHECK_INTERVAL, Lane, Server};
+
+const LOOPBACK_NAME: &str = "apiserver-loopback-client";
+/// An address may lead to several balancers, so a refusal stands until this many checks in a row have passed.
+const CHECKS_TO_RECOVER: usize = 20;
+const INTERVAL_WHILE_RECOVERING: Duration = Duration::from_millis(100);
+const BY_NAME: &str =
+    "If the balancer passes TCP on and only routes by server name, give --balancer-passes-tcp";
+
+/// What the checks have found at one address.
+#[derive(Default)]
+pub(super) struct TlsEnd(Mutex<Finding>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Finding {
+    /// The latest check got no answer, so a balancer may be in the middle of being replaced.
+    #[default]
+    Unknown,
+    AtApiServer,
+    Elsewhere {
+        passed_since: usize,
+    },
+}
+
+impl Finding {
+    /// `is_api_server` is `None` if the check got no answer.
+    fn after(self, is_api_server: Option<bool>) -> Self {
+        match (self, is_api_server) {
+            (_, Some(false)) => Self::Elsewhere { passed_since: 0 },
+            (Self::Elsewhere { .. }, None) => self,
+            (Self::Elsewhere { passed_since }, _) if passed_since + 1 < CHECKS_TO_RECOVER => {
+                Self::Elsewhere {
+                    passed_since: passed_since + 1,
+                }
+            }
+            (_, Some(true)) => Self::AtApiServer,
+            (_, None) => Self::Unknown,
+        }
+    }
+}
+
+impl Server {
+    /// Fails unless a connection may be made to this address.
+    pub(super) async fn ensure_tls_ends_there(&self) -> anyhow::Result<()> {
+        let Some(end) = &self.tls_end else {
+            return Ok(());
+        };
+        if *end.0.lock() == Finding::Unknown {
+            self.check_tls_end(end).await?;
+        }
+        if let Finding::Elsewhere { .. } = *end.0.lock() {
+            bail!(
+                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
+                self.url
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) async fn keep_checking_tls_end(&self) {
+        let Some(end) = &self.tls_end else { return };
+        loop {
+            let is_recovering = matches!(*end.0.lock(), Finding::Elsewhere { passed_since: 1.. });
+            sleep(if is_recovering {
+                INTERVAL_WHILE_RECOVERING
+            } else {
+                CHECK_INTERVAL
+            })
+            .await;
+            _ = self.check_tls_end(end).await;
+        }
+    }
+
+    async fn check_tls_end(&self, end: &TlsEnd) -> anyhow::Result<()> {
+        let outcome = timeout(CONNECT_TIMEOUT, Box::pin(self.shows_loopback_certificate())).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)));
+        let mut finding = end.0.lock();
+        *finding = finding.after(outcome.as_ref().ok().copied());
+        // A balancer can be replaced while the cache runs. The connections made since then must not stay in use.
+        if let Finding::Elsewhere { .. } = *finding {
+            self.retire_own_connections();
+            self.retire_callers_connections();
+            self.close_unshared_connections();
+        }
+        outcome.map(drop)
+    }
+
+    /// Makes a handshake on a connection of its own, and sends nothing on it.
+    async fn shows_loopback_certificate(&self) -> anyhow::Result<bool> {
+        let mut config = self.credentials.load().tls(Lane::Bare, b"http/1.1");
+        config.resumption = Resumption::disabled();
+        let algorithms = config.crypto_provider().signature_verification_algorithms;
+        let verifier = LoopbackSubject(algorithms.supported_schemes());
+        config
+            .dangerous()
+            .set_certificate_verifier(Arc::new(verifier));
+        let socket = self.security.connect_tcp(&self.url).await?;
+        let connector = TlsConnector::from(Arc::new(config));
+        match connector.connect(LOOPBACK_NAME.try_into()?, socket).await {
+            Ok(mut stream) => {
+                _ = stream.shutdown().await;
+                Ok(true)
+            }
+            Err(why) => match why.get_ref().and_then(|it| it.downcast_ref()) {
+                Some(Error::InvalidCertificate(_) | Error::AlertReceived(_)) => Ok(false),
+                _ => Err(why).with_context(|| {
+                    format!(
+                        "the TLS handshake with {} for {LOOPBACK_NAME} failed. {BY_NAME}",
+                        self.url
+                    )
+                }),
+            },
+        }
+    }
+}
+
+/// Looks only at the subject. No authority signs that certificate, and the check guards against a mistake in
+/// the set-up, not against an attacker.
+#[derive(Debug)]
+struct LoopbackSubject(Vec<SignatureScheme>);
+
+impl ServerCertVerifier for LoopbackSubject {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let (_, leaf) =
+            x509_parser::parse_x509_certificate(leaf).or(Err(CertificateError::BadEncoding))?;
+        let mut names = leaf.subject().iter_common_name();
+        let name = names.next().and_then(|it| it.as_str().ok());
+        // The time of its making follows the name. A proxy that makes a certificate for any name adds none.
+        match name.and_then(|it| it.split_once('@')) {
+            Some((LOOPBACK_NAME, _)) => Ok(ServerCertVerified::assertion()),
+            _ => Err(CertificateError::NotValidForName.into()),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.clone()
+    }
+}
+
+#[test]
+fn an_address_at_which_only_some_connections_end_at_kube_apiserver_stays_refused() {
+    let mut finding = Finding::default().after(Some(false));
+    for check in [Some(true), None, Some(true), Some(false)].repeat(CHECKS_TO_RECOVER) {
+        finding = finding.after(check);
+        assert!(matches!(finding, Finding::Elsewhere { .. }));
+    }
+    for _ in 0..CHECKS_TO_RECOVER {
+        finding = finding.after(Some(true));
+    }
+    assert_eq!(finding, Finding::AtApiServer);
+    assert_eq!(finding.after(None), Finding::Unknown);
+}
