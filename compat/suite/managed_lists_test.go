@@ -609,6 +609,40 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			assert.NotRegexp(t, `"name":"[ac]"`, body)
 		})
 
+		run("a later page of a custom kind goes on as a table", func(t *testing.T, reader managedReader, _ *processProxy) {
+			code, body := fetch(t, client, "GET", reader.url+secondPage(t, reader, "staple"), "", "Accept", "application/json;as=Table;v=v1;g=meta.k8s.io")
+			require.Equal(t, http.StatusOK, code, body)
+			assert.Contains(t, body, `"cells":["b"`)
+			assert.NotRegexp(t, `"name":"[ac]"`, body)
+		})
+
+		t.Run("a later page does not expire at a cache that is starting", func(t *testing.T) {
+			t.Parallel()
+			path, proxy := secondPage(t, managedReader{t, client, other.HTTP}, "grommet"), new(processProxy)
+			cache := proxy.startCache(t, cluster)
+			cache.Crash()
+			// The page is forwarded since its review fails, and the first survey waits.
+			mayStart := make(chan struct{})
+			proxy.answer(func(request *http.Request) bool {
+				return request.URL.Path == definitions || strings.HasSuffix(request.URL.Path, "/selfsubjectreviews")
+			}, func(w http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != definitions {
+					w.WriteHeader(http.StatusInternalServerError)
+					return
+				}
+				select {
+				case <-mayStart:
+					forwarder.ServeHTTP(w, request)
+				case <-t.Context().Done():
+				}
+			})
+			cache.Launch().AwaitOK(client, "/livez")
+			assert.Equal(t, http.StatusTooManyRequests, statusOf(client, cache.HTTP+path))
+			close(mayStart)
+			body, _ := managedReader{t, client, cache.Await().HTTP}.get(path)
+			assert.Contains(t, body, `"name":"b"`)
+		})
+
 		run("a later page of a custom kind goes on without a review", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path := secondPage(t, reader, "dowel")
 			proxy.answer(func(request *http.Request) bool {

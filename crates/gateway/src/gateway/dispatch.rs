@@ -170,7 +170,10 @@ impl Gateway {
             refusal.expiry().is_some()
                 || self.servers.is_api_only() && self.own_token(request).is_some()
         };
-        let (mut rewritten, fence) = match self.check_revision(visit, why, turn.is_none()).await {
+        let (mut rewritten, fence) = match self
+            .check_revision(visit, caller, why, turn.is_none())
+            .await
+        {
             Err(refusal) if !visit.is_allowed && is_revealing(&refusal) => {
                 let denial = Box::pin(self.denial_of(visit, &unchanged)).await?;
                 return denial.ok_or(refusal);
@@ -242,6 +245,7 @@ impl Gateway {
     async fn check_revision(
         &self,
         visit: &Visit<'_>,
+        caller: &Credential,
         why: Why,
         may_wait: bool,
     ) -> Result<(Option<Parts>, Option<Fence>), Refusal> {
@@ -253,9 +257,10 @@ impl Gateway {
             Box::pin(await_new_floor(&self.routes, visit)).await;
         }
         let fence = has_floors.then(|| fence(&self.memory, &self.routes, visit));
+        let continued = self.continued(visit, caller, !may_wait).await;
         let mut rewritten = match why.is_denial() {
-            true => self.continued(visit, !may_wait).await.unwrap_or_default(),
-            false => self.continued(visit, !may_wait).await?,
+            true => continued.unwrap_or_default(),
+            false => continued?,
         };
         if rewritten.is_none() && !why.is_denial() && has_floors {
             rewritten = Box::pin(self.leave_old_form(visit)).await?;
@@ -568,20 +573,33 @@ impl Gateway {
 
     /// The request to pass on in place of one that has a cache's continue token. If there is none,
     /// the token has expired, since only that makes clients start over.
-    async fn continued(&self, visit: &Visit<'_>, has_turn: bool) -> Result<Option<Parts>, Refusal> {
+    async fn continued(
+        &self,
+        visit: &Visit<'_>,
+        caller: &Credential,
+        has_turn: bool,
+    ) -> Result<Option<Parts>, Refusal> {
         let (Some(read), Some(token)) = (visit.read, self.own_token(visit.request)) else {
             return Ok(None);
         };
+        // Before its first survey the cache cannot tell whether the token has expired.
+        let started = self.routes.check_started();
         // No store shows a change of its CRD, and the survey may be behind.
         let must_ask = self.servers.is_api_only() && self.routes.is_custom(read);
         // Strangers must not cause lists without limit. A caller whose review has failed holds one of few turns.
-        let written_at = match must_ask && (visit.user.is_some() || has_turn) {
+        // The caller of a table has had no review yet.
+        let may_ask = must_ask
+            && (visit.user.is_some()
+                || has_turn
+                || self.rights.authenticate(caller).await?.is_some());
+        let written_at = match may_ask {
             true => Box::pin(self.servers.definition_written_at(&read.resource())).await?,
             false => None,
         };
         let prefix = (self.routes).prefix_for_page(read, token.revision, written_at);
         let request =
             prefix.and_then(|prefix| with_their_token(visit.request, read, &prefix, &token));
-        request.map(Some).ok_or(Refusal::ContinueExpired)
+        let refusal = || started.map_or_else(Refusal::RetryLater, |()| Refusal::ContinueExpired);
+        request.map(Some).ok_or_else(refusal)
     }
 }
