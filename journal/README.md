@@ -60,6 +60,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
 | [kubernetes-at-full-size](kubernetes-at-full-size.md) | 8,000 and 20,000 stock nodes between machines, and the copy of etcd |
 | [api-only](api-only.md) | A barrier, resumes and an installation that need only the Kubernetes API |
+| [where-tls-ends](where-tls-ends.md) | With only the API, a balancer that ends TLS is noticed and refused |
 | [serving-before-the-copy](serving-before-the-copy.md) | Resumes in front of kube-apiserver while etcd is still being copied |
 | [sparing-etcd](sparing-etcd.md) | Mass deletes and old resumes in front of etcd |
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |

@@ -23,7 +23,7 @@ But a watch cannot be asked for progress, so [shown-versions](shown-versions.md)
 
 1. A list that names no revision is the most recent. So a write that was acknowledged before the read arrived has a revision at or below the probe's.
 2. Revisions of one resource compare as integers. Those of two resources are never compared, since they may lie in two etcds.
-3. A watch from a revision shows every later change in order, or fails. The long watch is always opened at the position, so after an event at *r* the cache has all changes below *r*. The exception is [the revision inside which it opened](bugs/watch_inside_revision_loses_its_rest.md), which a list has to cover.
+3. A watch from a revision shows every later change in order, or fails. The long watch is always opened at the position, so after an event at *r* the cache has all changes below *r*. The exception is [the revision inside which it opened](bugs/watch_inside_revision_loses_its_rest.md), whose changes [a second watch counts](bugs/moved_watch_skips_rewritten_version.md).
 4. A bookmark covers all that came before it on its own watch. A short watch that began at *a*, or whose last event was at *a*, and that then gets a bookmark at *b*, proves the range empty on every server.
 5. A revision can change several objects, and kube-apiserver takes them in one at a time. So *r* is [whole](bugs/managed_list_shows_part_of_revision.md) only once a watch has shown a later revision, or a bookmark at *r* with no event there. Only if etcd stands still for 1 s is a bookmark after *r*'s events believed.
 

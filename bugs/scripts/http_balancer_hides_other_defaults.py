@@ -9,33 +9,32 @@ and the cache must serve.
 
 from api_only import *
 
-PASSES_TCP = CONTROL or "tcp" in sys.argv
 SETS = "/apis/apps/v1/namespaces/default/statefulsets"
 GATE = "--feature-gates=MaxUnavailableStatefulSet="
 GRACE = ("--shutdown-watch-termination-grace-period=2s", "--shutdown-delay-duration=4s")
 
 
-def start_balancer(rig):
+def start_balancer(rig, passes_tcp):
     for name in ("server.crt", "server.key"):
         rig.append(name, to="server.pem")
-    mode, front, back = ("tcp", "", "") if PASSES_TCP else ("http", "ssl crt server.pem alpn h2,http/1.1", "ssl")
+    mode, front, back = ("tcp", "", "") if passes_tcp else ("http", "ssl crt server.pem alpn h2,http/1.1", "ssl")
     lines = ["global", "nbthread 2", "maxconn 200", "listen cluster", f"mode {mode}", f"bind 127.0.0.1:{BALANCER} {front}"]
     lines += ["timeout connect 5s", "timeout client 1h", "timeout server 1h", "option redispatch 1", "option httpchk GET /readyz"]
     lines += [f"server api-{port} 127.0.0.1:{port} check check-ssl ca-file ca.crt inter 500 {back}" for port in APIS]
     lines += [f"use-server api-{APIS[2]} if {{ urlp(watch) -m found }}", f"use-server api-{APIS[1]} if {{ srv_is_up(api-{APIS[2]}) }}"] * (
-        not PASSES_TCP
+        not passes_tcp
     )
     (rig.dir / "haproxy.cfg").write_text("\n".join(lines) + "\n")
     rig.wait_ready("haproxy", rig.spawn("haproxy", "haproxy", "-f", "haproxy.cfg"), lambda: read(rig, BALANCER, "/readyz"))
 
 
-def check(rig):
+def check(rig, passes_tcp=CONTROL):
     start_cluster(rig, GATE + "false", *GRACE)
     template = {"metadata": {"labels": {"a": "b"}}, "spec": {"containers": [{"name": "c", "image": "i"}]}}
     rig.write(SETS, {"metadata": {"name": "s"}, "spec": {"selector": {"matchLabels": {"a": "b"}}, "template": template}})
-    start_balancer(rig)
+    start_balancer(rig, passes_tcp)
     if refuses_balancer(rig, SETS):
-        return ["the cache refuses a balancer that passes TCP on"] * PASSES_TCP
+        return ["the cache refuses a balancer that passes TCP on"] * passes_tcp
     from_memory(rig, CACHE, SETS)
     second = start_api(rig, APIS[1], GATE + "true", *GRACE)
     keep_writing(rig, APIS[1])
@@ -61,4 +60,8 @@ def check(rig):
     return [f"20 s after the kube-apiserver that made the list has gone, {it}" for it in differences()]
 
 
-main(check)
+def tcp(rig):
+    return check(rig, passes_tcp=True)
+
+
+main(check, tcp)

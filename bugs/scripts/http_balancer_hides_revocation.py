@@ -10,33 +10,33 @@ from concurrent.futures import ThreadPoolExecutor
 
 from api_only import *
 
-PASSES_TCP = "tcp" in sys.argv
 MAPS, BINDINGS = f"{DEFAULT}/configmaps", f"{RBAC}/namespaces/default/rolebindings"
 
 
-def start_balancer(rig):
+def start_balancer(rig, passes_tcp):
     for name in ("server.crt", "server.key"):
         rig.append(name, to="server.pem")
-    mode, front, back = ("tcp", "", "") if PASSES_TCP else ("http", "ssl crt server.pem alpn h2,http/1.1", "ssl")
+    mode, front, back = ("tcp", "", "") if passes_tcp else ("http", "ssl crt server.pem alpn h2,http/1.1", "ssl")
     lines = ["global", "nbthread 2", "maxconn 200", "listen cluster", f"mode {mode}", "balance roundrobin"]
     lines += [f"bind 127.0.0.1:{BALANCER} {front}"]
     lines += ["timeout connect 5s", "timeout client 1h", "timeout server 1h", "option httpchk GET /readyz"]
     lines += [f"server api-{port} 127.0.0.1:{port} check check-ssl ca-file ca.crt {back}" for port in APIS[:2]]
-    lines += [f"use-server api-{APIS[1]} if {{ path_end reviews }}", f"use-server api-{API} if TRUE"] * (not PASSES_TCP)
+    lines += [f"use-server api-{APIS[1]} if {{ path_end reviews }}", f"use-server api-{API} if TRUE"] * (not passes_tcp)
     (rig.dir / "haproxy.cfg").write_text("\n".join(lines) + "\n")
     rig.wait_ready("haproxy", rig.spawn("haproxy", "haproxy", "-f", "haproxy.cfg"), lambda: read(rig, BALANCER, "/readyz"))
 
 
-def check(rig):
+def check(rig, passes_tcp=False):
     is_shown = lambda port: b"written-after-revocation" in read(rig, port, f"{MAPS}?resourceVersion=0", app).body
     flowing = threading.Event()
     flowing.set()
     start_cluster(rig)
-    Relay(SPARE, lambda: [STORE], lambda: (lambda _: flowing.wait(), lambda _: flowing.wait()))
-    start_api(rig, APIS[1], etcd=f"http://127.0.0.1:{SPARE}")
-    start_balancer(rig)
+    relay = BASE + 90 + passes_tcp  # It outlives its case, so it takes a port that the next rig does not check.
+    Relay(relay, lambda: [STORE], lambda: (lambda _: flowing.wait(), lambda _: flowing.wait()))
+    start_api(rig, APIS[1], etcd=f"http://127.0.0.1:{relay}")
+    start_balancer(rig, passes_tcp)
     if refuses_balancer(rig, MAPS):
-        return ["the cache refuses a balancer that passes TCP on"] * PASSES_TCP
+        return ["the cache refuses a balancer that passes TCP on"] * passes_tcp
     from_memory(rig, CACHE, f"{MAPS}?resourceVersion=0")
     rig.write(f"{DEFAULT}/serviceaccounts", {"metadata": {"name": "app"}})
     app = [("Authorization", "Bearer " + rig.write(f"{DEFAULT}/serviceaccounts/app/token", {"spec": {}})["status"]["token"])]
@@ -66,4 +66,8 @@ def check(rig):
     return [f"{len(shown)} lists, the last after {max(shown):.1f} s, showed an object that was written after the 403"] if shown else []
 
 
-main(check)
+def tcp(rig):
+    return check(rig, passes_tcp=True)
+
+
+main(check, tcp)

@@ -315,7 +315,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An export lets the Go client's read-write lock through, which then has two holders](export_misses_read_write_lock.md)
 - [`collections move` drops every declared kind and its writers if a cache has once served the new prefix](move_drops_declared_kinds.md)
 - [With only the API, consistent lists keep a lost history after a restore of etcd, if the old kube-apiserver froze](frozen_apiserver_hides_etcd_restore.md)
-- [With only the API and a balancer that ends TLS, consistent lists keep old defaults after a rolling restart](http_balancer_hides_other_defaults.md) (**open**)
+- [With only the API and a balancer that ends TLS, consistent lists keep old defaults after a rolling restart](http_balancer_hides_other_defaults.md)
 - [With only the API, consistent lists give the old objects for seconds after an APIService takes a built-in group](new_apiservice_leaves_built_in_objects.md)
 - [With only the API, watchers never get the deletions of a deleted CRD's objects if one connection pauses for 3 s](deleted_crd_drops_held_deletions.md)
 - [A cache that starts right after a rollback of etcd later resumes a watch from the lost history](prompt_cache_resumes_across_rollback.md) (**open**)
@@ -348,6 +348,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore that undoes a move, running caches list no objects](restore_before_move_lists_nothing.md)
 - [A write that mends one item's null can store a new null in another](stored_null_moves_to_other_item.md)
 - [With only the API, a cache whose watch opens inside a transaction loses the rest of it for good](watch_inside_revision_loses_its_rest.md)
+- [With only the API, a watcher misses a version if the cache's watch moves inside a transaction](moved_watch_skips_rewritten_version.md)
 - [After a documented restore of etcd that undoes a move, running caches list no objects](restored_etcd_before_move_lists_nothing.md)
 - [A write that mends one stored null could put another into a new item](mended_null_lets_another_in.md)
 
@@ -445,7 +446,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paused cache sends a plain reader the secrets of a new prefix inside its own](paused_cache_shows_inner_secrets.md)
 - [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md)
 - [While etcd is slow to list a lease's keys, any writer can renew that lease](slow_list_lets_any_writer_renew.md) (**open**)
-- [With only the API and a balancer that ends TLS, a revoked user is shown newer objects](http_balancer_hides_revocation.md) (**open**)
+- [With only the API and a balancer that ends TLS, a revoked user is shown newer objects](http_balancer_hides_revocation.md)
 
 ## Outage or memory
 
@@ -735,7 +736,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [If the first history goes on after an overrule, running caches refuse every watch](undone_overrule_expires_all_watches.md)
 - [In front of etcd, a cache whose tenant has no objects left stops serving after an outage](outage_stops_emptied_prefix.md)
 - [An idle cache keeps its peak of memory](idle_cache_keeps_its_peak.md)
-- [With only the API and a small window, one reset can keep a cache listing a busy kind again and again](one_reset_keeps_watch_moving.md) (**open**)
+- [With only the API and a small window, one reset can keep a cache listing a busy kind again and again](one_reset_keeps_watch_moving.md)
 - [Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s](dead_cache_holds_kubelets.md) (**open**)
 - [A client with one stream for each watch hangs at 10,000 watches](many_watch_streams_block_client.md) (**open**)
 
@@ -847,8 +848,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
 - [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
 - [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)
-- [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md) (**open**)
-- [With only the API, a cache that is starting answers a later page with 410](starting_cache_expires_page.md) (**open**)
+- [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md)
+- [With only the API, a cache that is starting answers a later page with 410](starting_cache_expires_page.md)
+- [With only the API, a custom kind's later page gets 410 if it is requested as a table](table_page_of_custom_kind_expires.md)
 - [A stalled watch ended at its deadline inside a revision, and with no bookmark](deadline_ends_watch_inside_revision.md)
 - [A new build of kube-apiserver makes every informer relist](patch_release_relists_fleet.md) (**open**)
 - [A quiet etcd watch is cancelled as compacted when its member restarts](restart_cancels_quiet_etcd_watch.md) (**open**)

@@ -1,6 +1,6 @@
 # With only the API and a balancer that ends TLS, a revoked user is shown newer objects
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of other testers' leads.
 
@@ -21,6 +21,8 @@ with the user's token to the script's two kube-apiservers, once before and once 
 | The user's own watch for 1 s, with or without `sendInitialEvents=false` | 200, then 403 | 200 after 1 s, with an error event | The status is the same. On a quiet resource, only the watch's clean end proves anything, a second later |
 
 So no request was found that proves a watch's permission promptly, and a watch shows the same objects as a list. A fix along these lines would delay every watch by a second, rest on the private format of
-kube-apiserver's tokens, and put reads that the user never made into the audit log. It would do so behind every balancer, since the cache cannot tell which ones end TLS. It was not made.
+kube-apiserver's tokens, and put reads that the user never made into the audit log. It would do so behind every balancer, since we thought that the cache cannot tell which ones end TLS. It was not made.
 
-**Test.** `bugs/scripts/http_balancer_hides_revocation.py`, which is expected to fail.
+**Fix.** The cache [notices such a balancer, and refuses it](../where-tls-ends.md).
+
+**Test.** `TestManagedClusterRefusesABalancerThatEndsTLS`, which fails without the fix. `bugs/scripts/http_balancer_hides_revocation.py` accepts the refusal, and its case `tcp` must be served.

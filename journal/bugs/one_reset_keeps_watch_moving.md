@@ -1,6 +1,6 @@
 # With only the API and a small window, one reset can keep a cache listing a busy kind again and again
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -15,4 +15,6 @@ and 0.6.0 does not have it. By reading, the default window needs well over 1 GiB
 Its `apiserver_terminated_watchers_total` rose by 8 in a minute. The rest is by reading. A moved watch now needs two lists before a read passes, and is lost before they are done. The next one begins with a backlog that is suspect too.
 Seams close about as fast as they open, so their limit does not end the run either.
 
-**Test.** `bugs/scripts/one_reset_keeps_watch_moving.py`, which is expected to fail.
+**Fix.** A move costs one list again, since [a second watch](moved_watch_skips_rewritten_version.md) has taken the second list's place.
+
+**Test.** `bugs/scripts/one_reset_keeps_watch_moving.py`.

@@ -1,6 +1,6 @@
 # With only the API, resets about once a second give a busy kind's watchers 410
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the latest fixes.
 
@@ -11,4 +11,6 @@ Every 3 or 4 s did no harm. 0.6.0 does not have it. Nor does the build before [t
 **Cause.** That fix's recorded cost. A move during which the kind changed takes two seams, and `LIST_GAP` (`crates/gateway/src/kinds/reflector/lister.rs`) lets one close each second, however small the list is. So moves that are less than
 two gaps and two lists apart pile up, until 12 seams end the run.
 
-**Test.** `bugs/scripts/repeated_resets_expire_watchers.py`, which is expected to fail.
+**Fix.** A move takes one seam again, since [a second watch](moved_watch_skips_rewritten_version.md) has taken the second list's place. Resets that come faster than a list and its gap of 1 s still pile up.
+
+**Test.** `bugs/scripts/repeated_resets_expire_watchers.py`.

@@ -1,6 +1,6 @@
 # With only the API, a cache that is starting answers a later page with 410
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the release, in a record of clients under faults.
 
@@ -12,4 +12,6 @@ The same stall does no harm once the cache has served any list. The cache fails 
 kube-apiserver's, for which it needs the kind's prefix. `Routes::prefix_for_page` (`crates/gateway/src/kinds/routes.rs:329`) has no entry before the first survey, and that counts as an expired token.
 A 429 while `built_in_surveyed` is 0 would have the client ask again. The same code runs in a cache that reads etcd, which was not tried.
 
-**Test.** `bugs/scripts/starting_cache_expires_page.py`, which is expected to fail.
+**Fix.** Until its first survey has ended, a cache answers 429 for a token that it cannot translate, with or without etcd.
+
+**Test.** `TestManagedClusterListsBesideItsWatch` ("a later page does not expire at a cache that is starting"), which fails without the fix, and `bugs/scripts/starting_cache_expires_page.py`.

@@ -14,7 +14,7 @@ and under load it also hit a forwarded watch, with three small pods in a transac
 (`crates/gateway/src/kinds/reflector/mark.rs`) takes the revision for whole at the next one. The list after a move is compared at the seam, which lies before it (`open_seam` in `reflector/feed.rs`).
 So the object stays wrong until its next write or the next comparison. By reading, a kind's first watch and a replay have the same gap. A comparison at a revision after the watch opened would show it.
 
-**Fix.** A watch can only have opened inside a revision that the store had reached by a probe sent afterwards. So the changes up to that probe are not taken on the watch's word.
+**Fix.** [A second watch](moved_watch_skips_rewritten_version.md) has since replaced the first two of these rules, and their cost. A watch can only have opened inside a revision that the store had reached by a probe sent afterwards. So the changes up to that probe are not taken on the watch's word.
 
 - **A first watch** is opened before the run's start is chosen. The run begins at that probe's revision, so the first list has all that the watch may lack. If the probe fails, the next rule applies.
 - **A moved watch** that brings such a change holds reads until a list at or after it has equalled the cache's objects (`Barrier::distrust`). What it brings from beyond the probe waits behind a second seam,
@@ -27,11 +27,10 @@ behind a round-robin balancer, so the comparison's probe is used. A first watch'
 
 **What remains,** by reading.
 
-- The changes up to the probe reach watchers after the first seam, about a second before the 410. If the object that was left out is written again before that probe, the list is equal, and only the version between is lost.
 - A short watch can open inside a revision too. Its bookmark passes that revision only if the long watch stalls after just as many of its changes for a second or more, and the next of them then ends the history with 410.
 
 **Cost.** A move during which the kind changed costs a second list. Consistent reads and later changes wait for it: 1 s and the list, and 1 s more in an idle etcd. Such a move takes two of the 12 seams.
-A run's start costs one more dial and probe. In a rolling restart with 40,000 objects, the slowest read went from 1.0 to 3.8 s. Two lesser bugs came with it, and are open: [one with a small window](one_reset_keeps_watch_moving.md), and [one with frequent resets](repeated_resets_expire_watchers.md). The fix stays, since the wrong answer was worse.
+A run's start costs one more dial and probe. In a rolling restart with 40,000 objects, the slowest read went from 1.0 to 3.8 s. Two lesser bugs came with it: [one with a small window](one_reset_keeps_watch_moving.md), and [one with frequent resets](repeated_resets_expire_watchers.md).
 
-**Test.** `TestManagedClusterListsBesideItsWatch` ("a first watch opens inside a revision" and "a watch moves inside a revision"), which fail without the fix, a case in `reflector/barrier/tests.rs`,
+**Test.** `TestManagedClusterListsBesideItsWatch` ("a first watch opens inside a revision" and "a watch moves inside a revision"), which fail without the fix,
 and `bugs/scripts/watch_inside_revision_loses_its_rest.py`.

@@ -1,0 +1,34 @@
+# Where TLS ends
+
+**Result.** A cache with only the Kubernetes API makes no connection to an address at which something other than kube-apiserver ends TLS. That closed two bugs that we had
+taken for impossible to fix. It costs kube-apiserver one handshake a second for each cache. The decision stands. No provider was tested.
+
+## The problem
+
+No process has a name in this mode, so the cache [reasons by connection](api-only.md#each-connection-stands-alone). A balancer that ends TLS can give each request of one
+connection to another process. Lists then [kept old defaults](bugs/http_balancer_hides_other_defaults.md), and [a revoked user went on reading](bugs/http_balancer_hides_revocation.md).
+Those two entries have the attempts to live with such a balancer.
+
+## The rule
+
+Each kube-apiserver makes a certificate at its start, for its own loopback client, and shows it to whoever names the server `apiserver-loopback-client`. Its subject is that
+name, an `@` and the time. The cache makes that handshake on a connection of its own, and sends nothing on it (`gateway/src/apiservers/tls_end.rs`).
+
+| The handshake | What follows |
+| --- | --- |
+| Shows that certificate | The cache dials as usual, and checks again each second |
+| Shows another, or ends with a TLS alert | Every dial fails with the reason, and so does `/readyz`. The long watches are closed, and no request uses a pooled connection again. That lasts until 20 checks in a row have passed, since an address can lead to several balancers |
+| Gets no answer | Each dial first makes the check itself, until one is answered |
+
+A balancer that passes TCP on but routes by server name fails the check too. `--balancer-passes-tcp` turns the check off for it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Check before every dial | Not built. Dials would come in pairs, so a balancer that takes two servers in turn would lead all real connections to one of them |
+| Check only at the start, and when a long watch reopens | Not built. Reviews have connections of their own, and can meet a new balancer while the old one still carries the watches |
+| Stop serving from memory, and go on forwarding | Not built. An unready cache gets no clients anyway, and one refusal at the dial covers every path |
+| End the handshake as soon as the certificate has come | kube-apiserver would log an error each second |
+
+**What is left.** If a balancer is switched to end TLS with no interruption, the cache notices at its next check, about a second later.
