@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use prost::Message;
+use tidemark_proto::OLDEST_PROTOCOL;
 use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
@@ -57,11 +58,10 @@ impl<R: Send + 'static> PeerHandler<R> {
     }
 }
 
-/// Releases before 0.5.0 name no protocol when they call.
 fn check_release(protocol: u32) -> Result<(), Status> {
     match protocol {
-        0 => Err(Status::failed_precondition(
-            "it refuses members of releases before 0.5.0; restart this one with its release",
+        ..OLDEST_PROTOCOL => Err(Status::failed_precondition(
+            "it refuses members of releases before 0.7.0; restart this one with 0.7.0 or later",
         )),
         _ => Ok(()),
     }

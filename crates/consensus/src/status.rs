@@ -101,10 +101,10 @@ pub struct Status {
     /// All members, in order of id.
     pub members: Vec<Member>,
     /// The lowest [`Config::version`](crate::Config::version) among all members, learners included.
-    /// One whose version no member in reach knows counts as 0.5.0. Propose a new kind of
+    /// One whose version no member in reach knows counts as the oldest that may run. Propose a new kind of
     /// command only once this shows that every member can read it.
     pub lowest_version: u32,
-    /// The members that run a release before 0.5.0, each with a sentence for the operator. This
+    /// The members that run too old a release, each with a sentence for the operator. This
     /// member takes them for being down.
     pub outdated_members: BTreeMap<MemberId, String>,
     /// Why this member is sick. It lasts for a while after the last symptom.

@@ -256,16 +256,6 @@ pub struct StopDelay {
     pub token: TaskTrackerToken,
 }
 
-/// The keys that make a revocation fail, if the lease holds one when it would take effect.
-pub enum RevocationGuard {
-    /// No key does.
-    None,
-    /// Those under `/registry/secrets/`, which is all that members before 0.7.0 can check.
-    Secrets,
-    /// Those that it covers.
-    Protection(Protection),
-}
-
 /// A member of the store.
 ///
 /// Requests arrive validated and authorized. The front end sets `cluster_id`, `member_id` and
@@ -316,14 +306,13 @@ pub trait Store: Send + Sync + 'static {
         flow: FlowId,
         request: pb::LeaseGrantRequest,
     ) -> Result<pb::LeaseGrantResponse, Status>;
-    /// `None` if the conditions of the `guard` did not hold, so that nothing was done.
+    /// It fails if the lease holds a key that `protection` covers when it would take effect. `None` if the
+    /// protection's conditions did not hold, so that nothing was done.
     async fn lease_revoke(
         &self,
         request: pb::LeaseRevokeRequest,
-        guard: RevocationGuard,
+        protection: Option<Protection>,
     ) -> Result<Option<pb::LeaseRevokeResponse>, Status>;
-    /// Whether every member has been seen to know [`RevocationGuard::Protection`].
-    fn takes_protections(&self) -> bool;
     /// A key on the lease `id`, as far as this member has got.
     fn find_lease_key(&self, id: i64, is_wanted: &dyn Fn(&[u8]) -> bool) -> Option<Bytes>;
     /// One renewal. An unknown lease is answered with a TTL of 0, not an error.

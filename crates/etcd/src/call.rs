@@ -25,7 +25,7 @@ use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 use crate::grpc::{self, EarlyHead, Head, Reply, RequestReader, ResponseWriter};
 use crate::metrics::{Kind, Method};
-use crate::route::{Route, allowed_runs};
+use crate::route::Route;
 use crate::tally::Tally;
 use crate::write_error::other_history;
 use crate::{access, bulk};
@@ -82,8 +82,7 @@ impl<B: Backend> Call<B> {
         peer.caller.act_for(route.client);
         route.restrict_to(&peer.caller, method.kind == Kind::Write)?;
         let flow = classify(front.backend.policy(), &peer, &head, &method, &tally)?;
-        let is_own = |run| run == front.backend.run_id();
-        if route.run != 0 && !is_own(route.run) && !allowed_runs(&head.headers).any(is_own) {
+        if route.run != 0 && route.run != front.backend.run_id() {
             return Err(other_history());
         }
         if route.needs_leader
@@ -464,14 +463,6 @@ fn classify(
     tally: &Tally,
 ) -> Result<FlowId, Error> {
     let passed_on = peer.passed_on_flow(&head.headers);
-    let own = || {
-        let flow = peer.flow();
-        // A cache of 0.5.0 names only its client.
-        FlowId {
-            principal: peer.caller.acts_for().unwrap_or(flow.principal),
-            ..flow
-        }
-    };
     let (user, user_agent) = (peer.caller.identity(), head.headers.get(USER_AGENT));
     let request = RequestInfo {
         peer,
@@ -482,7 +473,7 @@ fn classify(
         api_group: "",
         resource: "",
         head,
-        flow: passed_on.unwrap_or_else(own),
+        flow: passed_on.unwrap_or_else(|| peer.flow()),
         is_passed_on: passed_on.is_some(),
     };
     let (meter, refusal) = Meter::begin(policy, &request);

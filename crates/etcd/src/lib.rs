@@ -39,7 +39,7 @@ mod watch;
 mod write_error;
 
 pub use acknowledged::Acknowledged;
-pub use backend::{Authority, Backend, Responder, RevocationGuard, StopDelay, Store};
+pub use backend::{Authority, Backend, Responder, StopDelay, Store};
 pub use front::budget;
 pub use routes::routes;
 pub use tidemark_kv::Error;

@@ -16,7 +16,6 @@ const FROM_CACHE: &str = "tidemark-from-cache";
 const HISTORY: &str = "tidemark-member-history";
 const POSITION: &str = "tidemark-position";
 const RUN: &str = "tidemark-run";
-const OTHER_RUN: &str = "tidemark-other-run";
 const SPARES_SECRETS: &str = "tidemark-spares-secrets";
 const SPARES_RECORDS: &str = "tidemark-spares-records";
 const CLIENT: &str = "tidemark-client";
@@ -85,6 +84,7 @@ impl Route {
             position,
             may_be_stale: false,
             names_revision: false,
+            // 0.7.0 repeats a position's timeline in that header.
             run: position.map_or_else(|| number(headers, RUN), |_| 0),
             spares_secrets: is_set(SPARES_SECRETS),
             spares_records: is_set(SPARES_RECORDS),
@@ -159,9 +159,7 @@ impl Route {
             let value = HeaderValue::try_from(position.to_string());
             headers.insert(POSITION, value.expect("it is plain text"));
         }
-        // 0.5.0 ignores a position, but refuses a call that names a run which is not its own.
-        let run = self.position.map_or(self.run, |it| it.timeline);
-        for (name, id) in [(HISTORY, self.history), (RUN, run)] {
+        for (name, id) in [(HISTORY, self.history), (RUN, self.run)] {
             if id != 0 {
                 headers.insert(name, id.into());
             }
@@ -178,11 +176,6 @@ impl Route {
             }
         }
     }
-}
-
-/// Behind a balancer, a cache of 0.5.0 names further runs that may take its call.
-pub fn allowed_runs(headers: &HeaderMap) -> impl Iterator<Item = u64> {
-    (headers.get_all(OTHER_RUN).iter()).filter_map(|value| value.to_str().ok()?.parse().ok())
 }
 
 /// Zero if the header is missing or malformed.

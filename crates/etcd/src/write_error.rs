@@ -4,14 +4,12 @@ use std::error::Error as _;
 
 use http::StatusCode;
 use tidemark_kv::{Error, StoreKind};
-use tidemark_net::{NOT_SERVING, not_serving, not_taken, was_not_taken};
+use tidemark_net::{not_serving, not_taken, was_not_taken};
 use tonic::metadata::MetadataValue;
 use tonic::{Code, ConnectError, Status};
 
 /// Marks the refusal of a server that does not have the history which the call names.
 const OTHER_HISTORY: &str = "tidemark-other-history";
-/// The words with which 0.5.0 says that, and by which its caches recognise it.
-const UNCHECKED: &str = "the cache has yet to check its history";
 
 /// Why a write was not confirmed. Each holds the status to give a client.
 #[derive(Clone, Debug)]
@@ -39,7 +37,7 @@ impl WriteError {
     /// Judges the status with which a server has answered.
     pub(crate) fn of_answer(answer: &Status, store: StoreKind) -> Self {
         let status = Status::new(answer.code(), answer.message());
-        if was_not_taken(answer) || (store == StoreKind::Tidemark && is_not_taken_by_0_5(answer)) {
+        if was_not_taken(answer) {
             return Self::NotSent(match is_other_history(answer) {
                 true => other_history(),
                 false => not_taken(status),
@@ -112,13 +110,13 @@ impl std::error::Error for WriteError {}
 
 /// The refusal of a call that names a position or a run which the server does not have.
 pub fn other_history() -> Status {
-    let mut refusal = not_serving(UNCHECKED);
+    let mut refusal = not_serving("the cache has yet to check its history");
     (refusal.metadata_mut()).insert(OTHER_HISTORY, MetadataValue::from_static("true"));
     refusal
 }
 
 pub fn is_other_history(refusal: &Status) -> bool {
-    refusal.metadata().contains_key(OTHER_HISTORY) || refusal.message().ends_with(UNCHECKED)
+    refusal.metadata().contains_key(OTHER_HISTORY)
 }
 
 /// gRPC refuses such a message before etcd sees it.
@@ -126,12 +124,6 @@ fn exceeds_grpcs_limit(refusal: &Status) -> bool {
     refusal
         .message()
         .starts_with("grpc: received message larger than max")
-}
-
-/// Servers of 0.5.0 have only these words for it. This goes when that release may no longer run beside this one.
-fn is_not_taken_by_0_5(refusal: &Status) -> bool {
-    Error::NoLeader.is(refusal)
-        || (refusal.code() == Code::Unavailable && refusal.message().starts_with(NOT_SERVING))
 }
 
 /// Whether no server saw a call: no connection was made, or it closed before the request was written, or

@@ -1,26 +1,23 @@
-//! The [key](crate::own_keys::definitions_key_of_0_5) in which the caches of 0.5.0 agree on their
-//! definitions. They do not read the [record](crate::CollectionsRecord).
+//! Reads the [key](crate::own_keys::definitions_key_of_0_5) in which the caches of 0.5.0 agreed on their
+//! definitions. A prefix's first [record](crate::CollectionsRecord) continues from it.
 //!
-//! It lists the names that have had another meaning than the built-in one. While a name has several,
-//! every cache that serves one of them keeps writing the key.
+//! It lists the names that have had another meaning than the built-in one. A name has several if
+//! the caches disagreed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::catalog::Catalog;
-use crate::meaning::Meaning;
-use crate::own_keys::THIS_WRITE;
 
-/// The meaning with which a command disputes the present ones. No cache serves it, so it says nothing if an
-/// interrupted command leaves it behind.
+/// An interrupted command of 0.7.0 may have left this meaning behind. No cache has served it.
 const ANNOUNCED: &str = "about to change";
 
 /// The value of that key, by the meanings' names.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct RecordOf05(pub(crate) BTreeMap<String, Entry>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Entry {
     /// Each text, and a count that its caches raise.
     pub meanings: BTreeMap<String, u64>,
@@ -57,28 +54,6 @@ impl RecordOf05 {
         let lost = self.0.iter().filter(|(name, entry)| !is_kept(name, entry));
         let resources = lost.map(|(name, _)| resource_of(name));
         resources.filter(|it| !declared.contains(it)).collect()
-    }
-
-    /// The two values that take the key to `meanings`: one that disputes the old meanings, and one
-    /// with the new alone. `None` if no name changes its meaning.
-    pub fn steps_to(&self, meanings: &[Meaning]) -> Option<[Self; 2]> {
-        let mut steps = None;
-        for new in meanings {
-            let only = |text: &String, since| Entry {
-                meanings: BTreeMap::from([(text.clone(), 0)]),
-                since,
-            };
-            let built_in = new.built_in.as_ref().map(|text| only(text, 0));
-            if let Some(mut entry) = self.0.get(&new.name).cloned().or(built_in)
-                && entry.meanings.keys().any(|text| *text != new.text)
-            {
-                let [disputed, settled] = steps.get_or_insert_with(|| [self.clone(), self.clone()]);
-                entry.meanings.entry(ANNOUNCED.into()).or_default();
-                disputed.0.insert(new.name.clone(), entry);
-                (settled.0).insert(new.name.clone(), only(&new.text, THIS_WRITE));
-            }
-        }
-        steps
     }
 }
 

@@ -53,9 +53,14 @@ pub enum Malformed {
     /// The block does not unpack to the length it claims, or claims too much.
     #[error("a block does not hold the {0} bytes it claims")]
     WrongLength(usize),
-    /// A packed value names no base, or does not unpack to its length.
+    /// A packed value has an unknown form, or does not unpack to its length.
     #[error("a block holds a value that cannot be unpacked")]
     Packing,
+    /// A value is packed against a base.
+    #[error(
+        "the server runs 0.6.0, whose values this release cannot unpack; upgrade it to 0.7.0 or later"
+    )]
+    OldRelease,
     /// A message of the slice stream lacks a part, or has records that nothing accounts for.
     #[error("a message does not hold what it announces")]
     Miscounted,

@@ -15,7 +15,6 @@ mod protection;
 pub mod protobuf;
 pub mod query;
 pub mod replaced;
-pub mod revealed;
 pub mod secrets;
 mod store_kind;
 mod timelines;

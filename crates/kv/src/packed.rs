@@ -5,22 +5,21 @@
 //!
 //! ```text
 //! 0 u32 | the value itself
-//! 2^31 + base number u32 | [base length u32 | base] | outline length u32 | outline | code
+//! 2^31 + 1 u32 | [0 u32] | outline length u32 | outline | code
 //! ```
 //!
-//! A payload numbers its bases from 1, and each comes with its first use. Only 0.6.0 sends any but
-//! the empty one, and its values are packed anew as they are read.
+//! The zero comes only with a payload's first code. In its place 0.6.0 sent a base, which is refused.
 
 use std::cell::RefCell;
 use std::hint::black_box;
 
 use bytes::{BufMut, Bytes};
-use tidemark_history::{Base, Packed, Value, ValueRef};
+use tidemark_history::{Packed, Value, ValueRef};
 
 use crate::block::{self, Entry, Malformed, take_counted, take_number};
 use crate::replaced::{NoteReader, NoteWriter};
 
-const IS_CODE: usize = 1 << 31;
+const CODE: usize = (1 << 31) + 1;
 /// About twice the reads from memory that a core can have under way.
 const FETCHED_TOGETHER: usize = 16;
 
@@ -69,7 +68,7 @@ pub fn compress(entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
 
 /// Appends the payload for `entries`.
 pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
-    let mut has_base = false;
+    let mut has_code = false;
     for group in entries.chunks(FETCHED_TOGETHER) {
         // The values lie all over memory, and these waits for it overlap.
         let first_bytes = |entry: &Entry<'_>| {
@@ -79,7 +78,7 @@ pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
         black_box(group.iter().map(first_bytes).fold(0, |a, b| a ^ b));
         for entry in group {
             entry.encode_with(out, |out| {
-                let code = |packed: Packed<'_>| write_code(packed, &mut has_base, out);
+                let code = |packed: Packed<'_>| write_code(packed, &mut has_code, out);
                 if entry.value.if_packed(code).is_none() {
                     out.put_u32_le(0);
                     entry.value.append_to(out);
@@ -89,9 +88,9 @@ pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
     }
 }
 
-fn write_code(packed: Packed<'_>, has_base: &mut bool, out: &mut Vec<u8>) {
-    out.put_u32_le((IS_CODE + 1) as u32);
-    if !std::mem::replace(has_base, true) {
+fn write_code(packed: Packed<'_>, has_code: &mut bool, out: &mut Vec<u8>) {
+    out.put_u32_le(CODE as u32);
+    if !std::mem::replace(has_code, true) {
         out.put_u32_le(0);
     }
     out.put_u32_le(packed.outline.len() as u32);
@@ -120,24 +119,20 @@ pub fn read<T>(
     payload: &[u8],
     mut each: impl FnMut(Entry<'_>, Value) -> T,
 ) -> Result<Vec<T>, Malformed> {
-    let mut bases = Vec::new();
+    let mut has_code = false;
     let read_one = |entry: Result<Entry<'_>, Malformed>| {
         let entry = entry?;
         let mut give = |value: ValueRef<'_>| Ok(each(Entry { value, ..entry }, value.to_value()));
         let mut sent = &*entry.value.read();
-        let position = match take_number(&mut sent)? {
+        match take_number(&mut sent)? {
             0 => return give(ValueRef::Slice(sent)),
-            form => form.checked_sub(IS_CODE + 1).ok_or(Malformed::Packing)?,
-        };
-        if position == bases.len() {
-            bases.push(Base::new(take_counted(&mut sent)?));
+            CODE => {}
+            _ => return Err(Malformed::Packing),
         }
-        let base = bases.get(position).ok_or(Malformed::Packing)?;
+        if !std::mem::replace(&mut has_code, true) && take_number(&mut sent)? != 0 {
+            return Err(Malformed::OldRelease);
+        }
         let outline = take_counted(&mut sent)?;
-        if !base.text().is_empty() {
-            let value = Value::from_code(base, sent, outline).ok_or(Malformed::Packing)?;
-            return give(ValueRef::Value(&value));
-        }
         let packed = Packed::checked(sent, outline).ok_or(Malformed::Packing)?;
         give(ValueRef::Packed(&packed))
     };

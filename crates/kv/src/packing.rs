@@ -1,4 +1,4 @@
-//! Packs the values that did not come packed: those from etcd, from kube-apiserver and from 0.5.0.
+//! Packs the values that did not come packed: those from etcd and from kube-apiserver.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};

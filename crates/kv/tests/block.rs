@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_history::ValueRef;
+use tidemark_history::{Record, Revision, ValueRef};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::packed;
 use tidemark_proto::tidemark::v1::Block;
@@ -151,4 +151,16 @@ fn a_false_length_is_refused() {
             .is_err()
         );
     }
+}
+
+#[test]
+fn a_value_that_0_6_packed_against_a_base_is_refused_by_name() {
+    let record: Record = Record::tombstone(b"k"[..].into(), Revision(1));
+    let mut payload = Vec::new();
+    Entry::from(&record).encode_with(&mut payload, |out| {
+        out.extend(((1u32 << 31) + 1).to_le_bytes());
+        out.extend(b"\x04\0\0\0base\0\0\0\0");
+    });
+    let refusal = packed::read(&payload, |_, _| ()).unwrap_err();
+    assert!(refusal.to_string().contains("0.6.0"), "{refusal}");
 }

@@ -41,7 +41,7 @@ mod window_clock;
 
 pub use barrier::Unproven;
 pub use definitions::{
-    Admission, Definitions, Keeper, NotRecorded, ReadKeys, Stored, get_if_allowed, put_if_unchanged,
+    Admission, Definitions, Keeper, NotRecorded, ReadKeys, Stored, get_if_allowed,
 };
 pub use era::Era;
 pub use excerpt::{Excerpt, Excerpted};

@@ -1,4 +1,4 @@
-//! The bases that a transaction from a member of 0.6.0 may name.
+//! The bases that a transaction in a log of 0.6.0 may name.
 //!
 //! This table is replicated state, so all members take or refuse a packed transaction alike. It only
 //! serves to read those: nothing is packed against it, and no applied value needs it.
@@ -11,7 +11,7 @@ use tidemark_history::{Base, BaseId, KeyRange, Snapshot};
 
 use crate::Rebase;
 
-/// Members of 0.6.0 apply the same limit, so it must never change.
+/// Logs of 0.6.0 were applied with this limit, so it must never change.
 const MAX_DIRECTORIES: usize = 1024;
 
 /// The base of each directory that has one. Cloning is O(1).

@@ -39,13 +39,12 @@ pub enum Command {
     /// Runs a transaction that passed `tidemark_kv::validate::txn`.
     Txn(TxnRequest),
     /// The same, and gives some of the values that it writes an empty note. It is a `TXN` that begins
-    /// with a further field, so a member of 0.5.0 applies it too, and only lacks those notes.
+    /// with a further field.
     VouchedTxn(Vouched, TxnRequest),
     /// Like [`Command::Txn`], with the value of every put in its [portable](tidemark_history::portable)
     /// form. It fails if one of those names a base that is not among the [`Bases`](crate::Bases).
-    /// Members before version 3 cannot read it.
     PackedTxn(TxnRequest),
-    /// Gives a directory a base, and retires the one that it had. Members before version 3 cannot read it.
+    /// Gives a directory a base, and retires the one that it had.
     Rebase(Rebase),
     /// Refuses reads and watches below this revision from now on.
     Compact(Revision),
@@ -58,24 +57,22 @@ pub enum Command {
     Renew(LeaseId),
     /// Ends a lease, and deletes its keys in one revision.
     Revoke(LeaseId),
-    /// The same, unless the lease holds a protected key. Members before version 1 cannot read it.
+    /// The same, unless the lease holds a protected key. Only the logs of earlier releases hold it.
     GuardedRevoke(GuardedRevoke),
     /// The same for any set of protected keys. Its outcome is that of a transaction with the protection's
-    /// conditions. Members before version 4 cannot read it.
+    /// conditions.
     ProtectedRevoke(ProtectedRevoke),
     /// Revokes the leases that a leader saw run out.
     Expire(Expiry),
     /// Jumps to this revision, or to the next if that is higher, and compacts all before it.
     Raise(Revision),
-    /// Begins or ends refusing every change to the keys, and to which leases exist. Members before
-    /// version 2 cannot read it.
+    /// Begins or ends refusing every change to the keys, and to which leases exist.
     ReadOnly(bool),
     /// Begins the timeline with this id. It lasts until the next, or until a command of another term.
     BeginTimeline(u64),
 }
 
-/// The message of [`Command::Trim`] and of [`Command::BeginTimeline`]. To 0.5.0 the second is a trim
-/// that frees nothing, so a leader can log it without knowing every member's release.
+/// The message of [`Command::Trim`] and of [`Command::BeginTimeline`]. They share a tag in the log.
 #[derive(Clone, Copy, PartialEq, Message)]
 struct TrimOrTimeline {
     #[prost(int64, tag = "1")]

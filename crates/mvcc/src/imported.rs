@@ -20,7 +20,6 @@ impl State {
         Some(Self {
             leases: Leases::restore(leases.collect(), ttls.len() as u64, records)?,
             bases: Default::default(),
-            has_packed_log: false,
             is_read_only: false,
             timelines: Default::default(),
             timeline_term: None,

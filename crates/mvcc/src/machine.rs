@@ -45,10 +45,8 @@ pub struct State {
     pub view: View,
     /// The leases.
     pub leases: Leases,
-    /// What a member of 0.6.0 may pack new values against.
+    /// What the values in a log of 0.6.0 may be packed against.
     pub bases: Bases,
-    /// Whether it comes from a command or a snapshot that 0.5.0 cannot read, so that no member runs that.
-    pub has_packed_log: bool,
     /// See [`Command::ReadOnly`].
     pub is_read_only: bool,
     /// The latest timelines. A member that has been upgraded from 0.5.0 may list fewer than the others.
@@ -83,7 +81,6 @@ pub struct Machine {
     outgoing: Option<History>,
     pub(crate) leases: Leases,
     pub(crate) bases: Bases,
-    has_packed_log: bool,
     /// The compacted revision. Once anything is compacted it is above the window's floor, because a
     /// watch may still start at it.
     pub(crate) compacted: Revision,
@@ -106,7 +103,6 @@ impl Default for Machine {
             view: history.draft().clone(),
             leases: Leases::default(),
             bases: Bases::default(),
-            has_packed_log: false,
             is_read_only: false,
             timelines: Timelines::default(),
             timeline_term: None,
@@ -121,7 +117,6 @@ impl Default for Machine {
             outgoing: None,
             leases: Leases::default(),
             bases: Bases::default(),
-            has_packed_log: false,
             compacted: NEVER_COMPACTED,
             is_read_only: false,
             timelines: Timelines::default(),
@@ -145,7 +140,6 @@ impl Machine {
             view: self.history.draft().clone(),
             leases: self.leases.clone(),
             bases: self.bases.clone(),
-            has_packed_log: self.has_packed_log,
             is_read_only: self.is_read_only,
             timelines: self.timelines(),
             timeline_term: self.timeline_term,
@@ -162,7 +156,6 @@ impl Machine {
         if self.is_read_only && command.is_write() {
             return Err(Error::ReadOnly);
         }
-        self.has_packed_log |= matches!(command, Command::PackedTxn(_) | Command::Rebase(_));
         let revision = self.revision();
         match command {
             Command::Txn(request) => {
@@ -267,7 +260,7 @@ impl Machine {
     pub fn restore(&mut self, chunks: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         let restored = snapshot::read(self.history.draft().identity, chunks)?;
         self.leases = restored.leases;
-        (self.bases, self.has_packed_log) = (restored.bases, restored.was_packed);
+        self.bases = restored.bases;
         self.compacted = restored.compacted;
         self.is_read_only = restored.is_read_only;
         (self.timelines, self.timeline_term) = (restored.timelines, restored.timeline_term);

@@ -140,7 +140,7 @@ impl Machine {
         vouched: &Vouched,
     ) -> StepResult {
         let is_vouched = vouched.has(&put);
-        // Its proposer has not packed it if a member ran 0.5.0.
+        // Only the values of a `PackedTxn` come packed.
         value.pack();
         let mut record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {

@@ -10,7 +10,7 @@ use tonic::metadata::MetadataValue;
 pub const HOPS: &str = "tidemark-hops";
 /// A status with this in its metadata says that the call had no effect, and may be sent elsewhere.
 const NOT_TAKEN: &str = "tidemark-not-taken";
-/// 0.5.0 neither sets nor reads that mark, and goes by these words.
+/// What the refusals of a server that is out of service begin with.
 pub const NOT_SERVING: &str = "tidemark: this member is not serving yet";
 /// etcd's Go client repeats a write after exactly this message, which says that nothing was sent.
 const TRY_NEXT_ENDPOINT: &str = "there is no connection available";

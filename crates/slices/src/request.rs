@@ -58,7 +58,6 @@ impl From<Request> for SliceRequest {
             reach: request.reach.0,
             joins: request.joins.into_iter().map(Into::into).collect(),
             leaves: request.leaves,
-            reads_codes: true,
         }
     }
 }

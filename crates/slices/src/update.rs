@@ -225,7 +225,6 @@ impl<'a> UpdateWriter<'a> {
     pub fn finish(self) -> (SliceUpdate, Vec<Entry<'a>>) {
         let message = SliceUpdate {
             has_previous: self.has_previous.into(),
-            knows_its_start: !self.answers.is_empty(),
             answers: self.answers,
             ..SliceUpdate::default()
         };

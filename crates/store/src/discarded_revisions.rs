@@ -16,7 +16,7 @@ use crate::member::Member;
 use crate::wrong_state::SKIPPED_REVISIONS;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// One skip is enough, so followers leave it to the leader for this long. That may be of 0.5.0.
+/// One skip is enough, so followers leave it to the leader for this long.
 const LEADERS_TURN: Duration = Duration::from_secs(2);
 
 impl Member {

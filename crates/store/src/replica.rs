@@ -61,7 +61,7 @@ impl StateMachine for Replica {
         Box::new(
             self.machine
                 .state()
-                .chunks_for_members()
+                .chunks()
                 .enumerate()
                 .map(|(position, bytes)| Chunk {
                     // The first chunk is only a header.

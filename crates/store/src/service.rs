@@ -13,14 +13,12 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_consensus::{self as consensus, Patience, Phase};
-use tidemark_etcd::{
-    Authority, Backend, Error, Responder, RevocationGuard, StopDelay, Store, Upstream,
-};
+use tidemark_etcd::{Authority, Backend, Error, Responder, StopDelay, Store, Upstream};
 use tidemark_history::{HistoryId, Reader, Revision, View};
+use tidemark_kv::Protection;
 use tidemark_kv::query::header;
-use tidemark_kv::secrets::SECRETS_PREFIX;
 use tidemark_kv::{Timelines, TxnOutcome};
-use tidemark_mvcc::{Command, GuardedRevoke, Outcome, ProtectedRevoke};
+use tidemark_mvcc::{Command, Outcome, ProtectedRevoke};
 use tidemark_net::{FlowId, Permit, Priority, parse_url};
 use tidemark_proto::etcdserverpb as pb;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
@@ -54,8 +52,6 @@ const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// How long a member passes writes on before its removal, unless it hears that this has failed.
 /// The removal may take as long to commit as any request.
 const TIME_ASIDE: Duration = Duration::from_secs(10);
-/// Members of this version can read [`Command::ProtectedRevoke`].
-const PROTECTIONS_VERSION: u32 = 4;
 
 #[derive(Clone)]
 pub(crate) struct Service(pub Arc<Requests>);
@@ -263,18 +259,12 @@ impl Store for Requests {
     async fn lease_revoke(
         &self,
         request: pb::LeaseRevokeRequest,
-        guard: RevocationGuard,
+        protection: Option<Protection>,
     ) -> Result<Option<pb::LeaseRevokeResponse>, Status> {
         let id = request.id;
-        let command = match guard {
-            RevocationGuard::None => Command::Revoke(id),
-            RevocationGuard::Secrets => Command::GuardedRevoke(GuardedRevoke {
-                id,
-                protected_prefix: SECRETS_PREFIX.into(),
-            }),
-            RevocationGuard::Protection(protection) => {
-                Command::ProtectedRevoke(ProtectedRevoke { id, protection })
-            }
+        let command = match protection {
+            None => Command::Revoke(id),
+            Some(protection) => Command::ProtectedRevoke(ProtectedRevoke { id, protection }),
         };
         Ok(match self.propose(command).await?? {
             Outcome::Txn(void) if !void.succeeded => None,
@@ -282,10 +272,6 @@ impl Store for Requests {
                 header: header(outcome.revision()),
             }),
         })
-    }
-
-    fn takes_protections(&self) -> bool {
-        self.member.status.borrow().lowest_version >= PROTECTIONS_VERSION
     }
 
     fn find_lease_key(&self, id: i64, is_wanted: &dyn Fn(&[u8]) -> bool) -> Option<Bytes> {

@@ -1,7 +1,7 @@
 //! Begins a timeline when a member is in none.
 //!
-//! A leader begins one by itself. But one of 0.5.0 does not, and a member that has just been upgraded
-//! may not know the one that it is in.
+//! A leader begins one by itself. But a member that starts on the data of 0.5.0, under a leader that
+//! was there before, does not know the one that it is in.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -430,24 +430,3 @@ impl Disk for StuckDisk {
         }
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn no_object_without_a_spec_is_rewritten_while_a_member_would_drop_its_note() {
-    for (version, is_taken) in [
-        (tidemark_proto::OLDEST_PROTOCOL, false),
-        (tidemark_proto::PROTOCOL, true),
-    ] {
-        let config = Config {
-            version,
-            ..config(1)
-        };
-        let mut member = Member::start_with(&MemoryDisk::default(), config, LIMITS).await;
-        let put = PutRequest {
-            key: "/registry/pods/a/draft".into(),
-            value: r#"{"metadata":{}}"#.into(),
-            ..Default::default()
-        };
-        member.kv.put(put.clone()).await.unwrap();
-        assert_eq!(member.kv.put(put).await.is_ok(), is_taken);
-    }
-}

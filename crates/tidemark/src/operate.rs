@@ -131,7 +131,7 @@ async fn download(options: Backup) -> anyhow::Result<()> {
     let pieces = match options.history {
         Some(history) => {
             survey = Survey::of(&cluster, 0).await?;
-            let holder = survey.source_of_copy(history)?;
+            let holder = survey.best_of(history)?;
             // One that serves has applied whatever was confirmed more than a moment ago.
             let with_unapplied =
                 !holder.said.problem.is_empty() && holder.said.logged > holder.said.applied;

@@ -56,10 +56,14 @@ impl Holder {
         let answer = timeout(ANSWER_TIMEOUT, asking).await;
         let said = (answer.ok().context("no answer")?).map_err(|status| match status.code() {
             Code::Unimplemented => {
-                anyhow!("it is a cache, or a member that must be upgraded first")
+                anyhow!("it is a cache, or a member of a release before 0.7.0")
             }
             _ => explain(status),
         })?;
+        ensure!(
+            said.get_ref().logged_term.is_some(),
+            "it runs a release before 0.7.0"
+        );
         Ok(Self {
             url: url.to_owned(),
             client,
@@ -136,31 +140,16 @@ impl Survey {
         (self.holders.iter()).filter(move |it| it.said.history == history && it.said.logged > 0)
     }
 
-    /// The member whose log has all writes of `history` that any has confirmed.
-    pub fn source_of_copy(&self, history: u64) -> anyhow::Result<&Holder> {
-        let best = self.best_of(history)?;
-        // Without its term, nothing shows whether such a member's last entries are in the best log.
-        let is_in_doubt =
-            |it: &&Holder| it.said.logged_term.is_none() && it.said.logged > best.said.applied;
-        match self.holders_of(history).find(is_in_doubt) {
-            // One that serves has applied whatever was confirmed more than a moment ago.
-            Some(earlier) if !best.said.problem.is_empty() => bail!(
-                "the copy would lack the unapplied writes of {}; restart that member with this release",
-                earlier.said.name
-            ),
-            _ => Ok(best),
-        }
-    }
-
     /// The member that holds most of `history`. A majority has synced more than a stalled one.
-    fn best_of(&self, history: u64) -> anyhow::Result<&Holder> {
-        let length = |Holder { said, .. }: &&Holder| (!said.is_stalled, said.logged, said.applied);
-        // Earlier releases name no term, so they can be compared only by length.
-        let (earlier, current): (Vec<_>, Vec<_>) =
-            (self.holders_of(history)).partition(|it| it.said.logged_term.is_none());
-        let latest = (current.into_iter())
-            .max_by_key(|it| (!it.said.is_stalled, it.said.logged_term, length(it)));
-        let best = earlier.into_iter().chain(latest).max_by_key(length);
+    pub fn best_of(&self, history: u64) -> anyhow::Result<&Holder> {
+        let best = self.holders_of(history).max_by_key(|Holder { said, .. }| {
+            (
+                !said.is_stalled,
+                said.logged_term,
+                said.logged,
+                said.applied,
+            )
+        });
         best.with_context(|| {
             format!(
                 "no member that answered holds data of history {history:x}; `tidemark resolve` \
@@ -364,13 +353,9 @@ async fn a_copy_comes_from_the_longest_log_that_can_be_read() {
             holders: members.iter().map(holder).collect(),
             failures: BTreeMap::new(),
         };
-        (survey.source_of_copy(1)).map_or("refused".to_owned(), |it| it.url.clone())
+        survey.best_of(1).unwrap().url.clone()
     };
     let new = ("new", Some(2), 10, 8);
     assert_eq!(source(&[new, ("stalled", Some(2), 11, 5)]), "new");
     assert_eq!(source(&[new, ("deposed", Some(1), 20, 5)]), "new");
-    assert_eq!(source(&[new, ("old", None, 8, 7)]), "new");
-    assert_eq!(source(&[new, ("old", None, 15, 15)]), "old");
-    assert_eq!(source(&[new, ("old", None, 15, 14)]), "refused");
-    assert_eq!(source(&[new, ("old", None, 9, 9)]), "refused");
 }

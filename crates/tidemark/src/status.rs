@@ -318,7 +318,7 @@ async fn leads_to_serving_etcd(cache: Channel) -> bool {
     matches!(answer, Ok(Ok(it)) if !it.get_ref().names_history)
 }
 
-/// Only an administrator gets any, and none from etcd or 0.5.0.
+/// Only an administrator gets any, and none from etcd.
 async fn list_warnings(channel: Channel) -> Vec<String> {
     let mut client = OperatorClient::new(channel);
     match timeout(ANSWER_TIMEOUT, client.list_warnings(ListWarningsRequest {})).await {

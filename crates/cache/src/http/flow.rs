@@ -40,8 +40,7 @@ impl<'a> Client<'a> {
             user: edges_client
                 .map_or(&peer.caller, |it| &it.caller)
                 .identity(),
-            flow: named
-                .unwrap_or_else(|| passed_on.map_or_else(|| peer.flow(), |it| it.flow(peer))),
+            flow: named.unwrap_or_else(|| peer.flow()),
             is_passed_on: named.is_some(),
         }
     }

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_history::Revision;
 use tidemark_kube::{Read, Status, Verb};
-use tidemark_net::{Caller, Class, Dialer, FlowId, Peer, Permit, State, threads, write_flow};
+use tidemark_net::{Caller, Class, Dialer, Peer, Permit, State, threads, write_flow};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -57,7 +57,7 @@ const EDGE: HeaderName = HeaderName::from_static("tidemark-edge");
 const KEYS: HeaderName = HeaderName::from_static("tidemark-keys");
 /// In a request, that the edge wants the chunks as [`relay`] frames them. In an answer, that they are.
 const DELIMITED: HeaderName = HeaderName::from_static("tidemark-delimited");
-/// As the value of that header, that the edge sets a [`relay::Limit`] too.
+/// That header's value. It says that the edge sets a [`relay::Limit`] too.
 const LIMITED: &str = "limited";
 /// A large answer may take long to begin. So an edge that waits for one asks this often whether the
 /// cache is ready, and turns to another if that takes longer than the timeout.
@@ -303,13 +303,17 @@ impl FullCache {
             _ if load.is_none() && !read.call.may_name_others() => {
                 unsuitable("did not answer on behalf of the node")
             }
-            StatusCode::OK if read.is_watch && !response.headers().contains_key(DELIMITED) => {
-                unsuitable("is no full cache of 0.5.0 or later")
+            StatusCode::OK if read.is_watch && !is_delimited(response.headers()) => {
+                unsuitable("is no full cache of 0.7.0 or later")
             }
             StatusCode::TOO_MANY_REQUESTS => Err(Failure::Overloaded((response, channel).into())),
             _ => Ok((response, channel)),
         }
     }
+}
+
+fn is_delimited(headers: &HeaderMap) -> bool {
+    headers.get(DELIMITED).is_some_and(|it| it == LIMITED)
 }
 
 fn least_used(channels: &[Arc<Channel>]) -> Arc<Channel> {
@@ -398,7 +402,6 @@ pub struct PassedOn {
     /// Whether this very edge has passed it on.
     is_own: bool,
     keys: Option<HeaderValue>,
-    wants_delimited: bool,
     byte_limit: Option<relay::Limit>,
 }
 
@@ -419,22 +422,9 @@ impl PassedOn {
             others: api.passed_on.fetch_add(1, Relaxed) + usize::from(is_troubled) * TROUBLED_LOAD,
             limit: load_in(&request.headers),
             keys: request.headers.get(KEYS).cloned(),
-            wants_delimited: request.headers.contains_key(DELIMITED),
             byte_limit: request.extensions.get().cloned(),
             is_own: request.headers.get(EDGE) == Some(&api.full_caches.name),
         })
-    }
-
-    /// The flow of a read from an edge of 0.5.0, which names only its client. Only a caller with a
-    /// cache's rights may do that, and the kind stays its own.
-    pub fn flow(&self, edge: &Peer) -> FlowId {
-        match edge.caller.speaks_for_others() {
-            true => FlowId {
-                principal: self.caller.identity().flow().principal,
-                ..edge.flow()
-            },
-            false => edge.flow(),
-        }
     }
 
     /// The rights for `read`, given that the edge has `rights`.
@@ -466,11 +456,10 @@ impl PassedOn {
         let is_served = response.status() != StatusCode::MISDIRECTED_REQUEST;
         let load = self.others + usize::from(is_served);
         response.headers_mut().insert(LOAD, load.into());
-        if self.wants_delimited {
-            let how = self.byte_limit.as_ref().map_or("true", |_| LIMITED);
-            (response.headers_mut()).insert(DELIMITED, HeaderValue::from_static(how));
+        if let Some(limit) = self.byte_limit.clone() {
+            (response.headers_mut()).insert(DELIMITED, HeaderValue::from_static(LIMITED));
             response.headers_mut().remove(CONTENT_LENGTH);
-            response = response.map(|body| relay::send(body, self.byte_limit.clone()));
+            response = response.map(|body| relay::send(body, limit));
         }
         response.map(|body| Body::from_stream(body.into_data_stream().inspect(move |_| _ = &self)))
     }
@@ -496,11 +485,7 @@ impl HttpApi {
             && peer.caller.may_read()
         {
             let limit = relay::Limit::follow(body, peer.connection.clone());
-            if request
-                .headers
-                .get(DELIMITED)
-                .is_some_and(|it| it == LIMITED)
-            {
+            if is_delimited(&request.headers) {
                 request.extensions.insert(limit);
             }
         }
@@ -561,16 +546,14 @@ impl HttpApi {
     ) -> Response<Body> {
         let (mut head, body) = response.into_parts();
         let body = match head.headers.remove(DELIMITED) {
-            Some(how) => {
+            Some(_) => {
                 let window = relay::Window::new(
                     self.full_caches.budget.clone(),
                     read.peer.connection.clone(),
                     self.metrics.stalled_dropped.clone(),
                     Instant::now(),
                 );
-                // A full cache of 0.5.0 takes any word for "stopping".
-                let limit = (how == LIMITED).then(|| read.limit.clone());
-                relay::receive(Body::new(body), window, limit.unwrap_or_default()).left_stream()
+                relay::receive(Body::new(body), window, read.limit.clone()).left_stream()
             }
             None => (Body::new(body)
                 .into_data_stream()

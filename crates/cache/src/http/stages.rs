@@ -113,7 +113,7 @@ impl HttpApi {
             read.selector = read.selector.of_owner(node);
         }
         let is_implied = attempt.definitions.catalog.implies(read.collection());
-        // The store has no old state of implied namespaces, and a cache of 0.6.0 would misread a token.
+        // The store has no old state of implied namespaces, from which a later page could come.
         if is_implied && let Verb::List { limit, .. } = &mut read.verb {
             *limit = None;
         }

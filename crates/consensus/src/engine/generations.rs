@@ -30,7 +30,7 @@ impl Generations {
 
     /// Whether a later process has taken the place of the sender.
     pub fn outdates(&self, report: &Report) -> bool {
-        self.is_outdated(report.id, report.generation())
+        self.is_outdated(report.id, report.generation)
     }
 }
 

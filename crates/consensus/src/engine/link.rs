@@ -10,7 +10,6 @@ use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::Event;
-use super::members::binding_version;
 use crate::MemberId;
 use crate::node::Shared;
 use crate::parts::Joiner;
@@ -86,21 +85,22 @@ impl Link {
     }
 
     fn check_release(&self, report: &Report) -> Result<(), Status> {
-        let reached = binding_version(self.shared.status.borrow().lowest_version);
+        let reached = self.shared.status.borrow().lowest_version;
         let membership = self.shared.membership.lock();
         let least = membership
             .as_ref()
             .map_or(0, |it| it.least_version_of(self.peer));
-        let release = match report.version {
-            ..OLDEST_PROTOCOL => "a release before 0.5.0",
-            version if version < least.max(reached) => {
-                "an older release than all members had reached"
-            }
+        let (release, remedy) = match report.version {
+            ..OLDEST_PROTOCOL => ("a release before 0.7.0", "0.7.0 or later"),
+            version if version < least.max(reached) => (
+                "an older release than all members had reached",
+                "this release",
+            ),
             _ => return Ok(()),
         };
         let name = &report.name;
         let refusal = format!(
-            "tidemark: member {name} runs {release}, and is refused; restart it with this release"
+            "tidemark: member {name} runs {release}, and is refused; restart it with {remedy}"
         );
         Err(Status::new(OUTDATED, refusal))
     }

@@ -16,17 +16,6 @@ use crate::{ChangeError, Error, Fatal, MemberId, storage};
 
 /// How many removed members a membership remembers.
 const REMOVED_KEPT: usize = 8;
-/// Members of earlier versions drop [`MemberRecord::least_version`].
-const FIRST_RECORDED_VERSION: u32 = 4;
-
-/// The version below which no member may go once all have `reached` that one, or zero.
-pub(super) fn binding_version(reached: u32) -> u32 {
-    if reached >= FIRST_RECORDED_VERSION {
-        reached
-    } else {
-        0
-    }
-}
 
 #[derive(Default)]
 pub struct Changes {
@@ -317,7 +306,7 @@ impl<R: Send + 'static> Engine<R> {
                     .map_err(|status| ChangeError::Refused(status.message().to_owned()))?;
                 let member = MemberRecord {
                     id: random_id(&mut self.random),
-                    least_version: binding_version(self.lowest_version()),
+                    least_version: self.lowest_version(),
                     ..member
                 };
                 membership.members.push(member.clone());

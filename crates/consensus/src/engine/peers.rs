@@ -10,7 +10,6 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::link::Link;
-use super::members::binding_version;
 use super::{Engine, Exit, Restart};
 use crate::config::ELECTION_TICKS;
 use crate::recovery::Trust;
@@ -66,9 +65,8 @@ impl Peer {
     }
 
     fn version(&self) -> u32 {
-        let own_word = self.report.as_ref().map(|report| report.version);
-        let hearsay = self.version_by_hearsay;
-        own_word.unwrap_or(hearsay).max(binding_version(hearsay))
+        let own_word = self.report.as_ref().map_or(0, |report| report.version);
+        own_word.max(self.version_by_hearsay)
     }
 
     /// The stream to its current incarnation.
@@ -286,7 +284,7 @@ impl<R: Send + 'static> Engine<R> {
             lowest_version: self.lowest_version(),
             digests: self.comparison.digests(),
             copied_from: self.comparison.copied_from,
-            generation: Some(self.generations.own),
+            generation: self.generations.own,
             generations: self.generations.highest.clone(),
             has_leader: self.leader().is_some(),
             disputes: Some(self.disputes.clone()),

@@ -19,17 +19,7 @@ pub struct Orders {
 
 impl<R: Send + 'static> Engine<R> {
     pub(super) fn is_paused(&self) -> bool {
-        self.disputes.pauses(&self.membership) || self.old_member_of_discarded().is_some()
-    }
-
-    /// A member of 0.5.0 knows no verdicts, so it goes on serving a history that was discarded.
-    fn old_member_of_discarded(&self) -> Option<&Report> {
-        self.recent_reports().find(|report| {
-            let history = report.membership.as_ref().map_or(0, |its| its.history);
-            report.version <= tidemark_proto::OLDEST_PROTOCOL
-                && report.has_leader
-                && self.disputes.is_discarded(history)
-        })
+        self.disputes.pauses(&self.membership)
     }
 
     /// Whether the peer belongs to this cluster or may be serving it. A removed machine that only
@@ -143,11 +133,8 @@ impl<R: Send + 'static> Engine<R> {
 
     /// The phase of a member that takes no clients because of another history.
     pub(super) fn phase_in_dispute(&self) -> Option<Phase> {
-        if !self.disputes.pauses(&self.membership) {
-            let name = &self.old_member_of_discarded()?.name;
-            return Some(Phase::Paused(format!(
-                "paused: {name} runs 0.5.0, and so still serves a discarded history; stop or upgrade it"
-            )));
+        if !self.is_paused() {
+            return None;
         }
         let source = self.recent_reports().find(|it| self.may_join_through(it));
         Some(match source {

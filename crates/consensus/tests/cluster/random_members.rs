@@ -536,7 +536,7 @@ fn no_change_of_members_lets_a_forgetful_disk_do_harm() {
     run_seeds(false);
 }
 
-/// A leader of 0.5.0 can still make such changes during an upgrade.
+/// A log of 0.5.0 may hold such changes.
 #[test]
 fn nor_does_growing_from_one_or_shrinking_to_one_while_the_flags_are_kept_current() {
     run_seeds(true);

@@ -692,24 +692,6 @@ async fn a_member_of_a_kept_history_does_not_join_an_heir_of_the_discarded_one()
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_kept_history_pauses_while_a_member_of_0_5_0_runs_the_discarded_one() {
-    let mut cluster = Cluster::stopped(3, 1);
-    cluster.members[0].version = tidemark_proto::OLDEST_PROTOCOL;
-    cluster.start_all();
-    cluster.settle().await;
-    cluster.isolate(0);
-    sleep(seconds(5)).await;
-    cluster.node(0).overrule(command(9, 8)).await.unwrap();
-    cluster.write(1, 1).await;
-    cluster.network.heal();
-    cluster.assert_pauses(1).await;
-    cluster.resolve_among(1, &[1, 2]).await;
-    assert!(cluster.assert_pauses(1).await.contains("0.5.0"));
-    cluster.kill(0).await;
-    cluster.assert_holds_all_writes().await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_member_joins_the_kept_history_although_it_has_removed_all_its_members() {
     let mut cluster = Cluster::start(3, 1).await;
     cluster.isolate(0);

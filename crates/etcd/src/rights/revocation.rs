@@ -11,7 +11,7 @@ use tonic::Status;
 use super::rules::Rules;
 use super::{Judging, Rights};
 use crate::access::{self, Footprint};
-use crate::backend::{Backend, RevocationGuard, Store};
+use crate::backend::{Backend, Store};
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::Reply;
@@ -63,25 +63,18 @@ async fn revoke_at_member<B: Backend>(
 ) -> Result<LeaseRevokeResponse, Status> {
     let judge = |rules: &Rules| {
         if !rights.are_limited() {
-            return Ok(RevocationGuard::None);
+            return Ok(None);
         }
         let protection = rules.protection(rights);
         if let Some(key) = store.find_lease_key(request.id, &|key| protection.covers(key)) {
             return Err(refusal_for(rules, rights, &key));
         }
-        match rules.any_closed_to(rights.writer) {
-            _ if store.takes_protections() => Ok(RevocationGuard::Protection(protection)),
-            Some(closed) => Err(closed.refusal(
-                ", so it can revoke no lease until every member has been seen to run 0.7.0",
-            )),
-            None if rights.has_secrets => Ok(RevocationGuard::None),
-            None => Ok(RevocationGuard::Secrets),
-        }
+        Ok(Some(protection))
     };
     let mut judging = Judging::new(front);
     loop {
-        let guard = judging.next(judge).await?;
-        if let Some(answer) = store.lease_revoke(request, guard).await? {
+        let protection = judging.next(judge).await?;
+        if let Some(answer) = store.lease_revoke(request, protection).await? {
             return Ok(answer);
         }
     }

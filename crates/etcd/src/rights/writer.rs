@@ -12,12 +12,12 @@ pub enum Writer {
     Exempt,
     /// The holder of a certificate, by the digest of its name.
     Named(u128),
-    /// The call does not say, as those of clients and of 0.5.0 do not.
+    /// The call does not say, as those of clients do not.
     Unstated,
 }
 
 impl Writer {
-    /// A server of 0.5.0 or any of its clients, or a cache with kube-apiserver's certificate. It is on no
+    /// A client with a server's certificate, or a cache with kube-apiserver's. It is on no
     /// list, but must keep its own keys.
     const UNLISTED_SERVER: Self = Self::Named(0);
 

@@ -119,7 +119,7 @@ impl Value {
 
     /// Takes a code that came from elsewhere, if it can be unpacked. One that needs its base is packed
     /// anew, since its length tells of that base's text.
-    pub fn from_code(base: &Base, code: &[u8], outline: &[u8]) -> Option<Self> {
+    fn from_code(base: &Base, code: &[u8], outline: &[u8]) -> Option<Self> {
         let length = base.check(code).filter(|&it| it <= MAX_PACKED_BYTES)?;
         if base.text().is_empty() {
             return Some(Self::new(length, Form::of_code(code, outline)));

@@ -64,23 +64,15 @@ pub fn write_inherited(value: &Value, out: &mut Vec<u8>) -> Option<Base> {
     None
 }
 
-/// Copies a value out of its portable form. `None` if that is malformed, or its base is not found.
-pub fn read<'a>(bytes: &[u8], find: impl FnOnce(BaseId) -> Option<&'a Base>) -> Option<Value> {
-    read_with(bytes, find, Value::from_code)
+/// Copies a value out of its portable form. `None` if that is malformed, or names a base.
+pub fn read(bytes: &[u8]) -> Option<Value> {
+    read_inherited(bytes, |_| None)
 }
 
 /// The same for a member's own history, which keeps the codes of 0.6.0.
 pub fn read_inherited<'a>(
-    bytes: &[u8],
-    find: impl FnOnce(BaseId) -> Option<&'a Base>,
-) -> Option<Value> {
-    read_with(bytes, find, Value::inheriting)
-}
-
-fn read_with<'a>(
     mut bytes: &[u8],
     find: impl FnOnce(BaseId) -> Option<&'a Base>,
-    from_code: fn(&Base, &[u8], &[u8]) -> Option<Value>,
 ) -> Option<Value> {
     let Some(&kind) = bytes.split_off_first() else {
         return Some(Bytes::new().into());
@@ -91,13 +83,10 @@ fn read_with<'a>(
     match kind {
         FRESH => Some(Value::new(bytes.len(), Form::Fresh(joined()))),
         PLAIN => Some(Value::new(bytes.len(), Form::Plain(joined()))),
-        PACKED => {
-            let base = match bytes.try_get_u64_le().ok()? {
-                id if id == Base::empty().id() => Base::empty(),
-                id => find(id)?,
-            };
-            from_code(base, bytes, outline)
-        }
+        PACKED => match bytes.try_get_u64_le().ok()? {
+            id if id == Base::empty().id() => Value::from_code(Base::empty(), bytes, outline),
+            id => Value::inheriting(find(id)?, bytes, outline),
+        },
         _ => None,
     }
 }

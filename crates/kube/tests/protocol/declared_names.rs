@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidemark_history::Revision;
-use tidemark_kube::{Catalog, CollectionsRecord, Declaration, RecordOf05, Request};
+use tidemark_kube::{Catalog, CollectionsRecord, Declaration, Request};
 
 fn kind(name: &str, version: &str) -> String {
     format!(
@@ -111,9 +111,16 @@ fn a_default_kind_may_be_declared_with_its_default_settings() {
 
 #[test]
 fn a_move_that_was_only_announced_changes_no_meaning() {
-    let [present, moved] =
-        ["/registry/", "/blue/"].map(|it| Catalog::new(it, "").unwrap().meanings("/registry/"));
-    let [announced, _] = RecordOf05::default().steps_to(&moved).unwrap();
+    let present = Catalog::new("/registry/", "")
+        .unwrap()
+        .meanings("/registry/");
+    let announced = serde_json::Map::from_iter(present.iter().map(|it| {
+        let meanings = serde_json::json!({&it.text: 0, "about to change": 0});
+        (
+            it.name.clone(),
+            serde_json::json!({"meanings": meanings, "since": 0}),
+        )
+    }));
     let announced = serde_json::to_vec(&announced).unwrap();
     let record = CollectionsRecord::of_0_5(&announced, Revision(9), &present).unwrap();
     for meaning in &present {

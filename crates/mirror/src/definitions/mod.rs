@@ -17,7 +17,7 @@ use tidemark_kube::own_keys::record_key;
 use tidemark_kube::{Catalog, CollectionsRecord, Meaning, Read, RecordError};
 
 pub use self::keeper::{Keeper, keep_recorded};
-pub use self::stored::{NotRecorded, ReadKeys, Stored, get_if_allowed, put_if_unchanged};
+pub use self::stored::{NotRecorded, ReadKeys, Stored, get_if_allowed};
 
 /// What a mirror knows of its collections. It holds from [`Definitions::revision`] on, for as long as
 /// the mirror has no other.

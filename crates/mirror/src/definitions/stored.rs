@@ -44,9 +44,9 @@ pub enum NotRecorded {
     )]
     #[allow(missing_docs)]
     SecondPrefix { prefix: String, first: String },
-    /// Caches of 0.5.0 would not notice the record.
+    /// The store dates from 0.5.0, and the cache may be looking in the wrong place for its objects.
     #[error(
-        "the caches of 0.5.0 define {0} otherwise: upgrade them all with the --prefix and --collections that they had, and then run `tidemark collections apply FILE`"
+        "the caches of 0.5.0 defined {0} otherwise: start this one with the --prefix and --collections that they had, and then run `tidemark collections apply FILE`"
     )]
     ChangedInUpgrade(String),
     /// The cache may not read this key.
@@ -197,7 +197,7 @@ pub(super) fn names_prefix(implied: &CollectionsRecord, catalog: &Catalog, tenan
 }
 
 /// The transaction that writes `key` if its `mod_revision` is still this one, which is zero if it has none.
-pub fn put_if_unchanged(key: String, value: Bytes, mod_revision: i64) -> TxnRequest {
+fn put_if_unchanged(key: String, value: Bytes, mod_revision: i64) -> TxnRequest {
     let unchanged = Compare {
         key: key.clone().into(),
         target: CompareTarget::Mod.into(),

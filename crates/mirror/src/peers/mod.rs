@@ -28,7 +28,7 @@ const FIRST_INTERVAL: Duration = Duration::from_millis(80);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A cache that is starved or loses packets needs long, and needs the answer most.
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// After a refusal, as by a member of 0.5.0.
+/// After a refusal.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(30);
 /// A cache that hears nothing goes by the last that it has heard, for this long.
 const MEMORY: Duration = Duration::from_secs(30);

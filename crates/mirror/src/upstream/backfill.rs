@@ -415,7 +415,6 @@ impl Segment {
             range_end,
             after: self.after.0,
             through: self.through.0,
-            reads_codes: true,
         };
         match source
             .call(|mut client| async move { client.changes(request).await })

@@ -238,7 +238,6 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
         key,
         range_end,
         min_revision: start.revision.0,
-        reads_codes: true,
         mixes_revisions: true,
     };
     let scan = source.call(|mut client| async move { client.scan(request).await });

@@ -26,7 +26,7 @@ const RESEND_PAUSE: Duration = Duration::from_millis(20);
 /// Long enough for a probe to reach the next member. The feed need not catch up meanwhile.
 const PROBE_WAIT: Duration = Duration::from_millis(200);
 
-/// For Tidemark's servers that have no timelines: caches in front of etcd, and members of 0.5.0. Only
+/// For caches in front of etcd, which have no timelines. Only
 /// the process that the probes have come to trust takes the call.
 struct RunGuard(u64);
 

@@ -22,7 +22,7 @@ pub enum Unsuitable {
     },
     #[error(
         "{url} runs a release of Tidemark before 0.5.0, which takes calls that are meant for another \
-         history; upgrade the members and then the caches to 0.5.0 first"
+         history; restart it with 0.7.0 or later"
     )]
     OldRelease { url: String },
     #[error(
@@ -36,8 +36,8 @@ pub enum Unsuitable {
     )]
     SeveralMembers { url: String },
     #[error(
-        "{url} is a proxy that deals the calls of one connection out to several caches in front of etcd, or \
-         servers of 0.5.0, whose histories cannot be told apart there; give --upstream those servers themselves"
+        "{url} is a proxy that deals the calls of one connection out to several caches in front of etcd, \
+         whose histories cannot be told apart there; give --upstream those caches themselves"
     )]
     SeveralRuns { url: String },
     #[error(

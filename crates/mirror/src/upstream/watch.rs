@@ -7,8 +7,9 @@ use anyhow::{Context, bail, ensure};
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
+use tidemark_history::portable;
 use tidemark_history::{KeyRange, Revision};
-use tidemark_kv::revealed::ReceivedBases;
+use tidemark_kv::block::Malformed;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
@@ -67,7 +68,6 @@ pub struct Watch {
     unfinished: Vec<RawEvent>,
     /// The length of the values that the events of the latest revision replaced.
     replaced_bytes: usize,
-    bases: ReceivedBases,
     pause: Pause,
 }
 
@@ -204,7 +204,6 @@ impl Watch {
             through: after,
             unfinished: Vec::new(),
             replaced_bytes: 0,
-            bases: ReceivedBases::default(),
             pause: Pause::Never,
         })
     }
@@ -316,10 +315,7 @@ impl Watch {
             if response.canceled {
                 bail!("the watch was cancelled: {}", response.cancel_reason);
             }
-            if let Some(revealed) = response.revealed {
-                self.bases.learn(revealed);
-                continue;
-            }
+            ensure!(response.bases.is_none(), Malformed::OldRelease);
             let is_progress = self.is_created && !response.created;
             self.is_created |= response.created;
             let through = match self.take_in_order(response.events, response.portable_values)? {
@@ -388,7 +384,7 @@ impl Watch {
             }
             let take_value = |version: Option<&mut KeyValue>| {
                 let bytes = version.map(|it| std::mem::take(&mut it.value));
-                (self.bases.read(&bytes.unwrap_or_default())).context("a value cannot be unpacked")
+                portable::read(&bytes.unwrap_or_default()).context("a value cannot be unpacked")
             };
             let held = match has_portable_values {
                 true => Some(

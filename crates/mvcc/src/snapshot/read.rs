@@ -27,7 +27,6 @@ pub(crate) struct Restored {
     pub history: History,
     pub leases: Leases,
     pub bases: Bases,
-    pub was_packed: bool,
     pub compacted: Revision,
     pub is_read_only: bool,
     pub timelines: Timelines,
@@ -88,7 +87,6 @@ pub(crate) fn read(
         leases: Leases::restore(leases, header.last_lease_stamp, live.into_iter())
             .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
         bases,
-        was_packed,
         compacted: Revision(header.compacted),
         is_read_only: header.is_read_only,
         timelines: header.timelines.into_iter().collect(),

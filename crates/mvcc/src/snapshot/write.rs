@@ -24,14 +24,6 @@ impl State {
         self.chunks_of(Extent::WithHistory, PACKED_FORMAT)
     }
 
-    /// The same, in a format that every member can read, although one may still run 0.5.0.
-    pub fn chunks_for_members(self) -> impl Iterator<Item = Bytes> + Send {
-        match self.has_packed_log {
-            true => self.chunks_of(Extent::WithHistory, PACKED_FORMAT),
-            false => self.chunks_of(Extent::WithHistory, PLAIN_FORMAT),
-        }
-    }
-
     /// The live keys and the leases, without history. A store that starts from them takes writes.
     ///
     /// They are plain, and lack the bases, which may hold bytes that only deleted values had.
@@ -52,7 +44,6 @@ impl State {
                 view,
                 leases,
                 bases,
-                has_packed_log: _,
                 is_read_only,
                 timelines,
                 timeline_term,

@@ -221,9 +221,10 @@ fn a_snapshot_whose_contents_contradict_each_other_is_damaged() {
     let mut machine = Machine::default();
     apply(&mut machine, [grant(LEASE)]);
     apply(&mut machine, ["a", "b"].map(|key| put(key, "", LEASE)));
-    let chunks: Vec<_> = machine.state().chunks_for_members().collect();
-    let ((length, frame), mut intact) = (chunks[1].split_first_chunk().unwrap(), Vec::new());
-    block::decompress(frame, u32::from_le_bytes(*length) as usize, &mut intact).unwrap();
+    let chunks: Vec<_> = machine.state().chunks().collect();
+    // A chunk begins with its length, and with its number of bases, which is zero.
+    let ((head, frame), mut intact) = (chunks[1].split_first_chunk().unwrap(), Vec::new());
+    block::decompress(frame, u64::from_le_bytes(*head) as usize, &mut intact).unwrap();
 
     // The block holds the lease, then the two events.
     type Edit = fn(&mut block::Entry);
@@ -239,7 +240,7 @@ fn a_snapshot_whose_contents_contradict_each_other_is_damaged() {
         edit(&mut entries[position]);
         let mut raw = Vec::new();
         entries.iter().for_each(|entry| entry.encode(&mut raw));
-        let edited = [&length[..], &block::compress(&raw)].concat().into();
+        let edited = [&head[..], &block::compress(&raw)].concat().into();
         let chunks = [chunks[0].clone(), edited].into_iter().map(Ok);
         let error = Machine::default().restore(chunks).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
@@ -311,7 +312,7 @@ fn a_read_only_state_refuses_every_write_also_after_a_snapshot() {
 }
 
 #[test]
-fn only_a_put_that_is_vouched_for_gets_a_note_and_a_member_of_0_5_reads_a_plain_transaction() {
+fn only_a_put_that_is_vouched_for_gets_a_note() {
     let write = |key: &'static str, value: &'static str| pb::PutRequest {
         key: key.into(),
         value: value.into(),
@@ -373,7 +374,7 @@ fn a_state_without_timelines_ends_those_of_the_state_that_it_replaces() {
 }
 
 #[test]
-fn release_0_5_reads_the_start_of_a_timeline_as_a_trim_to_revision_zero() {
+fn the_start_of_a_timeline_is_logged_as_a_trim_to_revision_zero() {
     let (begin, trim) = (Command::BeginTimeline(7), Command::Trim(Revision(0)));
     assert_eq!(Command::decode(begin.encode()).unwrap(), begin);
     assert_eq!(begin.encode()[..2], trim.encode()[..2]);

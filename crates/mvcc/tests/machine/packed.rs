@@ -128,7 +128,7 @@ fn of_two_members_that_propose_a_base_the_first_wins() {
 #[test]
 fn a_snapshot_has_the_bases_of_its_values_and_of_the_commands_after_it() {
     let original = after([rebase(None, 1), packed(&[("a", 1)]), rebase(Some(1), 2)]);
-    let mut machine = restored(original.state().chunks_for_members());
+    let mut machine = restored(original.state().chunks());
     assert_eq!(machine.state().digest(0), original.state().digest(0));
     // As an overrule does.
     machine.set_identity(HistoryId(9));
@@ -164,10 +164,10 @@ fn an_empty_directory_loses_its_base_and_its_history_stays_readable() {
 }
 
 #[test]
-fn beside_an_older_member_values_are_packed_in_memory_and_snapshots_stay_plain() {
+fn the_values_of_a_plain_transaction_or_snapshot_are_packed_in_memory() {
     let machine = after([Command::Txn(txn([put("a", text(1))]))]);
     assert_packed(&machine, "a", 1);
-    let chunks = Vec::from_iter(machine.state().chunks_for_members());
+    let chunks = Vec::from_iter(machine.state().chunks_of_head());
     assert_eq!(chunks[0][0], 1);
     assert_packed(&restored(chunks.into_iter()), "a", 1);
 }
@@ -201,7 +201,7 @@ fn a_backup_holds_nothing_of_a_deleted_value_that_became_a_base() {
 fn ids_and_codes_are_read_alike_in_every_version() {
     let base = Base::new(b"abc");
     let held = b"\x02\x01\0\0\0o\xba\x78\x16\xbf\x8f\x01\xcf\xea\x02\0\0\0\x01\x02\x01\0\x81\x02\x05\x80x\xf0";
-    let value = portable::read(held, |id| (id == base.id()).then_some(&base)).unwrap();
+    let value = portable::read_inherited(held, |id| (id == base.id()).then_some(&base)).unwrap();
     assert_eq!(*value.read(), *b"xbc0fxb");
 }
 

@@ -7,10 +7,8 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_history::{HistoryId, KeyRange, Revision, View};
-use tidemark_kube::own_keys::{LISTINGS, prefix_of_listing, prefix_of_record, record_key};
+use tidemark_kube::own_keys::{LISTINGS, prefix_of_listing, record_key};
 use tidemark_kube::{Catalog, Collection, CollectionsRecord};
-use tidemark_proto::etcdserverpb::request_op::Request;
-use tidemark_proto::etcdserverpb::{PutRequest, TxnRequest};
 
 /// It has the default collections until it has a record. Any other prefix has none until then.
 const DEFAULT_PREFIX: &str = "/registry/";
@@ -113,21 +111,4 @@ impl Prefix {
         });
         built.catalog.as_ref().map(read)
     }
-}
-
-/// Whether `request` stores a record, as caches and `tidemark collections` do, in which a collection has `writers`.
-pub(super) fn names_writers(request: &TxnRequest) -> bool {
-    let catalog_in = |put: &PutRequest| {
-        let prefix = prefix_of_record(&put.key)?;
-        CollectionsRecord::decode(&put.value, Revision(0))
-            .ok()?
-            .catalog(&prefix)
-            .ok()
-    };
-    request.success.iter().any(|it| match &it.request {
-        Some(Request::RequestPut(put)) if let Some(catalog) = catalog_in(put) => {
-            (catalog.collections().iter()).any(|it| it.write_rights.writers.is_some())
-        }
-        _ => false,
-    })
 }

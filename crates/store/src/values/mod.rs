@@ -15,26 +15,22 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidemark_consensus::Patience;
 use tidemark_kv::{Error, TxnOutcome};
-use tidemark_mvcc::{Command, Outcome, Vouched};
+use tidemark_mvcc::{Command, Outcome};
 use tidemark_proto::etcdserverpb::TxnRequest;
 use tokio::time::Instant;
 use tonic::Status;
 
-use self::collections::{Collections, names_writers};
+use self::collections::Collections;
 use self::decision::{Damage, Decision, Fate, Outlines, decide};
 pub(crate) use self::outlines::keep_outlined;
 use crate::member::Member;
 
-/// Members of this version can read [`Command::PackedTxn`] and [`Command::Rebase`].
-const PACKED_LOG_VERSION: u32 = 3;
 /// For so long a conditional transaction is tried again while other writes to its keys come first.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A writer that fails in a loop must not fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// `tidemark status` shows a refusal for as long as the alert `DamagedWrites` fires.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_mins(10);
-const WRITERS_TOO_EARLY: &str = "tidemark: a collection can name its writers only once every member has been seen to run 0.6.0, because an older one would let anybody write: finish the upgrade first";
-const PARTIAL_TOO_EARLY: &str = "tidemark: an object without a `spec` can be rewritten only once every member has been seen to run 0.6.0 or later, because an older one would take it for damage: give it a `spec`, or finish the upgrade first";
 const REMEDY: &str = "mend its writer, or the collection with `tidemark collections apply`";
 
 #[derive(Default)]
@@ -54,31 +50,10 @@ impl ValueGate {
         request: TxnRequest,
     ) -> Result<TxnOutcome, Status> {
         match self.decide(member, &request) {
-            Decision::Propose(outlines) => {
-                self.run_packed(member, patience, request, outlines).await
-            }
+            Decision::Propose(outlines) => run_packed(member, patience, request, outlines).await,
             // Boxed, so that this rare path adds nothing to the size of every write's future.
             other => Box::pin(self.carry_out(other, member, patience, request)).await,
         }
-    }
-
-    /// Proposes `request` with its values packed, and as it is if that cannot be done.
-    async fn run_packed(
-        &self,
-        member: &Member,
-        patience: Patience,
-        request: TxnRequest,
-        outlines: Outlines,
-    ) -> Result<TxnOutcome, Status> {
-        let may_pack = is_past_0_5(member);
-        if !may_pack && names_writers(&request) {
-            return Err(Status::failed_precondition(WRITERS_TOO_EARLY));
-        }
-        let txn = match may_pack {
-            true => packing::pack(request, outlines),
-            false => Command::Txn(request),
-        };
-        Ok(run(member, patience, txn).await??)
     }
 
     fn decide(&self, member: &Member, request: &TxnRequest) -> Decision {
@@ -97,17 +72,12 @@ impl ValueGate {
         loop {
             match decision {
                 Decision::Propose(outlines) => {
-                    return self.run_packed(member, patience, request, outlines).await;
+                    return run_packed(member, patience, request, outlines).await;
                 }
                 Decision::Exceeds(limit) => return Err(limit.into()),
                 Decision::Refuse(damage) if has_caught_up => return Err(self.refusal(&damage)),
                 // This member may lag behind a confirmed write that makes the value good.
                 Decision::Refuse(_) => member.barrier().await?,
-                Decision::ProposeInstead(Command::VouchedTxn(vouched, _), _)
-                    if vouched != Vouched::default() && !is_past_0_5(member) =>
-                {
-                    return Err(Status::failed_precondition(PARTIAL_TOO_EARLY));
-                }
                 Decision::ProposeInstead(outer, conditional) => {
                     match conditional.fate(run(member, patience, outer).await?) {
                         Fate::Ran(outcome) => return Ok(outcome?),
@@ -145,10 +115,13 @@ impl ValueGate {
     }
 }
 
-/// Whether no member can be running 0.5.0.
-fn is_past_0_5(member: &Member) -> bool {
-    member.published.state().has_packed_log
-        || member.status.borrow().lowest_version >= PACKED_LOG_VERSION
+async fn run_packed(
+    member: &Member,
+    patience: Patience,
+    request: TxnRequest,
+    outlines: Outlines,
+) -> Result<TxnOutcome, Status> {
+    Ok(run(member, patience, packing::pack(request, outlines)).await??)
 }
 
 /// The errors are those of [`Member::propose`].

@@ -22,7 +22,6 @@ pub(super) fn is_worth_keeping(outline: &[u8], value: &[u8]) -> bool {
 }
 
 /// Goes through a collection once for each definition of it, and for each state that has been loaded.
-/// Values have no outlines while a member runs 0.5.0, so the end of that counts too.
 pub(crate) async fn keep_outlined(member: Arc<Member>) -> Infallible {
     let mut visited = Vec::new();
     loop {
@@ -30,7 +29,7 @@ pub(crate) async fn keep_outlined(member: Arc<Member>) -> Infallible {
         let state = member.published.state();
         let prefixes = member.gate.collections.prefixes(&state.view);
         let collections = prefixes.collections(&state.view);
-        let occasion = |it: &Arc<Collection>| (it.id, state.view.origin(), state.has_packed_log);
+        let occasion = |it: &Arc<Collection>| (it.id, state.view.origin());
         let due = Vec::from_iter(collections.iter().map(occasion));
         drop(state);
         if member.serving().is_ok() {

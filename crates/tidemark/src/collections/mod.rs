@@ -1,6 +1,5 @@
 //! `tidemark collections`: shows and changes the store's record of a prefix's collections.
 
-mod caches_of_0_5;
 mod comparison;
 
 use std::collections::BTreeSet;
@@ -9,16 +8,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use tidemark_kube::{Catalog, CollectionsRecord, Declaration};
-use tidemark_mirror::{NotRecorded, ReadKeys, Stored};
+use tidemark_kube::own_keys::definitions_key_of_0_5;
+use tidemark_kube::{Catalog, CollectionsRecord, Declaration, RecordOf05};
+use tidemark_mirror::{NotRecorded, ReadKeys, Stored, get_if_allowed};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse, TxnRequest};
-use tidemark_proto::tidemark::v1::ProbeRequest;
-use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
+use tonic::Status;
 use tonic::transport::Channel;
-use tonic::{Code, Status};
 
-use self::caches_of_0_5::CachesOf05;
 use self::comparison::differences;
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
@@ -203,21 +200,22 @@ impl Store {
             }
             (None, None) => Catalog::new(prefix, "")?,
         };
-        self.check_writers_would_hold(&catalog).await?;
         let declared = catalog.declared_resources();
         if let Some(kept) = dropped.iter().find(|it| declared.contains(*it)) {
             bail!("--drop names {kept}, which the file declares");
         }
-        let older = CachesOf05::read(self, &catalog, prefix, &stored.tenant).await?;
-        let mut write = match found {
+        let write = match found {
             None => {
                 let write = stored.create(self, &catalog).await;
                 let write = write.map_err(|why| match why {
                     NotRecorded::Store(failure) => explain(failure),
                     refusal => anyhow!(refusal),
                 })?;
-                check_omissions(older.agreed.omitted_by(&catalog, &older.tenant), dropped)
-                    .context("the caches of 0.5.0 had other --collections, or another --prefix")?;
+                check_omissions(
+                    self.kinds_of_0_5_omitted_by(&catalog, &stored).await?,
+                    dropped,
+                )
+                .context("the caches of 0.5.0 had other --collections, or another --prefix")?;
                 write
             }
             Some(Ok(record)) if record.moved_to.is_none() => {
@@ -241,7 +239,6 @@ impl Store {
                 stored.replace(&record.of_tenant(&stored.tenant).renewed())
             }
         };
-        older.rule_out(self, &catalog, &mut write).await?;
         let revision = self.write(write).await?;
         Ok(format!("applied to {prefix} at revision {revision}\n"))
     }
@@ -265,9 +262,7 @@ impl Store {
         check_move_keeps(&left.catalog(&to.prefix)?, &catalog, &to.prefix)?;
         let mut record = CollectionsRecord::default().changed_to(&catalog, &to.prefix);
         record.tenant.clone_from(&left.tenant);
-        let defaults = Catalog::new(&from.prefix, "")?;
-        let older = CachesOf05::read(self, &defaults, &from.prefix, DEFAULT_PREFIX).await?;
-        let mut write = to.move_here(&record.renewed(), &from, left);
+        let write = to.move_here(&record.renewed(), &from, left);
         let (from, to) = (&from.prefix, &to.prefix);
         let differences_at = async |revision| match allows_differences {
             true => Ok(None),
@@ -278,7 +273,6 @@ impl Store {
                 "{to} is no exact copy of {from}, so nothing was moved: stop the writers and copy again, or add --allow-differences. {differences}"
             );
         }
-        older.rule_out(self, &catalog, &mut write).await?;
         let revision = self.write(write).await?;
         let moved = format!("moved from {from} to {to} at revision {revision}");
         // No transaction can require that nothing was deleted, so this looks again at its revision.
@@ -291,24 +285,25 @@ impl Store {
         }
     }
 
-    /// Members refuse `writers` while one of them runs 0.5.0, but that one itself would take the record.
-    async fn check_writers_would_hold(&self, catalog: &Catalog) -> anyhow::Result<()> {
-        if (catalog.collections().iter()).all(|it| it.write_rights.writers.is_none()) {
-            return Ok(());
-        }
-        let probe = ProbeRequest {
-            key: DEFAULT_PREFIX.into(),
-            ..ProbeRequest::default()
+    /// What the caches of 0.5.0 served and `catalog` does not. Their key is that of the tenant if they had
+    /// moved from there, and otherwise the prefix's own.
+    async fn kinds_of_0_5_omitted_by(
+        &self,
+        catalog: &Catalog,
+        stored: &Stored,
+    ) -> anyhow::Result<BTreeSet<String>> {
+        let read = async |tenant: &str| {
+            let key = definitions_key_of_0_5(tenant);
+            let pair = get_if_allowed(self, key.clone()).await.map_err(explain)?;
+            let agreed = pair.map(|it| RecordOf05::decode(&it.value)).transpose();
+            let agreed = agreed.with_context(|| format!("{key} is damaged: delete it"))?;
+            anyhow::Ok(agreed.unwrap_or_default())
         };
-        let server = match BarrierClient::new(self.0.clone()).probe(probe).await {
-            Err(etcd) if etcd.code() == Code::Unimplemented => return Ok(()),
-            answer => answer.map_err(explain)?.into_inner(),
-        };
-        ensure!(
-            server.has_timelines || !server.names_history,
-            "the server runs 0.5.0, which would let any writer change a collection that names its writers: finish the upgrade first"
-        );
-        Ok(())
+        let tenants = read(&stored.tenant).await?;
+        Ok(match tenants.names_prefix_of(catalog, &stored.tenant) {
+            true => tenants.omitted_by(catalog, &stored.tenant),
+            false => (read(&stored.prefix).await?).omitted_by(catalog, &stored.prefix),
+        })
     }
 
     async fn write(&self, request: TxnRequest) -> anyhow::Result<i64> {

@@ -110,7 +110,7 @@ async fn report_of(security: &Security, url: &str, span: Duration) -> anyhow::Re
     let (status, body) = fetch(security, url, &path).await?;
     match status {
         StatusCode::OK => Ok(serde_json::from_str(&body)?),
-        StatusCode::NOT_FOUND => bail!("this is not the HTTP port of a cache of 0.6.0 or later"),
+        StatusCode::NOT_FOUND => bail!("this is not the HTTP port of a cache"),
         _ => {
             let refusal: Value = serde_json::from_str(&body).unwrap_or_default();
             let why = refusal["message"].as_str().unwrap_or(&body);

@@ -45,8 +45,8 @@ async fn write_the_same_again(store: &Etcd) {
     }
 }
 
-/// The URL at which the first store answers as one of 0.5.0, which a cache has to judge by its runs and
-/// by its state.
+/// The URL at which the first store answers like a cache in front of etcd, which another has to judge by
+/// its runs and by its state.
 async fn without_timelines(cluster: &Cluster) -> String {
     let store = cluster.stores[0].patient_etcd().channel;
     go_between(cluster, move |request| {
@@ -84,11 +84,11 @@ async fn a_cache_that_has_seen_no_event_takes_no_proof_from_an_older_disk() {
 /// HTTP/2 proxy, which keeps the paused cache's connections open.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_other_value_behind_the_same_events_is_another_history() {
-    for (is_etcd, has_timelines) in [(false, true), (false, false), (true, false)] {
-        let cluster = match (is_etcd, has_timelines) {
-            (true, _) => start_as_if_on_etcd(&[]).await,
-            (false, true) => Cluster::start(1, 1).await,
-            (false, false) => {
+    for (is_etcd, has_runs) in [(false, true), (true, true), (true, false)] {
+        let cluster = match (is_etcd, has_runs) {
+            (true, false) => start_as_if_on_etcd(&[]).await,
+            (false, _) => Cluster::start(1, 1).await,
+            (true, true) => {
                 let mut cluster = Cluster::start(1, 0).await;
                 let url = without_timelines(&cluster).await;
                 cluster.add_cache(&url, &[]).start();
@@ -116,15 +116,6 @@ async fn one_other_value_behind_the_same_events_is_another_history() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edge_takes_nothing_from_an_older_disk() {
-    put_an_older_disk_under_an_edge(true).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_edge_starts_over_at_an_older_disk_of_0_5() {
-    put_an_older_disk_under_an_edge(false).await;
-}
-
-async fn put_an_older_disk_under_an_edge(has_timelines: bool) {
     // When the edge begins to follow the slice, and the nodes of the pods that differ.
     for (follows_early, lost_on, new_on) in [
         (true, "n1", "n2"),
@@ -134,10 +125,7 @@ async fn put_an_older_disk_under_an_edge(has_timelines: bool) {
     ] {
         let mut cluster = Cluster::start(1, 0).await;
         let disk = old_disk(&cluster).await;
-        let url = match has_timelines {
-            true => cluster.stores[0].proxied_url.clone(),
-            false => without_timelines(&cluster).await,
-        };
+        let url = cluster.stores[0].proxied_url.clone();
         cluster.add_edge_of(&url, &[]).start();
         cluster.ready().await;
         let (store, edge) = (&cluster.stores[0], &cluster.caches[0]);
@@ -149,31 +137,16 @@ async fn put_an_older_disk_under_an_edge(has_timelines: bool) {
         let listed = revision_of(&edge.http().json(ON_N1).await);
         let path = format!("{ON_N1}&watch=true&resourceVersion={listed}");
         let mut watch = edge.http().watch(&path).await;
-        // A cut does not reach the server that hides the timelines.
-        match has_timelines {
-            true => cluster.isolate(edge, Link::Cut),
-            false => edge.pause(),
-        }
+        cluster.isolate(edge, Link::Cut);
         go_back(store, &disk).await;
         store.etcd().put_pod("new", new_on).await;
         write_the_same_again(&store.etcd()).await;
         cluster.heal();
-        if has_timelines {
-            until("the refusal", async || {
-                edge.log().contains("is not the one")
-            })
-            .await;
-            assert_eq!(edge.http().get(ON_N1).await.status, 429);
-        } else {
-            edge.resume();
-            let list = eventually("a list", async || {
-                Some(edge.http().get(ON_N1).await).filter(|list| list.status == 200)
-            });
-            let list = list.await.json();
-            let names = Vec::from_iter(list["items"].as_array().unwrap().iter().map(name_of));
-            assert_eq!(names, ["new", "old"][usize::from(new_on != "n1")..]);
-            assert!(edge.log().contains("starting over"));
-        }
+        until("the refusal", async || {
+            edge.log().contains("is not the one")
+        })
+        .await;
+        assert_eq!(edge.http().get(ON_N1).await.status, 429);
         store.etcd().put_pod("later", "n1").await;
         while let Some(event) = watch.try_next().await.unwrap() {
             assert_eq!(event["object"]["code"], 410, "{event}");
@@ -505,15 +478,13 @@ async fn a_write_waits_for_the_comparison_for_a_limited_time_and_is_never_applie
     assert_eq!(store.etcd().get("/refused").await, None);
 }
 
-/// Only 0.5.0 lets a lone store grow, so until the fork the proxy lists a second voter.
+/// A lone store cannot grow, so until the fork the proxy lists a second voter.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fork_that_is_being_compared_confirms_no_renewal() {
     let mut cluster = Cluster::start(1, 0).await;
     let lease = cluster.stores[0].etcd().grant(600).await;
-    let disk = old_disk(&cluster).await;
+    cluster.stores[0].etcd().put_pod("old", "n1").await;
     let store = cluster.stores[0].patient_etcd();
-    let revoke = LeaseRevokeRequest { id: lease };
-    store.lease().lease_revoke(revoke).await.unwrap();
     let added = Member {
         id: 2,
         client_ur_ls: vec![format!("http://{}:1", cluster.stores[0].ip)],
@@ -552,6 +523,14 @@ async fn a_fork_that_is_being_compared_confirms_no_renewal() {
     cluster.ready().await;
 
     let (fork, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    // The copy must have the cache's note, or its lower revision would give the fork away at once.
+    let has_note = async || fork.etcd().get("tidemark_etcd_history").await.is_some();
+    until("the note", has_note).await;
+    fork.pause();
+    let disk = fork.copy_disk();
+    fork.resume();
+    let revoke = LeaseRevokeRequest { id: lease };
+    fork.etcd().lease().lease_revoke(revoke).await.unwrap();
     fork.kill();
     has_forked.store(true, SeqCst);
     reset.notify_waiters();

@@ -43,9 +43,13 @@ pub fn edit_probe(
     Break(async move { grpc.unary(probe, request).await }.boxed())
 }
 
-/// Makes a probe's answer that of release 0.5.0.
-pub fn hide_timelines(answer: &mut ProbeResponse) {
+fn as_of_0_5(answer: &mut ProbeResponse) {
     (answer.has_timelines, answer.timelines) = Default::default();
+}
+
+/// Makes a probe's answer like that of a cache in front of etcd.
+pub fn hide_timelines(answer: &mut ProbeResponse) {
+    (answer.names_history, answer.has_timelines, answer.timelines) = Default::default();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -279,20 +283,22 @@ async fn an_upstream_of_a_release_before_0_5_is_refused_by_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cache_that_has_timelines_reports_an_upstream_without_them() {
+async fn an_upstream_of_0_5_is_refused_by_name_until_it_is_upgraded() {
     let mut cluster = Cluster::start(1, 0).await;
     let (store, is_old) = (
         cluster.stores[0].patient_etcd(),
-        Arc::new(AtomicBool::new(false)),
+        Arc::new(AtomicBool::new(true)),
     );
     let old = is_old.clone();
     start_cache_behind(&mut cluster, &[], move |request| match old.load(SeqCst) {
-        true => edit_probe(&store.channel, request, hide_timelines),
+        true => edit_probe(&store.channel, request, as_of_0_5),
         false => Continue(request),
     })
     .await;
-    cluster.ready().await;
     let cache = &cluster.caches[0];
+    until("the refusal", async || cache.log().contains("is of 0.5.0")).await;
+    is_old.store(false, SeqCst);
+    cluster.ready().await;
     for refused in [true, false] {
         is_old.store(refused, SeqCst);
         until("the metric to follow", async || {
@@ -300,7 +306,7 @@ async fn a_cache_that_has_timelines_reports_an_upstream_without_them() {
         })
         .await;
         let status = cache.http().json("/tidemark/status").await;
-        assert_eq!(status["refused"].to_string().contains("upgrade"), refused);
+        assert_eq!(status["refused"].to_string().contains("0.5.0"), refused);
     }
 }
 

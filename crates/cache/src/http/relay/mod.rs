@@ -63,14 +63,14 @@ impl Limit {
     }
 }
 
-/// The full cache's side. An edge of 0.5.0 sets no `limit`.
-pub fn send(answer: Body, mut limit: Option<Limit>) -> Body {
+/// The full cache's side.
+pub fn send(answer: Body, Limit(mut limit): Limit) -> Body {
     let framed = async_stream::try_stream! {
         let mut sent = 0;
         for await chunk in answer.into_data_stream() {
             let chunk = chunk?;
             let mut length = chunk.len() as u32;
-            if let Some(Limit(limit)) = limit.as_mut().filter(|it| *it.0.borrow() <= sent) {
+            if *limit.borrow() <= sent {
                 length |= WAS_HELD_BACK;
                 let raised = limit.wait_for(|it| *it > sent).await.map(drop);
                 raised.map_err(axum::Error::new)?;

@@ -54,7 +54,7 @@ impl Relay {
             Bytes::from_static(&CHUNK)
         });
         let answer = body_of(state.take(count).chain(stream::pending()));
-        let framed = send(answer, Some(Limit::follow(request, client.clone())));
+        let framed = send(answer, Limit::follow(request, client.clone()));
         let window = Window::new(
             budget.clone(),
             client.clone(),
@@ -125,7 +125,10 @@ async fn clients_that_stall_with_wide_windows_stay_within_the_budget_and_slow_no
 #[tokio::test]
 async fn chunks_are_whole_however_frames_cut_them_and_one_that_is_cut_short_is_an_error() {
     let chunks = [3, 0, 5000, 1].map(|length| Bytes::from_iter((0..length).map(|at| at as u8)));
-    let framed = send(body_of(stream::iter(chunks.clone())), None);
+    let framed = send(
+        body_of(stream::iter(chunks.clone())),
+        Limit(watch::channel(u64::MAX).1),
+    );
     let framed = axum::body::to_bytes(framed, usize::MAX).await.unwrap();
     let read = async |bytes: &[u8], frame_bytes| {
         let frames = Vec::from_iter(bytes.chunks(frame_bytes).map(Bytes::copy_from_slice));

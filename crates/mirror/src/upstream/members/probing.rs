@@ -286,9 +286,7 @@ impl Members {
             let votes = reply.vote.as_ref().zip(won.vote.as_ref());
             votes.is_some_and(|(own, won)| own.agrees_with(won))
         }));
-        // With timelines, the mirror could use no member that is still of 0.5.0.
-        let have_timelines = agreeing.iter().all(|it| it.timelines.is_some());
-        let timelines = won.timelines.clone().filter(|_| have_timelines);
+        let (timelines, have_timelines) = (won.timelines.clone(), won.timelines.is_some());
         let (era, timelines) = (probe.era.next(), timelines.map(Timelines::from_iter));
         let (identity, skipped) = (won.answer.identity, won.answer.skipped_revision);
         let followed = (self.followed()).replaced_by(era, identity, timelines, skipped);

@@ -29,7 +29,6 @@ impl Members {
             Some((member, timeout(limit, greeting).await.ok()??))
         });
         let answers = Vec::from_iter(join_all(greetings).await.into_iter().flatten());
-        // Members of 0.5.0 give no numbers.
         let mut numbers = answers.iter().filter_map(|(_, answer)| answer.edge_number);
         if let Some(number) = numbers.next()
             && self.edge_number.set(number as usize).is_ok()

@@ -2,7 +2,7 @@
 //!
 //! Tidemark's store lists its timelines, and those decide: see [`super::followed`].
 //!
-//! Without timelines, as in front of etcd, it goes by runs. A history is replaced only while its servers
+//! In front of etcd there are none, so it goes by runs. A history is replaced only while its servers
 //! are down, so one run of a server has one history. A run is trusted if a trusted one answers a probe
 //! after it was seen. Otherwise it must show that it has all that the mirror holds. A single member of
 //! etcd can also split off while the others run, and keep its identity, so it must also list the
@@ -50,15 +50,15 @@ pub struct Candidate {
     run: u64,
 }
 
-/// A server that cannot show that it continues the mirror's timelines.
+/// A server of Tidemark's store whose timelines cannot show that it continues the mirror's history.
 #[derive(Debug, thiserror::Error)]
 pub enum MissingTimelines {
     #[error(
-        "{0} names no timelines, since it is of 0.5.0, or is a cache that was started in front of 0.5.0; upgrade or restart it"
+        "{0} names no timelines, since it is of 0.5.0, or is a cache that was started in front of 0.5.0; restart it with 0.7.0 or later"
     )]
     All(String),
     #[error(
-        "{0} cannot show that it continues this cache's history, since its data has come from 0.5.0; if no member can, finish their upgrade and restart this cache, and its clients too if the store was set back"
+        "{0} cannot show that it continues this cache's history, since its data has come from 0.5.0; if no member can, restart this cache, and its clients too if the store was set back"
     )]
     Earlier(String),
 }
@@ -110,6 +110,9 @@ impl Members {
         mut answer: Answer,
         timelines: Listed,
     ) -> anyhow::Result<Reply> {
+        if !answer.store.is_etcd() && timelines.is_none() {
+            bail!(MissingTimelines::All(connection.url.clone()));
+        }
         if probe.era != Era::NONE && answer.identity == probe.identity {
             let has_timelines = self.followed().has_timelines();
             connection.has_timelines.store(has_timelines, Relaxed);
@@ -198,7 +201,7 @@ impl Members {
             return Ok(true);
         }
         let roster = connection.roster.lock().clone();
-        if answer.store.is_etcd() && self.has_split_off(roster.as_deref()) {
+        if self.has_split_off(roster.as_deref()) {
             return Ok(false);
         }
         let mut trusted = self.trusted(probe.era);
@@ -206,8 +209,7 @@ impl Members {
             return Ok(true);
         }
         // It has had another history under this identity, so running beside the others proves nothing.
-        let is_suspect =
-            member.has_diverged.load(Relaxed) || (member.is_stray() && answer.store.is_etcd());
+        let is_suspect = member.is_stray();
         let ran_beside = self.is_vouched(connection, probe.era, answer.run);
         if ran_beside && !is_suspect {
             return Ok(true);
@@ -231,14 +233,6 @@ impl Members {
         if trusted == Trusted::Vouch && !is_suspect {
             return Ok(true);
         }
-        // An edge holds too little to compare. It is here only behind members of 0.5.0.
-        if self.is_edge {
-            ensure!(
-                trusted != Trusted::AreSilent,
-                "its history cannot be checked before another member has answered"
-            );
-            return Ok(trusted == Trusted::Vouch);
-        }
         *self.being_compared.lock() = while_it_waits;
         // Once the pages fill a thin link, a new connection takes seconds.
         if let Some(candidate) = &candidate {
@@ -249,7 +243,7 @@ impl Members {
             Verdict::Same => Ok(true),
             Verdict::Differs => self.has_gone_back(member, connection, probe, answer),
             Verdict::Unknown if trusted == Trusted::Vouch && !was_whole => Ok(true),
-            Verdict::Unknown if was_whole && (is_suspect || answer.store.is_etcd()) => {
+            Verdict::Unknown if was_whole => {
                 ensure!(
                     trusted == Trusted::AreGone,
                     "its history cannot be checked before another member has answered"
@@ -262,7 +256,7 @@ impl Members {
                 }
                 Ok(false)
             }
-            Verdict::Unknown => self.doubt(was_whole).map(|()| true),
+            Verdict::Unknown => self.doubt().map(|()| true),
         }
     }
 
@@ -436,10 +430,10 @@ impl Members {
 
     /// Drops all that was copied from a history which may be gone, so that the mirror can go on as
     /// one that has just started.
-    fn doubt(&self, was_whole: bool) -> anyhow::Result<()> {
+    fn doubt(&self) -> anyhow::Result<()> {
         let mut witness = self.witness.lock();
         ensure!(
-            witness.copied_at.is_some() == was_whole,
+            witness.copied_at.is_none(),
             "this cache's copy has changed meanwhile"
         );
         witness.is_doubted = true;

@@ -144,7 +144,6 @@ async fn split_and_scan_copy_a_range_exactly() {
                 key: part[0].clone(),
                 range_end: part[1].clone(),
                 min_revision,
-                reads_codes: true,
                 mixes_revisions: round % 4 > 1,
             };
             let mut blocks = refill.scan(request).await.unwrap().into_inner();
@@ -181,7 +180,6 @@ async fn caches_that_start_together_get_one_copy_whatever_is_written_meanwhile()
             key: bytes(PREFIX),
             range_end: prefix_end(PREFIX),
             min_revision,
-            reads_codes: true,
             mixes_revisions,
         };
         let blocks = refill().scan(request).await.unwrap().into_inner();

@@ -1,8 +1,12 @@
-//! `tidemark collections` refuses a step that would hide objects, or that a cache of 0.5.0 would miss.
+//! `tidemark collections` refuses a step that would hide objects.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use tower::ServiceExt;
 
 use super::definitions::*;
 use super::*;
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, go_between, tidemark};
 
 const OF_0_5: &str = "tidemark_definitions1_registry";
 const MOVE: [&str; 4] = ["collections", "move", "--from=/registry/", "--to=/blue/"];
@@ -61,11 +65,19 @@ async fn a_move_is_refused_if_the_new_prefix_lacks_a_declared_kind() {
 async fn a_move_names_a_key_that_was_written_while_it_ran() {
     let cluster = Cluster::start(1, 0).await;
     let store = cluster.stores[0].etcd();
-    let writer = async {
-        until("the command", async || store.get(OF_0_5).await.is_some()).await;
-        store.put_pod("late", "n1").await;
-    };
-    let (output, ()) = tokio::join!(cluster.cli(&MOVE), writer);
+    // The write lands after the comparison, just before the command's transaction.
+    let server = go_between(&cluster, move |request| {
+        if !request.uri().path().ends_with("/Txn") {
+            return Continue(request);
+        }
+        let store = store.clone();
+        Break(Box::pin(async move {
+            store.put_pod("late", "n1").await;
+            store.channel.oneshot(request).await.unwrap()
+        }))
+    })
+    .await;
+    let output = tidemark(MOVE.into_iter().chain(["--endpoints", &server])).await;
     assert!(output.failure().contains("pods/default/late"));
 }
 
@@ -93,7 +105,8 @@ async fn a_file_drops_only_what_the_command_names() {
     cluster.cli(&command).await.success();
 }
 
-async fn store_with_tasks_of_0_5() -> (Cluster, String) {
+#[tokio::test]
+async fn the_first_record_keeps_the_kinds_of_0_5() {
     let cluster = Cluster::start(1, 0).await;
     let agreed = json!({
         "example.com/v1/tasks": {"meanings": {r#"["/registry/example.com/tasks/","Task",true]"#: 0}, "since": 0},
@@ -101,43 +114,7 @@ async fn store_with_tasks_of_0_5() -> (Cluster, String) {
     });
     let store = cluster.stores[0].etcd();
     store.put(OF_0_5, agreed.to_string()).await;
-    (cluster, agreed.to_string())
-}
-
-#[tokio::test]
-async fn the_first_record_keeps_the_kinds_of_0_5_and_a_change_reaches_its_key() {
-    let (cluster, _) = store_with_tasks_of_0_5().await;
     let bare = cluster.cli(&["collections", "apply"]).await;
     assert!(bare.failure().contains("tasks.example.com"));
     apply(&cluster, "").await;
-    let changed = apply(&cluster, BY_WISH).await;
-    let value = cluster.stores[0].etcd().get(OF_0_5).await.unwrap();
-    let entry = &serde_json::from_str::<Value>(&value).unwrap()["example.com/v1/tasks host"];
-    assert_eq!(entry["meanings"], json!({r#"[["wish",""]]"#: 0}));
-    assert!(entry["since"].as_i64().unwrap() >= changed);
-}
-
-#[tokio::test]
-async fn a_step_is_refused_while_a_cache_of_0_5_speaks_for_the_old_meaning() {
-    let (cluster, agreed) = store_with_tasks_of_0_5().await;
-    let store = cluster.stores[0].etcd();
-    let file = declare(&cluster, "new", BY_WISH).replace("--collections=", "");
-    for command in [&["collections", "apply", &file][..], &MOVE] {
-        // Such a cache writes the key again once it finds a second meaning there.
-        let old_cache = async {
-            let read = async || store.get(OF_0_5).await.unwrap();
-            until("a dispute", async || read().await != agreed).await;
-            store.put(OF_0_5, read().await).await;
-            std::future::pending().await
-        };
-        let refusal = tokio::select! {
-            output = cluster.cli(command) => output.failure(),
-            never = old_cache => never,
-        };
-        assert!(refusal.contains("0.5.0"), "{refusal}");
-        assert_eq!(store.get(OF_0_5).await.unwrap(), agreed);
-        if store.get(RECORD).await.is_none() {
-            apply(&cluster, "").await;
-        }
-    }
 }

@@ -113,7 +113,7 @@ async fn in_front_of_etcd_the_history_tells_whom_an_overwritten_pod_concerns() {
     assert_only_their_nodes_fail(&cluster).await;
 }
 
-/// The store judges no value of a tenant that it does not list, just as etcd and a member of 0.5.0 judge none.
+/// The store judges no value of a tenant that it does not list, just as etcd judges none.
 #[tokio::test]
 async fn a_pod_that_is_overwritten_under_a_running_cache_fails_its_node_alone() {
     let arguments = ["--prefix=/blue/", "--tenant=/blue/"];

@@ -1,6 +1,6 @@
 //! Every way to change a key is judged, and by the records as they are when it takes effect.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -10,7 +10,6 @@ use tidemark_proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::*;
-use tidemark_proto::tidemark::v1::ProbeResponse;
 use tidemark_proto::v3electionpb::election_client::ElectionClient;
 use tidemark_proto::v3electionpb::{CampaignRequest, ProclaimRequest, ResignRequest};
 use tidemark_proto::v3lockpb::lock_client::LockClient;
@@ -411,24 +410,4 @@ async fn a_file_that_lets_nodes_write_everything_must_name_their_namespaces() {
     let applying = ["collections", "apply", file.to_str().unwrap()];
     let error = cluster.cli(&applying).await.failure();
     assert!(error.contains("needs owner-namespaces"), "{error}");
-}
-
-#[tokio::test]
-async fn writers_are_not_recorded_through_a_server_of_0_5() {
-    let cluster = Cluster::builder().caches(0).start().await;
-    let old = go_between(&cluster, |request| {
-        if !request.uri().path().ends_with("/Probe") {
-            return Continue(request);
-        }
-        let without_timelines = ProbeResponse {
-            names_history: true,
-            ..Default::default()
-        };
-        Break(Box::pin(std::future::ready(answer_with(without_timelines))))
-    })
-    .await;
-    let file = file_naming(&cluster, "scheduler");
-    let applying = ["collections", "apply", &file, "--endpoints", &old];
-    let error = tidemark(&applying).await.failure();
-    assert!(error.contains("runs 0.5.0"), "{error}");
 }
