@@ -108,6 +108,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [choosing-a-history](choosing-a-history.md) | Pausing when two histories meet, and leaving the choice to the operator |
 | [lone-stores](lone-stores.md) | A lone store never grows in place, and a cluster never shrinks to one |
 | [one-protocol](one-protocol.md) | One protocol number, and no code for processes before 0.5.0 |
+| [carry-less](carry-less.md) | Running beside 0.7.0 only, and what still reads older data |
 | [store-restart](store-restart.md) | Restoring a snapshot that includes history (superseded by large-store) |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
 | [write-path](write-path.md) | Where a write's milliseconds go |

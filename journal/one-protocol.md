@@ -1,7 +1,7 @@
 # One protocol number
 
 **Result.** Every process names one number, `tidemark_proto::PROTOCOL`. It runs beside its own release and 0.5.0, and refuses older processes by name. Their data and backups still open.
-A member whose release nobody knows counts as 0.5.0. The decision stands.
+A member whose release nobody knows counts as 0.5.0. The one number stands, but [0.8.0 runs beside 0.7.0 only](carry-less.md).
 
 ## The problem
 

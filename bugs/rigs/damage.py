@@ -23,6 +23,16 @@ def store_of_0_5(rig: Rig, *flags: object) -> subprocess.Popen:
 
 
 @contextmanager
+def old_history(rig: Rig, *flags: object) -> Iterator[None]:
+    """The store runs 0.5.0 inside the block. Afterwards it runs this build on the same directory, and so has those events."""
+    store = store_of_0_5(rig, *flags)
+    yield
+    store.terminate()
+    store.wait()
+    rig.store(*flags)
+
+
+@contextmanager
 def old_data(rig: Rig) -> Iterator[None]:
     """The store runs 0.5.0 inside the block. Afterwards it runs this build on that data, with no history."""
     store = store_of_0_5(rig)

@@ -2,10 +2,10 @@
 
 Nor may the bad value fail the list of pods that have no node, which it was never among. The same holds for caches that start after a compaction.
 The store refuses such a value, so it is written to one of 0.5.0 ($RELEASED), whose data this build takes over.
-A cache is asked while 0.5.0 runs, and others afterwards. This build must refuse the same write, and keep the pod.
+A cache and an edge are asked afterwards. This build must refuse the same write, and keep the pod.
 """
 
-from alone import EDGE, FULL, FULL2, STORE, get, main, need, pod
+from alone import EDGE, FULL, STORE, get, main, need, pod
 from damage import old_data
 from etcdrig import Kv, names
 
@@ -27,15 +27,13 @@ def check(rig):
     with old_data(rig):
         rig.put("/registry/pods/web/shop", pod("shop"))
         rig.put("/registry/pods/web/waiting", pod("waiting", ""))
-        rig.cache(FULL)
         rig.put("/registry/pods/web/shop", BAD)
         need(Kv(STORE).call("KV/Compact", f1=rig.put("/registry/pods/web/other", pod("other", "n2")), f2=1), "no compaction")
-        faults = faults_at("a running cache", FULL)
-    rig.cache(FULL2)
+    rig.cache(FULL)
     rig.cache(EDGE, "--edge")
-    faults += faults_at("a new cache", FULL2) + faults_at("an edge", EDGE)
+    faults = faults_at("a new cache", FULL) + faults_at("an edge", EDGE)
     rig.put("/registry/pods/web/shop", pod("shop"))
-    if Kv(STORE).call("KV/Put", f1="/registry/pods/web/shop", f2=BAD) or names(FULL2, PODS + "n1") != ["shop"]:
+    if Kv(STORE).call("KV/Put", f1="/registry/pods/web/shop", f2=BAD) or names(FULL, PODS + "n1") != ["shop"]:
         faults.append("the store has taken the value, or lost the pod")
     return faults
 

@@ -2,7 +2,7 @@
 
 Three members, HAProxy in `mode tcp`, and three caches with its address. Two members are killed together and started again. They begin
 a new run of the cluster, while the third keeps the old one for good. The caches are then started up to three times.
-CONTROL=1 restarts the two in turn. UPGRADE=1 starts the members with $RELEASED and upgrades one, in place of that fault.
+CONTROL=1 restarts the two in turn. UPGRADE=1 starts the members with $RELEASED_0_7 and upgrades one, in place of that fault.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +16,7 @@ PROXY, CACHES = BASE + 3, [BASE + 5, BASE + 7, BASE + 9]
 
 def check(rig):
     if os.environ.get("UPGRADE"):
-        alone.TIDEMARK = os.environ["RELEASED"]
+        alone.TIDEMARK = os.environ["RELEASED_0_7"]
     ports, members = [STORE, STORE + 1, STORE + 2], rig.three_stores()
     alone.TIDEMARK = TIDEMARK
     rig.put("/registry/pods/a/p", pod("p"))

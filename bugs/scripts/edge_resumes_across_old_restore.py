@@ -1,6 +1,6 @@
 """Right: in the middle of an upgrade too, a watch from a revision of a replaced history is "too old".
 
-The store runs 0.5.0 ($RELEASED), and an edge this one. A config map is changed after the backup, and the backup is restored.
+The store runs 0.7.0 ($RELEASED_0_7), and an edge this one. A config map is changed after the backup, and the backup is restored.
 A client that holds the changed version resumes its watch of that name at the edge. CONTROL=1 runs this release everywhere.
 """
 
@@ -11,7 +11,7 @@ import subprocess
 from etcdrig import *
 from alone import TIDEMARK
 
-OLD = TIDEMARK if os.environ.get("CONTROL") == "1" else Path(os.environ["RELEASED"]).resolve()
+OLD = TIDEMARK if os.environ.get("CONTROL") == "1" else Path(os.environ["RELEASED_0_7"]).resolve()
 
 
 def check(rig):

@@ -44,8 +44,10 @@ def check(rig):
     rig.ready(S1)
     for port in (S2, S3):
         rig.run("member", "add", f"s{port}", url(port), "--endpoints", url(S1))
-        processes[port] = start(port, *range(S1, port + 1))
+        processes[port] = start(port, *range(S1, port + 1), is_released=True)
         need(until(lambda: sum(not it[5] for it in call(S1, "Cluster/MemberList").each(2)) == port - S1 + 1, 20), "it has no vote")
+    everyone = ",".join(f"s{port}={url(port)}" for port in processes)
+    processes = dict(zip(processes, rig.upgrade_together(*processes.values(), members=everyone)))
     history = put("/registry/pods/default/first", pod("first"))[1, 1]
     rig.ready(S3)
 

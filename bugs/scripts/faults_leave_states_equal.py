@@ -1,7 +1,7 @@
 """Right: no fault that the store is built for gives a member a state of its own, so none has a wrong one for a digest to find.
 
 Clients send every kind of write. One member at a time is killed, stopped, paused, emptied, put back on an old disk, or gets a flipped byte.
-Logs are short, so members restart from snapshots and fetch them. One member runs $RELEASED for the first half, if that is set. After each
+Logs are short, so members restart from snapshots and fetch them. One member runs $RELEASED_0_7 for the first half, if that is set. After each
 fault, all three must give the same records at one revision. No digest may differ, and no member may stop by itself.
 FORGE=1 shows that the check can fail: it changes a value in a log and mends its checksum, which only faulty memory would do.
 """
@@ -97,7 +97,7 @@ def forge(log):
 
 def check(rig):
     members, processes = ",".join(f"s{port}={url(port)}" for port in PORTS), {}
-    programs = dict(zip(PORTS, [TIDEMARK, TIDEMARK, os.environ.get("RELEASED", TIDEMARK)]))
+    programs = dict(zip(PORTS, [TIDEMARK, TIDEMARK, os.environ.get("RELEASED_0_7", TIDEMARK)]))
 
     def start(port):
         flags = ["--listen", f"127.0.0.1:{port}", "--data-dir", f"s{port}", "--name", f"s{port}", "--members", members]

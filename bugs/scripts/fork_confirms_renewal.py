@@ -27,8 +27,9 @@ def check(rig):
     rig.ready(A)
     for port, who in ((B, "b"), (C, "c")):
         rig.run("member", "add", who, url(port), "--endpoints", url(A))
-        others.append(start(port, who, MEMBERS))
+        others.append(start(port, who, MEMBERS, is_released=True))
         need(until(lambda: rig.run("member", "list", "--endpoints", url(A)).count("voter") == len(others) + 1, 30, 0.2), "no vote")
+    first, *others = rig.upgrade_together(first, *others, members=MEMBERS)
     need(Kv(A).call("Lease/LeaseRevoke", f1=lease), "the lease was not revoked")
     Kv(A).put("/registry/pods/d/z", pod("z"))
     for link, port in zip(LINKS, (A, B, C)):

@@ -40,8 +40,9 @@ def case(rig, name):
     if is_grown:
         for port, who in ((B, "b"), (C, "c")):
             rig.run("member", "add", who, url(port), "--endpoints", url(A))
-            others.append(start(port, who))
+            others.append(start(port, who, is_released=True))
             need(until(lambda: rig.run("member", "list", "--endpoints", url(A)).count("voter") == len(others) + 1, 30, 0.2), "no vote")
+        first, *others = rig.upgrade_together(first, *others, members=members)
         first.terminate(), first.wait()
         first = start_lone()
         if not until(lambda: first.poll(), 10) or "names only itself" not in (rig.dir / f"{A}.log").read_text():

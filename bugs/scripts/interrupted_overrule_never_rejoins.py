@@ -4,7 +4,7 @@
 After a power cut only s1 runs. It is overruled, and the command is stopped while s1 writes its snapshot. Then s2 and s3 return.
 longer (default): s1 holds one entry more than they do, which nobody confirmed. CONTROL=1: it does not.
 twice: the command is run and interrupted twice. CONTROL=1: once.
-mixed: s2 and s3 still run $RELEASED. CONTROL=1: they are upgraded.
+mixed: s2 and s3 still run $RELEASED_0_7. CONTROL=1: they are upgraded.
 """
 
 import os
@@ -122,7 +122,7 @@ def check(rig):
     case, members = (sys.argv[1:] or ["longer"])[0], {1: 1, 2: 2, 3: 3}
     trigger = None if CONTROL else case
     Network(members)
-    others = os.environ["RELEASED"] if trigger == "mixed" else TIDEMARK
+    others = os.environ["RELEASED_0_7"] if trigger == "mixed" else TIDEMARK
     processes = {n: spawn(rig, n, members, binary=others) for n in members}
     [rig.ready(real(n)) for n in members]
     if trigger == "mixed":

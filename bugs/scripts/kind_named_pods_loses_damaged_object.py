@@ -4,11 +4,11 @@ The kind is `pods` of another group, as in metrics.k8s.io. Cases (both by defaul
   none    its objects have no labels: the damaged one is selected as nobody's
   stale   its first version had a label and was on n2: the damaged one is selected as n2's
 CONTROL=1: the same kind is called `podmetrics`.
-The store refuses such a value, so its member runs 0.5.0 ($RELEASED).
+The store refuses such a value, so it is written under 0.5.0 ($RELEASED), before the upgrade.
 """
 
 from alone import *
-from damage import store_of_0_5
+from damage import old_history
 
 PLURAL = "podmetrics" if os.environ.get("CONTROL") == "1" else "pods"
 KIND = f'[[collection]]\ngroup = "metrics.example.com"\nversion = "v1"\nkind = "PodMetrics"\nplural = "{PLURAL}"\nowner = "spec.host"\n'
@@ -20,26 +20,25 @@ def value(host, **labels):
 
 def check(rig):
     (rig.dir / "kinds.toml").write_text(KIND)
-    store_of_0_5(rig)
+    cases = sys.argv[1:] or ["none", "stale"]
+    with old_history(rig):
+        for case in cases:
+            key = f"/registry/metrics.example.com/{PLURAL}/{case}/web"
+            rig.put(key, value("n1") if case == "none" else value("n2", new="yes"))
+            rig.put(key, value("n1"))
+            rig.put(key, value("n1")[:-5])
     rig.cache(FULL, "--collections", "kinds.toml")
     rig.cache(EDGE, "--collections", "kinds.toml", "--edge")
     faults = []
-    for case in sys.argv[1:] or ["none", "stale"]:
-        key = f"/registry/metrics.example.com/{PLURAL}/{case}/web"
+    for case in cases:
         read = lambda port, node: get(port, f"/apis/metrics.example.com/v1/namespaces/{case}/{PLURAL}?fieldSelector=spec.host={node}")
-        rig.put(key, value("n1") if case == "none" else value("n2", new="yes"))
-        rig.put(key, value("n1"))
-        need(all(b'"web"' in read(port, "n1")[1] for port in (FULL, EDGE)), "the good object was not listed")
-        rig.put(key, value("n1")[:-5])
-        later = rig.cache(FULL2, "--collections", "kinds.toml")
-        for port, what in (FULL, "running cache"), (FULL2, "cache that started later"), (EDGE, "edge"):
+        for port, what in (FULL, "full cache"), (EDGE, "edge"):
             own, other = read(port, "n1")[0], read(port, "n2")[0]
             if own != 500:
                 faults.append(
                     f"{case}, {what}: n1's list is a {own} without its object"
                     + (", and n2's is the 500 that names it" if other == 500 else "")
                 )
-        rig.kill(later)
     return faults
 
 

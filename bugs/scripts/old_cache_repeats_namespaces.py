@@ -1,6 +1,6 @@
 """Right: a list's pages add up to one snapshot on any cache (docs/http-api.md), also during an upgrade (docs/runbook.md).
 
-The store and one of two caches are upgraded from $RELEASED_0_6. A client gets the first page of namespaces from that cache, and follows its
+The store and one of two caches are upgraded from $RELEASED_0_7. A client gets the first page of namespaces from that cache, and follows its
 token at the other. The pages must hold each namespace once, or the second must be refused. CONTROL=1 upgrades both caches.
 """
 
@@ -11,7 +11,7 @@ from alone import FULL, FULL2, STORE, get, main, need, url
 
 CONTROL = os.environ.get("CONTROL") == "1"
 PAGE = "/api/v1/namespaces?limit=3"
-os.environ["RELEASED"] = os.environ["RELEASED_0_6"]
+os.environ["RELEASED"] = os.environ["RELEASED_0_7"]
 
 
 def check(rig):

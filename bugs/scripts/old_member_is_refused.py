@@ -1,6 +1,6 @@
-"""Right: a member of a release before 0.5.0 is refused by name, and its data opens once it is upgraded.
+"""Right: a member of a release before 0.7.0 is refused by name, and its data opens once it is upgraded.
 
-Three members run 0.4.0 ($OLD), and are upgraded one at a time. `tidemark status` must name each that is left, and no write may be lost.
+Three members run 0.5.0 or 0.6.0 ($RELEASED), and are upgraded one at a time. `tidemark status` must name each that is left, and no write may be lost.
 """
 
 import re
@@ -11,7 +11,7 @@ from etcdrig import Kv
 
 
 def check(rig):
-    alone.TIDEMARK = Path(os.environ["OLD"]).resolve()
+    alone.TIDEMARK = Path(os.environ["RELEASED"]).resolve()
     members = rig.three_stores()
     alone.TIDEMARK = TIDEMARK
     Kv(rig.stores[0]).put("/kept", "yes")
@@ -24,7 +24,7 @@ def check(rig):
         members[at].terminate(), members[at].wait()
         rig.spawn(port, *members[at].args[1:-2])
         left = len(members) - 1 - at
-        is_named = lambda: len(set(re.findall(r"member (\S+) runs a release before 0.5.0", problems(port)))) == left
+        is_named = lambda: len(set(re.findall(r"member (\S+) runs a release before 0.7.0", problems(port)))) == left
         if not until(is_named, 20):
             faults.append(f"status does not name the {left} old members: {problems(port)}")
         if at == 0:

@@ -1,6 +1,6 @@
 """Right: once `tidemark resolve --keep --discard` has succeeded, no member in its reach confirms a write in the discarded history. It may refuse.
 
-In a rolling upgrade, members 2 and 3 are upgraded, and member 1 still runs 0.5.0 ($RELEASED). It is cut off and overruled, while the other two
+In a rolling upgrade, members 2 and 3 are upgraded, and member 1 still runs 0.7.0 ($RELEASED_0_7). It is cut off and overruled, while the other two
 confirm a write. The network heals, the two pause, and the operator runs the command that they print. CONTROL=1 upgrades member 1 first too.
 """
 
@@ -17,7 +17,7 @@ EVERYONE = {n: n for n in (1, 2, 3)}
 
 def check(rig):
     net = Network(EVERYONE)
-    running = {n: spawn(rig, n, EVERYONE, binary=os.environ["RELEASED"]) for n in EVERYONE}
+    running = {n: spawn(rig, n, EVERYONE, binary=os.environ["RELEASED_0_7"]) for n in EVERYONE}
     [rig.ready(real(n)) for n in EVERYONE]
     need(put(1, "first"), "no first write")
     for n in (3, 2, 1) if CONTROL else (3, 2):

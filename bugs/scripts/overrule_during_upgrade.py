@@ -1,6 +1,6 @@
 """Right: caches follow an overrule at one member, also in the middle of an upgrade ("in any order", "also if nodes fail").
 
-The members run 0.5.0 ($RELEASED) and the cache this one. Two members are lost, and the third is overruled.
+The members run 0.7.0 ($RELEASED_0_7) and the cache this one. Two members are lost, and the third is overruled.
 CONTROL=1 runs this release everywhere.
 """
 
@@ -10,7 +10,7 @@ import time
 from etcdrig import *
 from alone import TIDEMARK
 
-OLD = TIDEMARK if os.environ.get("CONTROL") == "1" else Path(os.environ["RELEASED"]).resolve()
+OLD = TIDEMARK if os.environ.get("CONTROL") == "1" else Path(os.environ["RELEASED_0_7"]).resolve()
 
 
 def check(rig):

@@ -1,12 +1,12 @@
 """A pod is overwritten with JSON that is not that pod. Its node's next list must fail and name the key, or hold the pod. Without it the node stops the pod.
 
-Each sort of value has a node of its own. A cache that was running, one that starts afterwards and an edge are asked.
+Each sort of value has a node of its own. A cache and an edge that start afterwards are asked.
 CONTROL=1 overwrites each pod with a new version of itself.
-The store refuses such a value, so its member runs 0.5.0 ($RELEASED).
+The store refuses such a value, so it is written under 0.5.0 ($RELEASED), before the upgrade.
 """
 
 from alone import *
-from damage import store_of_0_5
+from damage import old_history
 
 VALUES = {
     "no-kind": {"replicas": 3},
@@ -20,18 +20,17 @@ VALUES = {
 
 
 def check(rig):
-    store_of_0_5(rig)
-    for name in VALUES:
-        seen = rig.put(f"/registry/pods/web/{name}", pod(name, name))
+    with old_history(rig):
+        for name in VALUES:
+            seen = rig.put(f"/registry/pods/web/{name}", pod(name, name))
+        for name, value in VALUES.items():
+            rig.put(f"/registry/pods/web/{name}", pod(name, name, new="yes") if os.environ.get("CONTROL") else json.dumps(value))
     rig.cache(FULL)
-    for name, value in VALUES.items():
-        rig.put(f"/registry/pods/web/{name}", pod(name, name, new="yes") if os.environ.get("CONTROL") else json.dumps(value))
-    rig.cache(FULL2)
     rig.cache(EDGE, "--edge")
     faults = []
     for name in VALUES:
         path, short = f"/api/v1/pods?fieldSelector=spec.nodeName={name}", []
-        for who, port in {"running cache": FULL, "new cache": FULL2, "edge": EDGE}.items():
+        for who, port in {"full cache": FULL, "edge": EDGE}.items():
             status, body = get(port, path)
             short += [who] * (status == 200 and not json.loads(body)["items"])
         told = [

@@ -1,14 +1,12 @@
 """Right: a member that has taken writes since an overrule "stops serving and keeps its data" (docs/storage.md), also during an upgrade.
 
-Of five members s1 and s2 still run $RELEASED. They are cut off, and s1 is overruled. s2 joins it, s1 is upgraded, and s2 comes to lead.
+Of five members s1 and s2 still run $RELEASED_0_7. They are cut off, and s1 is overruled. s2 joins it, s1 is upgraded, and s2 comes to lead.
 The operator removes s5 there. The other three confirm a write, and the network heals. CONTROL=1: s1 leads.
-With `learner`, s1 is upgraded from the start. s2 then joins, but gets no vote, so s1 leads.
 """
 
 import os
 import socket
 import subprocess
-import sys
 import threading
 import time
 
@@ -16,7 +14,6 @@ from alone import BROKEN, TIDEMARK
 from etcdrig import BASE, Kv, Message, get, launch, main, need, pod, until, url
 
 CONTROL = os.environ.get("CONTROL") == "1"
-STAYS_LEARNER = sys.argv[1:] == ["learner"]
 real, front, source = (lambda n: BASE + n), (lambda n: BASE + 10 + n), (lambda n: f"127.0.1.{n}")
 
 
@@ -118,30 +115,24 @@ def spawn(rig, n, members, name=None, binary=TIDEMARK):
 def check(rig):
     members = {n: n for n in range(1, 6)}
     net = Network(members)
-    released = {2} if STAYS_LEARNER else {1, 2}
-    processes = {n: spawn(rig, n, members, binary=os.environ["RELEASED"] if n in released else TIDEMARK) for n in members}
+    released = {1, 2}
+    processes = {n: spawn(rig, n, members, binary=os.environ["RELEASED_0_7"] if n in released else TIDEMARK) for n in members}
     [rig.ready(real(n)) for n in members]
     need(put(1, "first") and listed(2), "no first write")
     net.split(1, 2)
     time.sleep(3)
     need(until(lambda: tm(1, "overrule", "--accept-data-loss"), 10, 1), "the overrule is refused")
     voters = lambda: [m for m in (call(1, "Cluster/MemberList", f1=1) or Message(b"")).each(2) if not m[5]]
-    if STAYS_LEARNER:
-        need(written := until(lambda: put(1, "overruled"), 15), "s1 does not serve")
-        has_it = lambda: (status := call(2, "Maintenance/Status")) and status[1, 1] == written[1, 1] and status[1, 3] >= written[1, 3]
-        need(until(has_it, 15), "s2 does not join")
-        need(not until(lambda: len(voters()) == 2, 5), "s2 has got a vote")
-    else:
-        need(until(lambda: len(voters()) == 2 and listed(2), 15), "s2 does not join")
-        rig.kill(processes[1])
-        spawn(rig, 1, members)
-        rig.ready(real(1))
-        leader = call(1 if CONTROL else 2, "Maintenance/Status")[1, 2]
-        leads = lambda: (status := call(1, "Maintenance/Status")) and status[4] == leader
-        move = lambda: [call(n, "Maintenance/MoveLeader", f1=leader) for n in (1, 2)]
-        need(until(lambda: move() and leads(), 10, 0.5), "the leadership has not moved")
+    need(until(lambda: len(voters()) == 2 and listed(2), 15), "s2 does not join")
+    rig.kill(processes[1])
+    spawn(rig, 1, members)
+    rig.ready(real(1))
+    leader = call(1 if CONTROL else 2, "Maintenance/Status")[1, 2]
+    leads = lambda: (status := call(1, "Maintenance/Status")) and status[4] == leader
+    move = lambda: [call(n, "Maintenance/MoveLeader", f1=leader) for n in (1, 2)]
+    need(until(lambda: move() and leads(), 10, 0.5), "the leadership has not moved")
     need(until(lambda: tm(1, "member", "remove", "s5"), 10, 1), "s5 is not removed")
-    need(STAYS_LEARNER or leads(), "the leader has changed")
+    need(leads(), "the leader has changed")
     need(until(lambda: put(3, "since"), 15), "the majority does not serve")
     time.sleep(1)
     net.split()

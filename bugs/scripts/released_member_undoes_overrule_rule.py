@@ -1,6 +1,6 @@
 """Right: an upgraded member that has taken writes since an overrule on an upgraded member stops and keeps them, during an upgrade too.
 
-s1 and s2 are upgraded, and s3 still runs $RELEASED. s1 is cut off and overruled. s2 and s3 confirm a write, and the network heals.
+s1 and s2 are upgraded, and s3 still runs $RELEASED_0_7. s1 is cut off and overruled. s2 and s3 confirm a write, and the network heals.
 CONTROL=1: s3 is upgraded too.
 """
 
@@ -115,7 +115,7 @@ def spawn(rig, n, members, name=None, binary=TIDEMARK):
 def check(rig):
     members = {1: 1, 2: 2, 3: 3}
     net = Network(members)
-    processes = {n: spawn(rig, n, members, binary=os.environ["RELEASED"]) for n in members}
+    processes = {n: spawn(rig, n, members, binary=os.environ["RELEASED_0_7"]) for n in members}
     [rig.ready(real(n)) for n in members]
     for n in (1, 2, 3) if CONTROL else (1, 2):
         processes[n].terminate(), processes[n].wait()

@@ -2,7 +2,7 @@
 
 Members 1 and 2 of five are cut off. 1 is overruled, 2 joins it, and both lose power. The operator keeps the majority, which has served throughout:
 1 is emptied and rejoins, and 2, whose machine is down, is removed. Later that machine boots. CONTROL=1: 2 never joined the overrule.
-With the argument `old`, 2 runs 0.4.0 ($RELEASED), and it is the founder that is removed.
+With the argument `old`, 2 runs 0.7.0 ($RELEASED_0_7), and it is the founder that is removed.
 """
 
 import os
@@ -20,7 +20,7 @@ CONTROL, OLD = os.environ.get("CONTROL") == "1", "old" in sys.argv
 def check(rig):
     everyone = {n: n for n in range(1, 6)}
     net = Network(everyone)
-    start = lambda n: spawn(rig, n, everyone, binary=os.environ["RELEASED"] if OLD and n == 2 else TIDEMARK)
+    start = lambda n: spawn(rig, n, everyone, binary=os.environ["RELEASED_0_7"] if OLD and n == 2 else TIDEMARK)
     running = {n: start(n) for n in everyone}
     [rig.ready(real(n)) for n in everyone]
     need(put(1, "first"), "no first write")

@@ -1,10 +1,11 @@
 """Right: "If all of etcd restarts, it may have gone back to older disks. Caches notice that" (docs/guarantees.md).
 
-etcd's disk is copied while the cache is of 0.6.0 ($RELEASED_0_6), as before an upgrade. The cache is upgraded, and a client lists five more pods. etcd
+etcd's disk is copied with a note of 0.6.0, as before an upgrade. The cache is upgraded, and a client lists five more pods. etcd
 starts from the copy and passes the client's revision, and only then does a cache start. The client's resume must be refused, or end with what etcd has.
-CONTROL=1 upgrades the cache before the copy.
+That note is made from one of 0.7.0 ($RELEASED_0_7), which only has more fields. CONTROL=1 upgrades the cache before the copy.
 """
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -13,7 +14,8 @@ from alone import TIDEMARK
 from etcdrig import ETCDS, FULL, Kv, etcd, launch, main, names, need, pod, url
 from plain_settings import CONTROL, listed, resumed
 
-PORT = ETCDS[0]
+PORT, NOTE = ETCDS[0], "tidemark_etcd_history"
+FIELDS_OF_0_6 = ["mark", "highest", "is_reused", "is_renewed", "acceptances"]
 
 
 def put(stem, count):
@@ -24,10 +26,14 @@ def put(stem, count):
 def check(rig):
     [server], disk, copy = etcd(rig), rig.dir / f"e{PORT}", rig.dir / "copy"
     put("kept", 1)
-    program = TIDEMARK if CONTROL else Path(os.environ["RELEASED_0_6"]).resolve()
+    program = TIDEMARK if CONTROL else Path(os.environ["RELEASED_0_7"]).resolve()
     cache = launch(rig, FULL, program, "cache", "--upstream", url(PORT), "--listen", f"127.0.0.1:{FULL}")
     rig.ready(FULL)
-    rig.kill(server, cache)
+    rig.kill(cache)
+    if not CONTROL:
+        note = json.loads(Kv(PORT).call("KV/Range", f1=NOTE)[2, 5])
+        Kv(PORT).put(NOTE, json.dumps({name: note[name] for name in FIELDS_OF_0_6}))
+    rig.kill(server)
     shutil.copytree(disk, copy)
     [server], cache = etcd(rig), rig.cache(FULL)
     put("lost", 5)

@@ -1,13 +1,17 @@
-"""Right: to downgrade, a cache "of 0.5.0 needs the output of `tidemark collections show` as its `--collections`" (docs/runbook.md).
+"""Right: a cache that is downgraded to 0.7.0 takes the output of `tidemark collections show` as its `--collections`.
 
-A cache of 0.5.0 serves one declared kind. It is upgraded with its file, and then downgraded as the runbook says. It must serve that kind.
-Needs $RELEASED. CONTROL=1 gives it its first file.
+A cache of 0.7.0 serves one declared kind. It is upgraded with its file, and then downgraded. It must serve that kind.
+Needs $RELEASED_0_7. CONTROL=1 gives it its first file.
 """
+
+import os
 
 from alone import FULL, STORE, get, main, need, until, url
 from operator_rig import CONTROL
 
 KIND = '[[collection]]\ngroup = "example.com"\nversion = "v1"\nkind = "Task"\nplural = "tasks"\n'
+
+os.environ["RELEASED"] = os.environ["RELEASED_0_7"]
 
 
 def serves(rig, file, is_released):
@@ -25,7 +29,7 @@ def check(rig):
     (rig.dir / "shown.toml").write_text(rig.run("collections", "show", "--endpoints", url(STORE)))
     if serves(rig, "kinds.toml" if CONTROL else "shown.toml", True):
         return []
-    return [f"the cache of 0.5.0 does not serve: {(rig.dir / f'{FULL}.log').read_text()[-500:]!r}"]
+    return [f"the cache of 0.7.0 does not serve: {(rig.dir / f'{FULL}.log').read_text()[-500:]!r}"]
 
 
 main(check)

@@ -1,8 +1,8 @@
-"""Right: a store with overrules in its past upgrades from 0.5.0 ($RELEASED) one member at a time with no pause, and loses no write.
+"""Right: a store with overrules in its past upgrades from 0.7.0 ($RELEASED_0_7) one member at a time with no pause, and loses no write.
 
-Under 0.5.0, one overrule is given up by emptying its member, and a second one stands. After the upgrade the disk of the first returns.
-Case `mixed`: member 1 is upgraded first, cut off and overruled, and the two of 0.5.0 confirm a write. They must keep it until `tidemark resolve`.
-Without $RELEASED all members are of this release.
+Under 0.7.0, one overrule is given up by emptying its member, and a second one stands. After the upgrade the disk of the first returns.
+Case `mixed`: member 1 is upgraded first, cut off and overruled, and the two of 0.7.0 confirm a write. They must keep it until `tidemark resolve`.
+Without $RELEASED_0_7 all members are of this release.
 """
 
 import os
@@ -15,7 +15,7 @@ from etcdrig import main, need, until
 from histories import keep_own, pause_faults, set_aside
 from split_network import Network, listed, put, real, spawn, state, tm
 
-RELEASED = os.environ.get("RELEASED", TIDEMARK)
+RELEASED = os.environ.get("RELEASED_0_7", TIDEMARK)
 EVERYONE = {n: n for n in (1, 2, 3)}
 
 
@@ -39,7 +39,7 @@ def check(rig):
     if sys.argv[1:] == ["mixed"]:
         net.split(), time.sleep(5)
         if listed(2) or set_aside(rig):
-            return [f"the members of 0.5.0 serve {listed(2)}, and have set aside {set_aside(rig)}"]
+            return [f"the members of 0.7.0 serve {listed(2)}, and have set aside {set_aside(rig)}"]
         upgrade(2), upgrade(3)
         if faults := pause_faults(rig, real(2), real(3)):
             return faults

@@ -65,8 +65,9 @@ def fork(rig):
     rig.ready(a)
     for port in (b, c):
         rig.run("member", "add", f"s{port}", url(port), "--endpoints", url(a))
-        others.append(start(port, *ports))
+        others.append(start(port, *ports, is_released=True))
         need(until(lambda: rig.run("member", "list", "--endpoints", url(a)).count("voter") == len(others) + 1, 30, 0.2), "no vote")
+    first, *others = rig.upgrade_together(first, *others, members=",".join(f"s{it}={url(it)}" for it in ports))
     need(Kv(a).call("Lease/LeaseRevoke", f1=lease), "not revoked")
     behind_proxies(rig, [a])
     need(names(FULL) == ["a"], "no list")

@@ -2,12 +2,10 @@
 
 The only member has 4 MB, and the cache reaches it over a link of 0.25 MB a second. It is restarted on its own disk, and then on an older one.
 No write that failed or was given up may be applied later, and every acknowledged one must be there once the member has its own disk again.
-CONTROL=1: the cache is of 0.4.0 ($OLD), which does not wait, and loses a write.
 """
 
 import contextlib
 
-import alone
 from alone import *
 from etcdrig import SIDE, Kv
 from thin_link import thin_link
@@ -23,10 +21,8 @@ def check(rig):
     Kv(STORE).put("/registry/pods/a/z", pod("z"))
     thin_link(LINK, STORE, 2.5e5)
     rig.stores = [LINK]
-    if os.environ.get("CONTROL") == "1":
-        alone.TIDEMARK = Path(os.environ["OLD"]).resolve()
     cache = rig.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}")
-    alone.TIDEMARK, acknowledged, waits = TIDEMARK, {}, []
+    acknowledged, waits = {}, []
 
     def write(patience=30):
         key, began, kv = f"/w/{len(acknowledged)}", time.monotonic(), Kv(SIDE, patience)

@@ -998,7 +998,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An item that one write both moved and changed lost a field that the schema had dropped](moved_item_loses_dropped_field.md)
 - [An update that sent a stored `1.0` back counted as a change, so a stricter schema held the finalizer](whole_float_holds_finalizer.md)
 - [`collections move` takes a copy whose keys have lost their leases, and those objects never expire](move_takes_copy_without_leases.md)
-- [A cache that was downgraded to 0.5.0 as the runbook says did not start](shown_collections_stop_old_cache.md) (**open**)
+- [A cache that was downgraded to 0.5.0 as the runbook says did not start](shown_collections_stop_old_cache.md)
 - [An overruled member that restarts does not serve after `found --from-disk`, as the manual says it would](restart_after_overrule_ignores_order.md) (**open**)
 - [In front of etcd, a writer's transaction of 64 keys got "too many operations"](writers_txn_has_half_the_room.md)
 - [After a plain restart of etcd, a forbidden update or a dry run makes the cache rewrite the object](forbidden_update_rewrites_object.md)
@@ -1028,7 +1028,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backup --overwrite` replaces a link, and reports a backup that is not where it was sent](backup_replaces_link_or_pipe.md)
 - [A standalone cache's lists do not have a CRD's unusual `listKind`](crd_list_kind_is_not_served.md) (**open**)
 - [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md) (**open**)
-- [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md) (**open**)
+- [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md)
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
 - [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md)
 - [While kube-apiserver is down, a cache tells a stranger which custom kinds are defined](outage_shows_custom_kinds.md)

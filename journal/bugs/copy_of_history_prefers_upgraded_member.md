@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `a_copy_comes_from_the_longest_log_that_can_be_read` and `bugs/scripts/copy_of_history_prefers_upgraded_member.py`.
 
 **Cost.** In that case the operator must first restart that member with this release.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md). So is any test of that mix.

@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `the_first_record_keeps_the_kinds_of_0_5_and_a_change_reaches_its_key` in `crates/tidemark/tests/cluster/http_api/collections_command.rs`, and `bugs/scripts/downgraded_cache_resumes_across_apply.py`.
 
 **Cost.** Such a change takes 5 s more.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

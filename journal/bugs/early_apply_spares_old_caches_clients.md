@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** A move takes 5 s more, and so does a change to the meaning of a built-in name or of one that 0.5.0 has recorded. A refused step can make the caches of 0.5.0 answer resumes with 410 for about a second.
 
 **Not chosen.** Refusing only while the key of 0.5.0 exists: caches with the default collections never write it.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md). So is any test of that mix.

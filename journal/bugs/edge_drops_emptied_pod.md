@@ -17,3 +17,5 @@ Status: fixed.
 **Tried and failed.** Nothing.
 
 **Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/edge_drops_emptied_pod.py` runs 0.5.0 in its place.
+
+**Since 0.8.0** the script upgrades the store before it starts a cache, because no cache [follows a member of 0.5.0](../carry-less.md).

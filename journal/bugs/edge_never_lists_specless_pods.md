@@ -1,6 +1,6 @@
 # Before members of 0.4.0, a new edge does not finish a list of often-written pods without a spec
 
-Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so that release's changelog listed it.
 
 Upgrade the members before the edges, as the runbook says.
 

@@ -18,3 +18,5 @@ The digests are a second line of defence with the limits that the manual gives: 
 
 **Test.** `bugs/scripts/faults_leave_states_equal.py` sends every kind of write while it strikes one member after another, one of them on 0.4.0, and compares all records after each fault. Two runs of 400 s had 145 faults each, and no difference.
 With `FORGE=1` it changes a value and mends the checksum, and then reports the difference.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

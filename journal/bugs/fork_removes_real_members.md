@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** Up to about 500 bytes more in a membership, and so in each report.
 
 **Tried and failed.** Nothing.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md). The other test stays.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** None: an overrule writes one snapshot, as before.
 
 **Tried and failed.** Rejoining once all other voters reported data lost confirmed writes, and was undone: see [abandoned_overrule_trusts_old_disk](abandoned_overrule_trusts_old_disk.md).
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

@@ -16,3 +16,5 @@ if a key among `pods` gets only the version for pods.
 **Cost** Each updated object of such a kind keeps a note of 9 bytes.
 
 **Tried and failed** Nothing.
+
+**Since 0.8.0** the script upgrades the store before it starts a cache, because no cache [follows a member of 0.5.0](../carry-less.md).

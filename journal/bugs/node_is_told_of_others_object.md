@@ -15,3 +15,5 @@ Status: fixed.
 **Cost** None that I know of.
 
 **Tried and failed** Nothing.
+
+**Since 0.8.0** the script upgrades the store before it starts a cache, because no cache [follows a member of 0.5.0](../carry-less.md).

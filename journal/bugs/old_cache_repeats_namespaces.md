@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A client gets all namespaces in one answer.
 
 **Test.** `a_list_has_one_page_and_an_idle_one_can_be_followed_from_before_the_window` in `crates/tidemark/tests/cluster/http_api/namespaces.rs`, and `bugs/scripts/old_cache_repeats_namespaces.py`.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

@@ -16,3 +16,5 @@ A voter that the operator takes back to an earlier release still stops. That cha
 **Test.** `an_added_member_gets_no_vote_while_it_is_older_than_all_others` and `bugs/scripts/old_member_gets_vote_and_aborts.py`.
 
 **Cost.** None.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md).

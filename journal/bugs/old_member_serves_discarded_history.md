@@ -19,3 +19,5 @@ that a discarded history's members give it up. It showed in 3 of 3 runs, and not
 **Cost.** The pause lasts until that member is stopped or upgraded.
 
 **Tried and failed.** Nothing.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

@@ -18,3 +18,5 @@ script runs an old release.
 **Tried and failed** Nothing.
 
 **Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/old_members_hide_damaged_pod.py` runs 0.5.0 in its place.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md).

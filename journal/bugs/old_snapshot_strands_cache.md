@@ -16,3 +16,5 @@ In the manual's order it cannot happen, because no member of 0.5.0 is left when 
 **Test.** `timelines::a_cache_refuses_a_list_of_timelines_that_begins_too_late_and_names_the_remedy`, and `bugs/scripts/old_snapshot_strands_cache.py` with 0.5.0 itself.
 
 **Tried and failed.** Nothing. The cache could start over by itself, but members that have all gone back to disks of 0.5.0 show the same lists, and clients could then resume across lost writes.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md).

@@ -17,3 +17,5 @@ Status: fixed.
 **Tried and failed.** Nothing.
 
 **Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/overrule_during_upgrade.py` runs 0.5.0 in its place.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

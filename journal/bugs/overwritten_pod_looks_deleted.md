@@ -21,3 +21,5 @@ no `spec`.
 **Tried and failed** Nothing.
 
 **Since 0.6.0,** which works otherwise here, the test is `a_pod_that_was_overwritten_in_0_5_fails_its_node_alone_under_any_prefix`.
+
+**Since 0.8.0** the script upgrades the store before it starts a cache, because no cache [follows a member of 0.5.0](../carry-less.md).

@@ -20,3 +20,6 @@ Status: fixed.
 
 **Since 0.7.0,** an older learner gets no vote from an upgraded voter. So the script upgrades the overruled member only once the older one votes, and requires that the older one
 leads through the removal. Its case `learner` has the first order, and requires that the older member follows without a vote.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).
+Its case `learner` is gone, since 0.7.0 speaks the same protocol and so gets its vote.

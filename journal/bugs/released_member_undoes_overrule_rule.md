@@ -20,3 +20,5 @@ also makes it join, and without that report it would go on serving the ended his
 **Tried and failed.** Nothing.
 
 **Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/released_member_undoes_overrule_rule.py` runs 0.5.0 in its place.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

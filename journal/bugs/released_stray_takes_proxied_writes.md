@@ -14,3 +14,5 @@ If a proxy still leads a write there, the answer names no [timeline](../timeline
 **Test.** `timelines::an_upstream_of_a_release_before_0_5_is_refused_by_name` and `a_write_that_another_cluster_takes_is_not_confirmed`, and `bugs/scripts/released_stray_takes_proxied_writes.py`.
 
 **Tried and failed.** 0.5.0 compared each answer's cluster id with its own. That stopped a member that came back empty, but not a former sole voter on its old disk, which has the cluster's id.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md).

@@ -18,3 +18,5 @@ The same happened if the founder was removed and the second ran 0.4.0.
 **Cost.** None known.
 
 **Tried and failed.** Nothing else was tried.
+
+**Since 0.8.0** the script takes 0.7.0 for the earlier release, because no older one [may run beside this one](../carry-less.md).

@@ -1,6 +1,6 @@
 # After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the operator's tools. [An earlier fix](emptied_old_member_aborts.md) left this case, which was known only by reading.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** That all members have reached this release is known only in memory (`version_by_hearsay` in `crates/consensus/src/engine/peers.rs`). After a restart of all, `check_release` (`link.rs:88`) has nothing to refuse by.
 
-**Test.** `bugs/scripts/restarted_members_admit_old_release.py`, which is expected to fail.
+**Fix.** [0.6.0 is refused](../carry-less.md) whatever the members remember. Every release that is admitted can read every command. The fault would return with a new command that 0.7.0 cannot read, unless the members then keep on disk which protocol all have reached.
+
+**Test.** `versions::after_a_power_cut_an_emptied_member_of_0_6_is_still_refused` in `crates/consensus/tests/cluster` failed without the fix. The script is deleted, because its set-up was a rolling upgrade from 0.6.0. `bugs/scripts/old_member_is_refused.py` shows the refusal of that release itself.

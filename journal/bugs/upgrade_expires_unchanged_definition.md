@@ -1,6 +1,6 @@
 # An upgrade expires the watches of an unchanged definition
 
-Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so that release's changelog listed it.
 
 If your `--collections` file moves one of Kubernetes' own kinds or fields, that kind's watchers list again once when you upgrade from 0.4.0, although nothing changed.
 

@@ -1,6 +1,6 @@
 # A watch resumes across the upgrade although the same file now selects otherwise
 
-Status: not fixed. It happens only during the upgrade to 0.5.0, so [the changelog](../../CHANGELOG.md#faults-of-this-upgrade) lists it.
+Status: not fixed. It happens only during the upgrade to 0.5.0, so that release's changelog listed it.
 
 Once all caches are upgraded from 0.4.0, restart the clients that select by a field of your own whose reading has changed. The changelog lists those.
 
@@ -26,3 +26,5 @@ B writes nothing in either run, so A gets the same request on the same store. If
 The other corrections cannot be told even before the first record. Whether a field held a list or an object, or a pod did not convert, depends on versions that may be compacted. Refusing all of them would make every client of a declared field list again at the upgrade. A field that is declared by its alias now has Kubernetes' own meaning, which no cache records.
 
 **Since 0.6.0,** [no process of a release before 0.5.0 may run beside the others](../one-protocol.md). So the tests that needed one are deleted, and `bugs/scripts/upgrade_resumes_across_new_selection.py` runs 0.5.0 in its place.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md).

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** During an upgrade from 0.5.0, an object without a `spec` can be created but not rewritten at the upgraded members. So it is in a new store until each founder has been heard.
 
 **What failed.** Logging the notes afterwards was rejected unbuilt, since it needs a new command for one upgrade.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md). So is any test of that mix.

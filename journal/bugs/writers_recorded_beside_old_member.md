@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** `collections apply` asks its server's release first, and refuses `writers` if that is 0.5.0. Later members refuse for themselves.
 
 **Test.** `writers_are_not_recorded_through_a_server_of_0_5`, and `bugs/scripts/writers_recorded_beside_old_member.py`.
+
+**Since 0.8.0** the script is deleted, because it needed a process of a release that [may no longer run beside this one](../carry-less.md). So is any test of that mix.
