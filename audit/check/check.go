@@ -86,7 +86,7 @@ func Check(r *Record) Verdict {
 	if r.Gateway != nil {
 		c.checkGateway(r.Gateway)
 	}
-	if !r.Earlier && min(c.Stock.Events, c.Stock.Contents) == 0 {
+	if min(c.Stock.Events, c.Stock.Contents) == 0 {
 		c.fail(Conclusive, "the record lacks stock clients")
 	}
 	return c.Verdict

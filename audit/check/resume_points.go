@@ -76,7 +76,7 @@ func (c *checker) splits(w *Watch, revision int64) bool {
 
 // checkListRevision demands that a watch can start from a list, if the cache had a later revision in time.
 func (c *checker) checkListRevision(r *Read) {
-	if !c.record.Earlier && r.Freshness != Exact && c.wentPast(r.Exchange, r.Filter, r.Revision) && c.splits(&Watch{Exchange: r.Exchange, Filter: r.Filter}, r.Revision) {
+	if r.Freshness != Exact && c.wentPast(r.Exchange, r.Filter, r.Revision) && c.splits(&Watch{Exchange: r.Exchange, Filter: r.Filter}, r.Revision) {
 		c.fail(Resumes, "%s list %+v of %+v is at revision %d, which has several events for it", r.Freshness, r.Exchange, r.Filter, r.Revision)
 	}
 }
@@ -88,7 +88,7 @@ func (c *checker) checkResumePoints(w *Watch) {
 	for _, message := range w.Messages {
 		// A cache that sends a client on repeats the client's own revision. A stock watch spans many connections.
 		repeats := message.Progress == reached && (w.Stock || reached == w.After)
-		if reached = message.Revision(); len(message.Events) == 0 && !c.record.Earlier && !repeats && c.splits(w, reached) {
+		if reached = message.Revision(); len(message.Events) == 0 && !repeats && c.splits(w, reached) {
 			c.fail(Resumes, "watch %+v of %+v got a bookmark at revision %d, which has several events for it", w.Exchange, w.Filter, reached)
 		}
 	}
@@ -100,7 +100,7 @@ func (c *checker) checkResumePoints(w *Watch) {
 		}
 	}
 	if resumed := w.Return == 0 && !w.Stock; resumed && c.splits(w, w.After) {
-		if reached != w.After && !c.record.Earlier {
+		if reached != w.After {
 			c.fail(Resumes, "watch %+v of %+v was served from revision %d, which has several events for it", w.Exchange, w.Filter, w.After)
 		}
 		if reached == w.After {

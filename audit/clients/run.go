@@ -34,8 +34,6 @@ type Options struct {
 	CompactEvery time.Duration
 	// BallastMiB is loaded before the record begins, and never read. It makes a cache's copy take time.
 	BallastMiB int
-	// Earlier leaves out what an earlier build cannot serve: protobuf, and stock clients among transactions.
-	Earlier bool
 	// Edges are those of CacheHTTP that hold only slices.
 	Edges []string
 	// Crowd adds machines with several informers on one connection, and readers of ever new slices.
@@ -79,7 +77,7 @@ type position struct {
 // a function to call at the moment at which it kills an edge's source.
 func Run(options Options, during func(strike func(edge string))) (*Record, error) {
 	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len()), httpClients: everyKindOfClient(options.Reader)}
-	r.record = Record{Tally: map[string]int{}, Earlier: r.Earlier, SlowFills: r.BallastMiB > 0, Edges: r.Edges}
+	r.record = Record{Tally: map[string]int{}, SlowFills: r.BallastMiB > 0, Edges: r.Edges}
 	for i, url := range slices.Concat(options.Stores, options.CacheEtcd) {
 		s, err := connect(url, i >= len(options.Stores))
 		if err != nil {
@@ -141,7 +139,7 @@ func (r *run) startClients(watchers, loaders *crew) {
 	for i := range 22 {
 		watchers.repeat(50*time.Millisecond, r.httpWatcher(i, i >= 16))
 	}
-	for i := 0; i < stockClients && !r.Earlier; i++ {
+	for i := 0; i < stockClients; i++ {
 		watchers.repeat(50*time.Millisecond, r.stockClient(i))
 	}
 	for range writers {

@@ -13,11 +13,7 @@ import (
 )
 
 func (r *run) put(key Key) Op {
-	value := Value(r.values.Add(1))
-	for r.Earlier && value.InProtobuf(key) {
-		value = Value(r.values.Add(1))
-	}
-	return Op{Verb: Put, Span: key.Span(), Value: value}
+	return Op{Verb: Put, Span: key.Span(), Value: Value(r.values.Add(1))}
 }
 
 func (r *run) fill() {

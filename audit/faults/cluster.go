@@ -109,9 +109,9 @@ func (c *cluster) start(ctx context.Context, binary string, s Scenario) {
 	c.found(s)
 }
 
-// found gives a new store its one order. Releases before 0.7.0 need none.
+// found gives a new store its one order.
 func (c *cluster) found(s Scenario) {
-	if !s.OnEtcd && s.From == "" {
+	if !s.OnEtcd {
 		must(c.stores[0].order("found").Run())
 	}
 }
@@ -171,7 +171,6 @@ func (n *node) start() {
 	must(err)
 	defer log.Close()
 	command := exec.Command(n.argv[0], n.argv[1:]...)
-	// Not as a flag, which an earlier release may not know.
 	command.Env = append(command.Environ(), "TIDEMARK_ANONYMOUS_WRITES=local")
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

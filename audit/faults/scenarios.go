@@ -122,7 +122,7 @@ func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, er
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	c := newCluster(directory)
-	options := clients.Options{Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Earlier: s.From != "", Crowd: s.Crowd, Edits: s.Edits, EtcdRestarts: s.OnEtcd}
+	options := clients.Options{Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Crowd: s.Crowd, Edits: s.Edits, EtcdRestarts: s.OnEtcd}
 	if s.Kubernetes != "" {
 		options.Gateway = c.startKubernetes(ctx, binary, s)
 	} else {

@@ -18,8 +18,6 @@ type Record struct {
 	Base   int64
 	// Resumable is the age below which no watch may be told "too old". It is zero if history is cut short on purpose.
 	Resumable time.Duration
-	// Earlier is set if some servers were of an earlier build, which knows neither protobuf nor resume points.
-	Earlier bool
 	// SlowFills is set if the store held so much that a starting cache had to answer before its copy was done.
 	SlowFills bool
 	Fills     []Fill

@@ -1,4 +1,4 @@
-// Command upgrade takes the steps of CHANGELOG.md, from an earlier release to this build, while stock informers
+// Command upgrade takes the steps of CHANGELOG.md, from 0.7.0 to this build, while stock informers
 // follow changing pods through HAProxy. It fails if an informer lists again, or misses or repeats a write.
 // scripts/upgrade runs it.
 package main
@@ -75,7 +75,6 @@ func inFrontOfEtcd(t harness.T) {
 	balancer := startBalancer(t, *earlierSource, caches)
 	load := startLoad(t, etcd, cluster.Description{}, balancer)
 
-	acceptRestore(t, etcd)
 	restartEach(t, caches, etcd, caches)
 	balancer.restartWith(harness.InRepository("."))
 	load.finish()
@@ -89,8 +88,6 @@ func inFrontOfKubeAPIServer(t harness.T) {
 	balancer := startBalancer(t, *earlierSource, caches)
 	load := startLoad(t, plane.Store, plane.Admin, balancer)
 
-	acceptRestore(t, plane.Store)
-	harness.MustRun(t, "", harness.TidemarkProgram(), "certs", "--probe", "--dir", plane.File(""))
 	restartEach(t, caches, plane.Admin, caches)
 	plane.GrantCachesTheirRights()
 	balancer.restartWith(harness.InRepository("."))
@@ -102,11 +99,6 @@ func startEarlier(servers []*harness.Server) []*harness.Server {
 		server.Argv[0] = *earlierProgram
 	}
 	return harness.StartAll(servers)
-}
-
-func acceptRestore(t harness.T, etcd cluster.Description) {
-	harness.MustRun(t, "", harness.TidemarkProgram(), "accept-restore", "--etcd-servers", strings.Join(etcd.Endpoints(), ","),
-		"--etcd-cafile", etcd.CA, "--etcd-certfile", etcd.Cert, "--etcd-keyfile", etcd.Key)
 }
 
 // restartEach follows the runbook: one server at a time, and `tidemark status` must succeed before the next.
