@@ -132,6 +132,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [roofline](roofline.md) | What each unit of serving costs, beside the least that it can |
 | [yardstick](yardstick.md) | Pinning processes apart, and where a restart's time goes |
 | [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
+| [real-pods](real-pods.md) | Pods that a real control plane stored, and 0.7.0's memory, lists and dials in the new benchmarks |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [fuzzing](fuzzing.md) | What judges each fuzz target, and what they found |
 | [independent-check](independent-check.md) | Each promise against a record of clients: at peak writes, in every mode, and with power cuts |
