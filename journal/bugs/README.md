@@ -742,6 +742,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [One failed read of a gap in etcd's past made later resumes "too old"](failed_gap_expires_later_resumes.md)
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
 - [After a restore, watches of other passed-on kinds that lie in another etcd get 410](restore_expires_other_kinds_of_other_etcd.md)
 - [After a restore, a cache without the main etcd answers 410 to watches of kinds in another etcd](cut_off_cache_expires_other_etcd.md)

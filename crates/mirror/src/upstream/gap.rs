@@ -13,6 +13,16 @@ use super::etcd_past::{MAX_GAP_DISTANCE, MAX_PASS_BYTES, WATCHES_PER_PASS, pause
 use super::source::Source;
 use crate::{Event, Mirror, PastReader};
 
+/// What was read of a gap.
+pub struct Gap {
+    /// The events come after this revision.
+    pub floor: Revision,
+    /// Oldest first.
+    pub events: Vec<Event>,
+    /// Whether older ones are missing only because a read has failed, so that another attempt may get them.
+    pub has_failed: bool,
+}
+
 impl Mirror {
     /// Counts one reader of a gap after `revision`. The versions since then take about `version_bytes` each.
     pub fn gap_reader(&self, revision: Revision, version_bytes: usize) -> PastReader<'_> {
@@ -21,19 +31,19 @@ impl Mirror {
         self.upstream.etcd_depth.join(revision, distance, longest)
     }
 
-    /// The events of `keys` up to `through`, and the revision that they come after. That is `after`, unless
-    /// some cannot be had or do not fit. Call it only for a [`Mirror::gap_reader`] that is granted.
+    /// The events of `keys` after `after` and up to `through`, or the newest of them that can be had and
+    /// that fit. Call it only for a [`Mirror::gap_reader`] that is granted.
     pub async fn read_gap(
         &self,
         keys: &KeyRange,
         after: Revision,
         through: Revision,
         max_bytes: usize,
-    ) -> (Revision, Vec<Event>) {
+    ) -> Gap {
         let (upstream, members) = (&self.upstream, &self.upstream.members);
         let ends = (after.0 + 1..=through.0).rev();
         let ends = Vec::from_iter(ends.step_by(SEGMENT_REVISIONS as usize).map(Revision));
-        let (mut floor, mut newest_first) = (through, Vec::new());
+        let (mut floor, mut newest_first, mut has_failed) = (through, Vec::new(), false);
         'rounds: for round in ends.chunks(WATCHES_PER_PASS * members.count()) {
             let start = upstream.proof.latest();
             if floor < through {
@@ -45,7 +55,10 @@ impl Mirror {
                 run_pooled(read_apart(source, after, end, max_bytes / ends.len()))
             }));
             for past in join_all(reading).await {
-                let Ok(past) = past else { break 'rounds };
+                let Ok(past) = past else {
+                    has_failed = true;
+                    break 'rounds;
+                };
                 (upstream.metrics.backfilled).inc_by(past.events.len() as u64);
                 let own = (past.events.into_iter()).filter(|it| keys.contains(&it.record.key));
                 newest_first.extend(own.rev());
@@ -55,6 +68,10 @@ impl Mirror {
                 }
             }
         }
-        (floor, newest_first.into_iter().rev().collect())
+        Gap {
+            floor,
+            events: newest_first.into_iter().rev().collect(),
+            has_failed,
+        }
     }
 }

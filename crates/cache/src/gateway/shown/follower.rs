@@ -202,6 +202,7 @@ pub async fn follow(
             keys,
             is_shown_by_watches,
             replayer,
+            failed_gaps: Arc::default(),
         },
         definition,
         permit: Permit::new(

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -28,6 +29,10 @@ const SAMPLE_REVISIONS: i64 = 1000;
 const MAX_GAP_REVISIONS: usize = 30_000;
 /// A reader that is a little further back would otherwise cost etcd another pass.
 const GAP_MARGIN_REVISIONS: i64 = 1000;
+/// After more in a row the gap counts as lost, since only "too old" makes a client list again.
+pub(super) const MAX_FAILED_GAPS: u32 = 6;
+/// Each attempt costs etcd a pass over all later revisions.
+const PAUSE_AFTER_FAILED_GAP: Duration = Duration::from_secs(2);
 /// In revisions. etcd names a shorter past for each client, and nobody a longer one.
 pub const REPLAYED_OUTAGES: Range<i64> = 20_000..130_000;
 
@@ -103,6 +108,8 @@ pub struct Sources {
     pub is_shown_by_watches: bool,
     /// Only for a kind that looks the same wherever the defaults have the same name.
     pub replayer: Option<Replayer>,
+    /// How many reads of a gap have failed in a row.
+    pub failed_gaps: Arc<AtomicU32>,
 }
 
 /// How far to replay for a client at `wanted`, since the next may be a little further back.
@@ -185,8 +192,14 @@ impl Sources {
             Witness::Gap => {
                 let after = lowest.max(wanted - GAP_MARGIN_REVISIONS);
                 let reading = self.mirror.read_gap(&self.keys, after, through, max_bytes);
-                let (floor, events) = reading.await;
-                (floor, events, ShownVersions::default())
+                let gap = reading.await;
+                if !gap.has_failed {
+                    self.failed_gaps.store(0, Relaxed);
+                } else if self.failed_gaps.fetch_add(1, Relaxed) < MAX_FAILED_GAPS {
+                    asked = None;
+                    tokio::time::sleep(PAUSE_AFTER_FAILED_GAP).await;
+                }
+                (gap.floor, gap.events, ShownVersions::default())
             }
         };
         let resource = self.admitter.collection().resource();

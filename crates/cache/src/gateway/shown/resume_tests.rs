@@ -2,12 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use clap::Parser;
 use futures::stream::BoxStream;
 use futures::{StreamExt, poll};
 use tidemark_gateway::{Archive, Replayed, Unfetched, Version};
-use tidemark_history::{History, HistoryId, Revision};
+use tidemark_history::{History, HistoryId, KeyRange, Revision};
 use tidemark_kube::{Catalog, Definition};
 use tidemark_mirror::source::Refusal;
 use tidemark_mirror::{Era, Index};
@@ -16,7 +17,7 @@ use tidemark_net::Security;
 use super::Shown;
 use super::admit::Admitter;
 use super::matcher::Matcher;
-use super::past::{self, Past};
+use super::past::{self, MAX_FAILED_GAPS, Past, Sources, Witness};
 use super::quiet::Quiet;
 use crate::{Cache, Settings};
 
@@ -102,4 +103,42 @@ impl tidemark_gateway::WatchCache for Reset {
 async fn a_look_back_that_breaks_off_finds_nothing_forgotten() {
     let found = past::at_apiserver(Arc::new(Reset), Revision(4), Revision(10)).await;
     assert!(matches!(found, Past::Unanswered));
+}
+
+#[tokio::test]
+async fn a_failed_read_of_a_gap_ends_the_past_only_if_it_keeps_failing() {
+    let listener = Security::default()
+        .bind("127.0.0.1:0")
+        .unwrap()
+        .open_to_all();
+    let upstream = format!("http://{}", listener.local_addr());
+    let aborted = || async { tonic::Status::aborted("it fails").into_http::<axum::body::Body>() };
+    let routes = axum::Router::new().fallback(aborted);
+    tokio::spawn(tidemark_net::serve(listener, routes, Default::default()));
+    let pods = || Catalog::of("/registry", Definition::built_in("", "pods").cloned()).unwrap();
+    let settings = Settings::parse_from(["cache", "--upstream", &upstream]);
+    let (cache, _) = Cache::new(settings, pods(), Security::default().dialer(), 0).unwrap();
+    let sources = Sources {
+        mirror: cache.mirror.clone().unwrap(),
+        archive: Arc::new(StartedAtFive),
+        admitter: Admitter {
+            catalog: pods().into(),
+        },
+        keys: KeyRange::prefix(b"/registry/pods/"),
+        is_shown_by_watches: true,
+        replayer: None,
+        failed_gaps: Arc::default(),
+    };
+    for expected in [None, Some(Witness::Gap)] {
+        let [lowest, wanted, through] = [1, 4, 10].map(Revision);
+        let asking = (sources.clone()).ask(Witness::Gap, lowest, wanted, through, 1 << 20);
+        let Past::Named {
+            floor, exhausted, ..
+        } = asking.await
+        else {
+            panic!("what was read is not kept");
+        };
+        assert_eq!((floor, exhausted), (through, expected));
+        sources.failed_gaps.store(MAX_FAILED_GAPS, Relaxed);
+    }
 }
