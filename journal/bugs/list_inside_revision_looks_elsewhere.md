@@ -1,6 +1,6 @@
 # A list that falls inside a transaction makes a cache say that the kind lies in another etcd
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the core.
 
@@ -13,7 +13,7 @@ It also showed in three runs under a load whose transactions had two to six keys
 (`crates/cache/src/gateway/shown/matcher.rs:479`) takes any difference from the store for `Ending::Elsewhere`, without a second list. `Routes::prefix_for_page` then refuses the cache's own tokens.
 A cache with only the Kubernetes API allows for such revisions, in `reflector/mark.rs`.
 
-**Not built.** A second list before the verdict can fall inside a transaction again, and an exact list at a revision that the process has passed would change how every kind begins.
-The same comparison keeps a kind of another etcd from being served, so it was not loosened just before a release. No fix was tried.
+**Fix.** If the list's revision changed several objects, the cache adds those that the list lacks, as it already added all later changes. They come from the kind's history, so kube-apiserver has shown them, and the comparison with the store is as strict as before.
+That leaves a list at the very revision at which the history began, whose events are not known. Such a verdict writes nothing to the store, so it never makes a resource wait for the operator.
 
-**Test.** `bugs/scripts/list_inside_revision_looks_elsewhere.py`, which is expected to fail. It tries a race up to 40 times.
+**Test.** `a_list_that_has_only_a_part_of_its_revision_is_completed` in `crates/cache`, and `bugs/scripts/list_inside_revision_looks_elsewhere.py`, which tries a race up to 40 times.

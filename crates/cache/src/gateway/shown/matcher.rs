@@ -461,7 +461,15 @@ impl Matcher {
         if state.revision < view.floor {
             return Err(Ending::Broken);
         }
-        for event in view.events(state.revision, view.revision()) {
+        // kube-apiserver takes in a transaction's changes one at a time, so a list may have only some.
+        let own = view.events(view.floor.max(state.revision - 1), state.revision);
+        let is_listed = |event: &Event| {
+            state.get(&event.record.key).map(|it| it.mod_revision)
+                == event.current().map(|it| it.mod_revision)
+        };
+        let is_split = own.len() > 1;
+        let unlisted = Vec::from_iter(own.filter(|it| is_split && !is_listed(it)));
+        for event in (unlisted.into_iter()).chain(view.events(state.revision, view.revision())) {
             let replaced = state.set(&event.record.key, event.current().cloned());
             index.change(replaced.as_deref(), &event.record);
         }

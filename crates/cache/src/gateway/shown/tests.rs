@@ -401,6 +401,26 @@ fn a_list_that_names_other_keys_or_revisions_than_the_store_is_never_served() {
 }
 
 #[test]
+fn a_list_that_has_only_a_part_of_its_revision_is_completed() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow();
+    let revision = cluster.put("a");
+    let mut list = cluster.list(revision);
+    cluster.write(Record {
+        value: Value::from(&b"k8s:enc:stored"[..]),
+        version: 1,
+        ..Record::tombstone(key("b"), revision)
+    });
+    for record in cluster.store.draft().head.records().iter().take(2) {
+        matcher.take_event(shown(record));
+    }
+    list.revision = revision.0;
+    cluster.give(&mut matcher, list);
+    assert_eq!(cluster.step(&mut matcher), Ok(revision.0));
+    assert_eq!(matcher.draft().head.records().iter().count(), 3);
+}
+
+#[test]
 fn an_event_that_the_store_does_not_have_shows_the_kind_to_lie_elsewhere() {
     let mut cluster = Cluster::new();
     let mut matcher = cluster.follow_with_state();
