@@ -174,6 +174,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} may not write its event until rights.yaml is applied again"}
+      - alert: TidemarkResourceReturned
+        expr: tidemark_gateway_returned_resources > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses watches of a resource that is back from another etcd; tidemark status says what ends that"}
       - alert: TidemarkKindPassedOn
         expr: tidemark_gateway_kind{reason=~"checking|elsewhere|unlistable|unrecorded"} == 1
         for: 10m

@@ -15,8 +15,8 @@ Both keys arrive on the feed, in order with the objects. So a history stops befo
 | A cache finds | It notes |
 | --- | --- |
 | No note for `*`, at its start | The oldest revision from which kube-apiserver resumes namespaces. Memory serves nothing older, and [the resource's own watch cache decides](bugs/first_floor_expires_quiet_resume.md) |
-| The resource in another etcd | That, and that etcd's revision. The floor does not rise |
-| The resource back | This write, at which the others [look again](bugs/half_removed_override_expires_every_watch.md). The floor rises again when the store passes the other etcd's revision |
+| The resource in another etcd | That, and a mark. The floor does not rise |
+| The resource back | This write, at which the others [look again](bugs/half_removed_override_expires_every_watch.md). The resource [waits for the operator](#a-resource-that-returns) |
 | A changed CRD, 1 s later | This write |
 | A ready kube-apiserver with another generation of the CRD | That. Once there is none, any cache notes this write |
 | A list that shows a version otherwise than the last | This write |
@@ -24,6 +24,17 @@ Both keys arrive on the feed, in order with the objects. So a history stops befo
 A floor is the revision of its own write, so every later consistent list can be watched. A cache writes none if another has done so since the cause. If the store refuses the write, the resource is forwarded.
 
 Caches of 0.5.0 and 0.6.0 ignore the notes, so the rule holds once all are upgraded. The note of a deleted CRD stays.
+
+## A resource that returns
+
+No floor can separate two etcds that have issued the same numbers. 0.7.0 noted how far the other etcd had come and raised the floor again there, and [missed later revisions](bugs/resume_from_unnoted_revision_of_other_etcd.md). Now the first cache that sees a resource elsewhere writes the mark `tidemark%defaults-elsewhere-RESOURCE`. Wherever a marked resource is back, nothing goes on from a revision. `tidemark accept-restore` deletes the mark and raises the floor, in one write.
+
+- **The mark is a key of its own,** because 0.7.0 drops unknown fields of the note, and may be the first to find the return. A return that only 0.7.0 has noted gets a mark if the store has yet to pass the noted revision, and otherwise one more rise.
+- **A false mark would stop a resource's watches,** so it takes a second look, at a process that keeps namespaces in this store, with no restore in between and none in doubt. A history that ends on a difference from the store writes nothing.
+- **A cache's own continue tokens go on,** since only memory issues them.
+- **A look that finds the resource elsewhere tries the other ready kube-apiservers,** or a resume could be forwarded to one that has it back.
+- **Even a proper restore does not end the wait.** The other etcd may be more than one bump ahead.
+- **The command writes the keys itself.** Counting acceptances in the note on restores would need no `--etcd-prefix`. But Tidemark's store has no such note, and accepting one resource would also dismiss every doubt about a rollback. Without `--resource` it leaves a resource that is still elsewhere.
 
 ## Options that were dropped
 
@@ -34,4 +45,4 @@ Caches of 0.5.0 and 0.6.0 ignore the notes, so the rule holds once all are upgra
 
 ## What is left
 
-[Revisions of another etcd that no cache has noted](bugs/resume_from_unnoted_revision_of_other_etcd.md), and [a lateness that no cache has seen](bugs/resume_from_unreached_late_apiserver.md).
+An override that no cache has seen, and [a lateness that no cache has seen](bugs/resume_from_unreached_late_apiserver.md).

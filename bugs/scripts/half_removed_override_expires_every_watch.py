@@ -1,7 +1,8 @@
 """Right: a watch gets 410 only if it dates from before its resource's "return from another etcd" (docs/kubernetes-operations.md).
 
 Two control-plane nodes each have a kube-apiserver and a cache. The first still keeps pod templates in another etcd, and the second no
-longer does. At each cache an informer lists and then watches, for 20 s. CONTROL=1 leaves the override on both.
+longer does. At each cache an informer lists and then watches, for 20 s. The second waits for the operator meanwhile, so it is judged
+once the first has dropped the override too, and the return is accepted. CONTROL=1 leaves the override on both at first.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -46,7 +47,15 @@ def check(rig):
     with ThreadPoolExecutor(4) as pool:
         first, second, *direct = pool.map(expiries, (CACHE, SECOND_CACHE, API, SECOND_API))
     need(not any(direct), "kube-apiserver itself gave 410")
-    outcome = f"in 20 s an informer got 410 {first} times at the node with the override, {second} at the other, and never at kube-apiserver"
+    rig.kill(rig.api)
+    rig.api_flags = ()
+    rig.start_api()
+    if os.environ.get("CONTROL") != "1":
+        need(until(lambda: rig.call(CACHE, TEMPLATES).headers["Tidemark-Revision"], 70, 0.5), "templates do not come from memory")
+        rig.accept_return("podtemplates")
+        with ThreadPoolExecutor(2) as pool:
+            second = max(pool.map(expiries, (CACHE, SECOND_CACHE)))
+    outcome = f"in 20 s an informer got 410 {first} times at the node with the override, {second} later, and never at kube-apiserver"
     print(f"  {outcome}")
     return [outcome] * (max(first, second) > 1)
 

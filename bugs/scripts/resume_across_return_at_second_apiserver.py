@@ -1,8 +1,8 @@
 """Right: a watch gets 410 if it dates from before its resource's "return from another etcd" (docs/kubernetes-operations.md).
 
 A kube-apiserver keeps pod templates in a second etcd, which is 150 revisions ahead. An informer lists them through the cache, which notes
-that revision. After 33 s the second of its --apiservers starts without the override, the old one stops, etcd passes
-that revision, and the informer resumes. With CONTROL=1 the old one stops before the new one starts.
+the override. After 33 s the second of its --apiservers starts without the override, the old one stops, etcd passes
+the informer's revision, and the informer resumes. With CONTROL=1 the old one stops before the new one starts.
 """
 
 from api_only import CONTROL, start_api
@@ -27,8 +27,8 @@ def check(rig):
         need(answer, "no list")
         return {it["metadata"]["name"] for it in answer.json()["items"]}, answer.json()["metadata"]["resourceVersion"]
 
-    def is_noted(revision):
-        return f'"reached_elsewhere":{revision},'.encode() in rig.etcdctl("get", "--prefix", "/registry/tidemark")
+    def is_noted():
+        return b'"is_elsewhere":true' in rig.etcdctl("get", "--prefix", "/registry/tidemark")
 
     urls = [f"--{it}-client-urls={OTHER}" for it in ("listen", "advertise")]
     urls += [f"--{it}-peer-urls={OTHER_PEER}" for it in ("listen", "initial-advertise")]
@@ -45,7 +45,7 @@ def check(rig):
     names, revision = listed()
     # The cache looks for the resource ever more rarely, and from now on not for 30 s.
     time.sleep(33)
-    need(is_noted(revision), "the cache has not noted the informer's revision")
+    need(is_noted(), "the cache has not noted the override")
     if CONTROL:
         rig.kill(rig.api)
     rig.api_flags = ()

@@ -1,7 +1,7 @@
 """Right: a watch gets 410 if it dates from before its resource's "return from another etcd" (docs/kubernetes-operations.md).
 
 kube-apiserver keeps pod templates in a second etcd, which is 150 revisions ahead. An informer lists them through the cache, which notes
-that revision. After 33 s kube-apiserver restarts without the override, etcd passes that revision, and the informer resumes.
+the override. After 33 s kube-apiserver restarts without the override, etcd passes the informer's revision, and the informer resumes.
 CONTROL=1 restarts the cache too.
 """
 
@@ -26,8 +26,8 @@ def check(rig):
         need(answer, "no list")
         return {it["metadata"]["name"] for it in answer.json()["items"]}, answer.json()["metadata"]["resourceVersion"]
 
-    def is_noted(revision):
-        return f'"reached_elsewhere":{revision},'.encode() in rig.etcdctl("get", "--prefix", "/registry/tidemark")
+    def is_noted():
+        return b'"is_elsewhere":true' in rig.etcdctl("get", "--prefix", "/registry/tidemark")
 
     urls = [f"--{it}-client-urls={OTHER}" for it in ("listen", "advertise")]
     urls += [f"--{it}-peer-urls={OTHER_PEER}" for it in ("listen", "initial-advertise")]
@@ -43,7 +43,7 @@ def check(rig):
     names, revision = listed()
     # The cache looks for the resource ever more rarely, and from now on not for 30 s.
     time.sleep(33)
-    need(is_noted(revision), "the cache has not noted the informer's revision")
+    need(is_noted(), "the cache has not noted the override")
     rig.kill(rig.api)
     rig.api_flags = ()
     rig.start_api()

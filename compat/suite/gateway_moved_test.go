@@ -36,6 +36,10 @@ func TestGatewayResumesNothingFromBeforeAnOverrideEndedEvenAfterARestart(t *test
 	z.awaitFromMemory(templates)
 	z.expectExpired(z.open(resume))
 	z.expectExpired(z.open(resume + "&pretty=true"))
+	z.expectExpired(z.open(z.listedAt(templates)))
+	harness.MustRun(t, "", harness.Tool("tidemark"), "accept-restore", "--etcd-servers", z.Store.Endpoints()[0],
+		"--etcd-cafile", z.Store.CA, "--etcd-certfile", z.Store.Cert, "--etcd-keyfile", z.Store.Key)
+	z.expectExpired(z.open(resume))
 	z.write("POST", templates, `{"metadata":{"name":"s"},"template":{"spec":{"containers":[{"name":"c","image":"i"}]}}}`)
 	assert.Equal(t, "MODIFIED", z.outcomeOf(templates, z.open(z.listedAt(templates))))
 }

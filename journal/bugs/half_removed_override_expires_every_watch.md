@@ -12,4 +12,6 @@ Status: fixed.
 
 **Test.** `a_return_at_another_kube_apiserver_expires_no_watch_at_one_that_keeps_the_override` in `crates/gateway`, and `bugs/scripts/half_removed_override_expires_every_watch.py`.
 
+**Since 0.8.0** the second cache refuses every resume until [the operator accepts the return](../floors.md#a-resource-that-returns). So the script judges it after that.
+
 **Cost.** One more list of one object at each cache that still forwards the resource. A forwarded watch in the other etcd ends cleanly when the floor rises, and resumes.

@@ -21,11 +21,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct FloorNote {
-    pub(crate) since: i64,
+    /// The floor.
+    pub since: i64,
     /// Whether some kube-apiserver keeps the resource in another etcd. The next cache that finds it in
-    /// this one raises the floor.
-    pub(crate) is_elsewhere: bool,
-    /// The latest revision that a cache has seen in that etcd, or zero.
+    /// this one raises the floor, and the resource [waits for the operator](crate::returned).
+    pub is_elsewhere: bool,
+    /// Where 0.7.0 last saw that etcd. It is read to take over a return that 0.7.0 has found, and never written.
+    #[serde(skip_serializing)]
     pub(crate) reached_elsewhere: i64,
     /// Whether some kube-apiserver has yet to hear of the CRD's last change. The floor rises once all have.
     pub(crate) has_late_server: bool,
@@ -46,13 +48,9 @@ impl FloorNote {
         }
     }
 
-    /// The floor while the store is at `revision`. Another etcd's revisions are refused for being ahead
-    /// until the store passes them, and for being below the floor from then on.
-    pub fn floor_at(&self, revision: i64) -> i64 {
-        match (1..revision).contains(&self.reached_elsewhere) {
-            true => self.since.max(self.reached_elsewhere + 1),
-            false => self.since,
-        }
+    /// Its value in the store.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("it is plain data")
     }
 
     pub(crate) fn in_state(state: &dyn State, resource: &str) -> Option<Self> {
@@ -67,12 +65,20 @@ impl FloorNote {
             ..self
         }
     }
+
+    /// The note of a resource that lies in this store from this write on.
+    pub fn arrived(self) -> Self {
+        Self {
+            is_elsewhere: false,
+            ..self.raised()
+        }
+    }
 }
 
 /// A resource's floor in `state`. It says nothing about the revisions of another etcd.
 pub fn floor_in(state: &dyn State, resource: &str) -> i64 {
     let note = FloorNote::in_state(state, resource).unwrap_or_default();
-    (note.floor_at(state.position().revision)).max(defaults_since(state).unwrap_or(0))
+    note.since.max(defaults_since(state).unwrap_or(0))
 }
 
 /// The notes do not cover the time before this revision. Only kube-apiserver can vouch for that.
@@ -106,17 +112,26 @@ pub async fn amend(
     resource: &str,
     change: impl Fn(Option<FloorNote>) -> Option<FloorNote>,
 ) -> Result<i64, String> {
-    let (key, mut has_written) = (FloorNote::key(resource), false);
+    let changed = |state: &dyn State| Some(change(FloorNote::in_state(state, resource))?.encode());
+    let state = write_own_key(memory, &FloorNote::key(resource), changed).await?;
+    Ok(FloorNote::in_state(&*state, resource).map_or(0, |it| it.since))
+}
+
+/// Gives `key` the value that a fresh state calls for, if any. Returns a state from after that.
+pub async fn write_own_key(
+    memory: &dyn Memory,
+    key: &str,
+    value_for: impl Fn(&dyn State) -> Option<Vec<u8>>,
+) -> Result<Box<dyn State>, String> {
+    let mut has_written = false;
     loop {
         let state = fresh_state(memory).await;
-        let note = FloorNote::in_state(&*state, resource);
-        let Some(changed) = change(note).filter(|_| !has_written) else {
-            return Ok(note.map_or(0, |it| it.floor_at(state.position().revision)));
+        let Some(value) = value_for(&*state).filter(|_| !has_written) else {
+            return Ok(state);
         };
-        let written_at = state.revision_of(&key).unwrap_or(0);
+        let written_at = state.revision_of(key).unwrap_or(0);
         drop(state);
-        let value = serde_json::to_vec(&changed).expect("it is plain data");
-        has_written = memory.put_own_key(&key, written_at, value).await?;
+        has_written = memory.put_own_key(key, written_at, value).await?;
         if !has_written {
             sleep(RETRY_PAUSE).await;
         }
@@ -124,11 +139,6 @@ pub async fn amend(
 }
 
 #[test]
-fn the_floor_rises_when_the_store_passes_the_last_revision_of_another_etcd() {
-    let note = FloorNote::decode(br#"{"since":10,"reached_elsewhere":50}"#, 10);
-    assert_eq!(
-        [10, 50, 51, 90].map(|it| note.floor_at(it)),
-        [10, 10, 51, 51]
-    );
-    assert_eq!(FloorNote::decode(b"{", 7).floor_at(90), 7);
+fn a_damaged_note_has_its_own_write_as_the_floor() {
+    assert_eq!(FloorNote::decode(b"{", 7).since, 7);
 }

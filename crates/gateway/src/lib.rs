@@ -28,6 +28,7 @@ mod reflection;
 mod refusal;
 mod replay;
 mod resume_points;
+mod returned;
 mod rights;
 mod rounds;
 mod route;
@@ -52,6 +53,7 @@ pub use options::{Authorizer, Options};
 pub use passed_watch::passed_on_in_each_framing;
 pub use past::{Replay, replay};
 pub use reflection::{News, NotProven, Reflection, Upstream};
+pub use returned::mark_key;
 pub use showing::{
     Archive, Change, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition,
     Supply, Unfetched, Version, WatchCache,

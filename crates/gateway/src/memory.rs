@@ -45,6 +45,15 @@ pub struct Kind {
 }
 
 impl Kind {
+    /// Enough of it to name its lists.
+    pub(crate) fn namespaces() -> Self {
+        Self {
+            version: "v1".into(),
+            plural: "namespaces".into(),
+            ..Self::default()
+        }
+    }
+
     /// Its name in kubectl: `pods`, `leases.coordination.k8s.io`.
     pub fn resource(&self) -> String {
         resource_name(&self.group, &self.plural)

@@ -100,7 +100,13 @@ impl Collector for Exporter {
         }
         let untried = ConstGauge::new(i64::from(report.untried_authorities.is_some()));
         let missing_right = ConstGauge::new(i64::from(report.missing_right.is_some()));
-        let all: [(&str, &str, &dyn EncodeMetric); 9] = [
+        let returned = ConstGauge::new(report.returned.len() as i64);
+        let all: [(&str, &str, &dyn EncodeMetric); 10] = [
+            (
+                "returned_resources",
+                "Resources that are back from another etcd, and wait for `tidemark accept-restore`.",
+                &returned,
+            ),
             (
                 "missing_right",
                 "Whether kube-apiserver forbids the event that lets watches of events resume.",

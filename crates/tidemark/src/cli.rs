@@ -136,7 +136,7 @@ Examples:
         after_help = "Example:\n  tidemark export --endpoints http://127.0.0.1:7400 --etcd-servers http://127.0.0.1:2379"
     )]
     Export(migrate::Export),
-    /// Tell the caches of a restored etcd that no client holds a revision from before the restore
+    /// Tell the caches of a restored etcd that no client holds a revision from before the restore, or from another etcd
     #[command(
         after_help = "Example:\n  tidemark accept-restore --etcd-servers https://127.0.0.1:2379 \\\n      --etcd-cafile etcd/ca.crt --etcd-certfile apiserver-etcd-client.crt --etcd-keyfile apiserver-etcd-client.key"
     )]

@@ -45,7 +45,13 @@ pub fn problems(caches: &[(String, Report)]) -> Vec<String> {
             &report.missing_right,
         ];
         let refusals = (refusals.into_iter().flatten()).map(|why| format!("{url}: {why}"));
-        Vec::from_iter(servers.chain(refusals).chain(kinds))
+        let returned = report.returned.iter().map(|resource| {
+            format!(
+                "{url} refuses revisions of {resource}, which is back from another etcd; restart its \
+                 clients and run `tidemark accept-restore --resource {resource}`"
+            )
+        });
+        Vec::from_iter(servers.chain(refusals).chain(returned).chain(kinds))
     };
     caches.iter().flat_map(of_cache).collect()
 }

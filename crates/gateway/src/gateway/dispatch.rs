@@ -32,6 +32,7 @@ use crate::pages::with_their_token;
 use crate::passed_watch::Fence;
 use crate::reflection::NotProven;
 use crate::refusal::Refusal;
+use crate::returned::WHY_REFUSED;
 use crate::route::{Finding, Next, Why, route};
 use crate::visit::Visit;
 use crate::watch_timeout::Authorization;
@@ -502,7 +503,14 @@ impl Gateway {
             asked.extensions.insert(Withdrawn(until.child_token()));
         }
         let kind = read.kind();
-        let answering = self.memory.read(peer, user.identity(), &kind, &asked);
+        let may_name_other_etcd = || self.may_name_other_etcd(visit, &kind.0);
+        let is_refused = may_name_other_etcd();
+        let answering = async {
+            match is_refused {
+                true => Response::default(),
+                false => self.memory.read(peer, user.identity(), &kind, &asked).await,
+            }
+        };
         let Some(mut response) = self.rights.guard(caller, user, read, answering).await? else {
             return Ok(Outcome::pass_on(Why::NotAllowed));
         };
@@ -511,7 +519,12 @@ impl Gateway {
         {
             return Err(Refusal::AuthoritiesChanged);
         }
+        // The read has brought the cache's state up to date.
+        let is_refused = is_refused || may_name_other_etcd();
         visit.is_allowed = true;
+        if is_refused {
+            return Err(Refusal::Expired(WHY_REFUSED));
+        }
         seat.map_or(Ok(()), |it| it.check())?;
         // Its readers hear of that before the routes do.
         if response.extensions().get::<HistoryEnded>().is_some() {

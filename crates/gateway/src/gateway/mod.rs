@@ -82,6 +82,9 @@ pub struct Report {
     /// Which write kube-apiserver forbids the cache, and what ends that.
     #[serde(default)]
     pub missing_right: Option<String>,
+    /// The resources that are back from another etcd, and wait for `tidemark accept-restore`.
+    #[serde(default)]
+    pub returned: Vec<String>,
 }
 
 /// In the extensions of a watch that memory answers. Once it is cancelled the watch must end, at
@@ -171,6 +174,7 @@ impl Gateway {
             refused_flag: self.rights.authorizers.refusal(),
             untried_authorities: self.authorities.problem(),
             missing_right: self.resume_points.problem(),
+            returned: Vec::from_iter(self.routes.returned()),
         }
     }
 

@@ -9,6 +9,7 @@ use http::Method;
 use http::request::Parts;
 
 use super::Gateway;
+use super::named_revision::names_revision;
 use crate::attributes::{Attributes, Verb, option};
 use crate::fallback::{store_revision, takes_cached_state, without_revision};
 use crate::floor::{FloorNote, first_floor_in, floor_in};
@@ -17,12 +18,20 @@ use crate::memory::SharedMemory;
 use crate::passed_watch::Fence;
 use crate::refusal::Refusal;
 use crate::resume_points::kind_of;
+use crate::returned::{WHY_REFUSED, was_elsewhere};
 use crate::visit::Visit;
 
 impl Gateway {
-    /// Fails for a resume from below the floor. For the list that follows, it returns a consistent one
-    /// to forward instead, since kube-apiserver's watch cache of a quiet kind may still be at that revision.
+    /// Fails for a resume from below the floor, or of a resource that [waits for the operator](crate::returned).
+    /// For the list that follows, it returns a consistent one to forward instead,
+    /// since kube-apiserver's watch cache of a quiet kind may still be at that revision.
     pub(super) async fn leave_old_form(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
+        let rewritten = self.hold_to_floor(visit).await?;
+        self.refuse_if_returned(visit).await?;
+        Ok(rewritten)
+    }
+
+    async fn hold_to_floor(&self, visit: &Visit<'_>) -> Result<Option<Parts>, Refusal> {
         let (memory, routes) = (&*self.memory, &self.routes);
         let Some(named) = revision_in(visit).filter(|_| visit.request.method == Method::GET) else {
             return Ok(None);
@@ -40,7 +49,6 @@ impl Gateway {
         let Some(state) = memory.last_state() else {
             return Ok(None);
         };
-        let note = FloorNote::in_state(&*state, &read.resource()).unwrap_or_default();
         // A date that the store has yet to reach is left from before a restore.
         let defined_at =
             Some(routes.defined_at(read)).filter(|it| *it <= state.position().revision);
@@ -51,7 +59,7 @@ impl Gateway {
             Box::pin(routes.wait_for_new_look(read)).await?;
         }
         // The revisions of another etcd do not compare, and only a kind in use is located.
-        if (is_in_doubt || note.is_elsewhere) && routes.shares_revisions(read).is_none() {
+        if is_in_doubt && routes.shares_revisions(read).is_none() {
             Box::pin(routes.find(read)).await?;
         }
         if !is_in_doubt || routes.shares_revisions(read) != Some(true) {
@@ -64,6 +72,39 @@ impl Gateway {
             Err(Refusal::Expired(
                 "the objects may have had another form then",
             ))
+        }
+    }
+
+    /// Whether the request goes on from a revision that may be another etcd's. A cache's own continue
+    /// token is from memory, and so from this one.
+    pub(super) fn may_name_other_etcd(&self, visit: &Visit<'_>, resource: &str) -> bool {
+        names_revision(visit)
+            && (self.memory.last_state()).is_some_and(|it| was_elsewhere(&*it, resource))
+            && self.own_token(visit.request).is_none()
+    }
+
+    /// Fails for such a request, unless kube-apiserver still keeps the resource there.
+    async fn refuse_if_returned(&self, visit: &Visit<'_>) -> Result<(), Refusal> {
+        let Some(read) = names_revision(visit)
+            .then(|| kind_of(visit.request))
+            .flatten()
+        else {
+            return Ok(());
+        };
+        let (routes, resource) = (&self.routes, read.resource());
+        if !self.may_name_other_etcd(visit, &resource) {
+            return Ok(());
+        }
+        Box::pin(routes.wait_for_new_look(&read)).await?;
+        if routes.shares_revisions(&read).is_none() {
+            Box::pin(routes.find(&read)).await?;
+        }
+        // A look that finds it elsewhere has the note say so again.
+        let note = (self.memory.last_state()).and_then(|it| FloorNote::in_state(&*it, &resource));
+        match note.is_some_and(|it| it.is_elsewhere) && routes.shares_revisions(&read) != Some(true)
+        {
+            true => Ok(()),
+            false => Err(Refusal::Expired(WHY_REFUSED)),
         }
     }
 

@@ -74,12 +74,7 @@ pub async fn has_stayed_since(
 
 /// The oldest revision from which a kube-apiserver resumes a watch of namespaces. Zero if it names none.
 async fn oldest_of_namespaces(servers: &ApiServers) -> Result<i64, Failure> {
-    let namespaces = Kind {
-        version: "v1".into(),
-        plural: "namespaces".into(),
-        ..Kind::default()
-    };
-    read_until(servers, &namespaces.watch_path(1, 1), |_| true).await
+    read_until(servers, &Kind::namespaces().watch_path(1, 1), |_| true).await
 }
 
 /// Where a kind's watch cache begins, or zero if it has none. It may begin at revision 1, and then only

@@ -109,6 +109,21 @@ pub async fn find_in_store(
     }
 }
 
+/// Whether `source` keeps namespaces in the store, and then again shows the kind not to be there. That
+/// rules out what only looks like an override: a restore during the first look, or a kube-apiserver that is
+/// still on the etcd which the store was copied from.
+pub async fn confirm_override(shared: &Shared, kind: &Kind, source: &Pinned) -> bool {
+    let (memory, restores) = (&shared.memory, shared.memory.restores());
+    find_in_store(shared, &Kind::namespaces(), source).await.is_ok()
+        && matches!(
+            find_in_store(shared, kind, source).await,
+            Err(Failure::Found(Reason::Elsewhere))
+        )
+        && memory.restores() == restores
+        // After a rollback, kube-apiserver's watch cache is ahead of its own etcd.
+        && !(memory.doubt_about_revisions().await).is_some_and(|it| it.are_reused)
+}
+
 /// Lists one object. That bears the current revision of the kind's etcd, even if the kind is empty.
 pub async fn first_object(kind: &Kind, source: &Pinned) -> Result<(i64, Conduct), Failure> {
     // With a limit and no selector, it is answered even while the server's own cache fills.

@@ -21,6 +21,7 @@ use crate::attributes::{Attributes, Verb};
 use crate::floor::FloorNote;
 use crate::memory::SharedMemory;
 use crate::refusal::Refusal;
+use crate::returned::was_elsewhere;
 use crate::{Kind, KindName};
 
 /// How long a read is held before it is told to come back.
@@ -368,6 +369,21 @@ impl Routes {
         // `--etcd-servers-overrides` cannot move a custom kind away from its definition.
         let definition = || self.stored_revision(DEFINITIONS_PREFIX, &read.resource());
         found.or_else(|| definition().flatten().map(|_| true))
+    }
+
+    /// The resources in use that are [back from another etcd](crate::returned).
+    pub fn returned(&self) -> BTreeSet<String> {
+        let Some(state) = self.memory.last_state() else {
+            return BTreeSet::new();
+        };
+        let entries = self.entries.read();
+        let found = entries.iter().filter(|((resource, _), entry)| {
+            let entry = entry.borrow();
+            entry.located_at > 0
+                && entry.reason != Reason::Elsewhere
+                && was_elsewhere(&*state, resource)
+        });
+        found.map(|((resource, _), _)| resource.clone()).collect()
     }
 
     /// When a cache last raised a kind's own floor, as each does that finds it back from another etcd.

@@ -24,16 +24,17 @@ use super::discovery::{SERVICES_PREFIX, service_name};
 use super::first_floor::first_floor;
 use super::late_servers::{self, is_late};
 use super::listing::list;
-use super::location::{Failure, first_object, locate, shares_prefix};
+use super::location::{Failure, confirm_override, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
-use crate::Kind;
 use crate::apiservers::{Pinned, Query, Server};
 use crate::floor::{FloorNote, amend, fresh_state};
 use crate::memory::current_state;
+use crate::returned::{WHY_REFUSED, mark, was_elsewhere};
 use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
+use crate::{Kind, State};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
 const RETRY: Duration = Duration::from_millis(200);
@@ -45,7 +46,7 @@ const HOLD_WHILE_REFUSED: Duration = Duration::from_secs(3);
 /// A group's OpenAPI document can take megabytes, so it is not asked for again at once.
 const PAUSE_AFTER_OTHER_SCHEMA: Duration = Duration::from_millis(500);
 /// Reads wait meanwhile, and the kind's next trial makes up for a note that was not written.
-const NOTE_PATIENCE: Duration = Duration::from_secs(2);
+const NOTE_PATIENCE: Duration = Duration::from_secs(5);
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// kube-apiserver itself gives up on a page after a minute.
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -263,8 +264,11 @@ impl Run<'_> {
         let Supplier { shared, kind, .. } = self.supplier;
         let (mut refused_since, mut is_reported) = (None, false);
         loop {
-            let (mut loss, mut is_unproven) = (Loss::Unanswered, false);
+            let (mut loss, mut is_unproven, mut is_elsewhere) = (Loss::Unanswered, false, false);
             for server in Vec::from_iter(shared.servers.in_turn()) {
+                if is_elsewhere && !server.is_ready.load(Relaxed) {
+                    break;
+                }
                 let began = Instant::now();
                 let why = match self.follow(server).await {
                     Ok(()) => {
@@ -273,11 +277,15 @@ impl Run<'_> {
                         sleep(RETRY.saturating_sub(began.elapsed())).await;
                         break;
                     }
+                    // Another may have dropped the override, and must not be sent that etcd's revisions.
+                    Err(Failure::Found(Reason::Elsewhere)) => {
+                        _ = timeout(NOTE_PATIENCE, self.note_elsewhere(server)).await;
+                        is_elsewhere = true;
+                        continue;
+                    }
                     Err(Failure::Found(reason)) => {
                         if reason == Reason::NotServed {
                             shared.memory.finish(&kind.name()).await;
-                        } else if reason == Reason::Elsewhere {
-                            _ = timeout(NOTE_PATIENCE, self.note_elsewhere(server)).await;
                         }
                         return reason;
                     }
@@ -296,6 +304,9 @@ impl Run<'_> {
                     let (resource, why) = (kind.resource(), format!("{why:#}"));
                     tracing::info!(resource, server.url, why, "cannot follow a kind yet");
                 }
+            }
+            if is_elsewhere && loss != Loss::Ended {
+                return Reason::Elsewhere;
             }
             // A ready server may well answer clients about a kind that it leaves us without an answer about.
             let is_refused = loss == Loss::Refused
@@ -319,29 +330,36 @@ impl Run<'_> {
         // Under another cluster's prefix, the note would end that cluster's resumes.
         shares_prefix(shared).await.ok()?.then_some(())?;
         let source = Pinned::to(&shared.servers, server).await.ok()?;
-        let (reached, _) = first_object(kind, &source).await.ok()?;
-        let mark = |note: Option<FloorNote>| {
+        confirm_override(shared, kind, &source)
+            .await
+            .then_some(())?;
+        let (memory, resource) = (&*shared.memory, kind.resource());
+        mark(memory, &resource, |_| true).await.ok()?;
+        let leave = |note: Option<FloorNote>| {
             let note = note.unwrap_or_default();
-            (!note.is_elsewhere || note.reached_elsewhere != reached).then_some(FloorNote {
+            (!note.is_elsewhere).then_some(FloorNote {
                 is_elsewhere: true,
-                reached_elsewhere: reached,
                 ..note
             })
         };
-        amend(&*shared.memory, &kind.resource(), mark).await.ok()
+        amend(memory, &resource, leave).await.ok()
     }
 
     /// Has the note say that the kind lies in our store, and returns its floor.
     async fn record_floor(&self) -> Result<i64, String> {
         let Supplier { shared, kind, .. } = self.supplier;
         self.supplier.expire_the_past().await?;
+        let (memory, resource) = (&*shared.memory, kind.resource());
+        let is_returning = |state: &dyn State| was_elsewhere(state, &resource);
+        mark(memory, &resource, is_returning).await?;
+        if (memory.last_state()).is_some_and(|it| is_returning(&*it)) {
+            tracing::error!(resource, "{WHY_REFUSED}");
+        }
         let arrive = |note: Option<FloorNote>| {
-            note.filter(|it| it.is_elsewhere).map(|it| FloorNote {
-                is_elsewhere: false,
-                ..it.raised()
-            })
+            let note = note.filter(|it| it.is_elsewhere || it.reached_elsewhere >= it.since.max(1));
+            note.map(FloorNote::arrived)
         };
-        amend(&*shared.memory, &kind.resource(), arrive).await
+        amend(memory, &resource, arrive).await
     }
 
     /// When a custom kind's APIService was last written. Until then it may have led to another server.

@@ -51,6 +51,8 @@ pub struct Script {
     pub more_pods: u64,
     /// Added to the revision of lists, as if they came from another etcd.
     pub revision_offset: i64,
+    /// Lists of namespaces have no such offset.
+    pub overrides_only_pods: bool,
     /// The URL of a server whose lists of pods have no such offset.
     pub without_override: String,
     /// Where its watch cache of namespaces begins.
@@ -341,7 +343,11 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
         _ if path.contains("/customresourcedefinitions/") => (200, json!(script.definition)),
         _ if path.starts_with("/openapi/") => (200, script.open_api.clone()),
         "apiservices" => (200, json!({"items": script.api_services})),
-        "namespaces" => (200, page(&[], REVISION + script.revision_offset, request)),
+        "namespaces" => {
+            let is_spared = script.overrides_only_pods;
+            let revision = REVISION + script.revision_offset * i64::from(!is_spared);
+            (200, page(&[], revision, request))
+        }
         "events" => (200, page(&[], REVISION, request)),
         "things" if query.ends_with(&format!("={}", REVISION - 1)) => {
             (200, script.things[0].clone())

@@ -9,15 +9,20 @@ use crate::memory::REVISION;
 use crate::world::{World, eventually, get, source, until_it_goes_to, within_a_minute};
 
 const NOTE: &str = "tidemark%defaults-floor-pods";
-const AS_BOB: [(&str, &str); 1] = [("impersonate-user", "bob")];
+pub const AS_BOB: [(&str, &str); 1] = [("impersonate-user", "bob")];
 
-fn note(world: &World) -> Value {
+pub fn note(world: &World) -> Value {
     let stored = world.memory.0.lock().own_keys.get(NOTE).cloned();
     stored.map_or(Value::Null, |it| serde_json::from_slice(&it).unwrap())
 }
 
-fn set_note(world: &World, note: Value) {
+pub fn set_note(world: &World, note: Value) {
     (world.memory.0.lock().own_keys).insert(NOTE.into(), note.to_string().into());
+}
+
+pub fn override_pods(world: &World) {
+    world.script.lock().revision_offset = 30;
+    world.script.lock().overrides_only_pods = true;
 }
 
 fn event_at(revision: i64) -> String {
@@ -25,7 +30,7 @@ fn event_at(revision: i64) -> String {
     format!("{{\"type\":\"MODIFIED\",\"object\":{object}}}\n")
 }
 
-async fn is_forwarded(world: &World, gateway: &Gateway, revision: i64) -> bool {
+pub async fn is_forwarded(world: &World, gateway: &Gateway, revision: i64) -> bool {
     let resume = format!("{PODS}?watch=1&resourceVersion={revision}");
     let answer = get(gateway, &world.certified("ann"), &resume, &AS_BOB).await;
     assert_eq!(answer.status(), 200);
@@ -148,13 +153,10 @@ async fn a_watch_cache_vouches_for_all_revisions_and_an_uncompacted_etcd_for_non
 #[tokio::test]
 async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_any_cache_has_found_it_back() {
     let world = World::new(1);
-    world.script.lock().revision_offset = 30;
+    override_pods(&world);
     let gateway = world.ready_gateway().await;
     get(&gateway, &world.certified("ann"), PODS, &[]).await;
-    eventually("it is noted", || {
-        note(&world)["reached_elsewhere"] == REVISION + 30
-    })
-    .await;
+    eventually("it is noted", || note(&world)["is_elsewhere"] == true).await;
     assert!(is_forwarded(&world, &gateway, 7).await);
     world.script.lock().revision_offset = 0;
     set_note(&world, json!({"since": REVISION + 1}));
@@ -164,7 +166,7 @@ async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_any_cache_has_found_it_ba
 #[tokio::test]
 async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_kube_apiserver_restarts_without_it() {
     let world = World::new(1);
-    world.script.lock().revision_offset = 30;
+    override_pods(&world);
     set_note(&world, json!({"since": 50}));
     let gateway = world.ready_gateway().await;
     get(&gateway, &world.certified("ann"), PODS, &[]).await;
@@ -184,13 +186,13 @@ async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_the_last_kube_apiserver_w
  {
     let world = World::new(2);
     let [old, new] = [0, 1].map(|it| world.servers[it].url.clone());
-    world.script.lock().revision_offset = 30;
+    override_pods(&world);
     set_note(&world, json!({"since": 50}));
     let gateway = world.ready_gateway().await;
     get(&gateway, &world.certified("ann"), PODS, &[]).await;
-    // Each look lists twice, and the pause after the fourth lasts 8 s.
+    // Each look lists twice at each server, and the pause after the fourth lasts 8 s.
     eventually("looks are rare", || {
-        world.seen(&format!("{PODS}?limit=1")).len() / 2 >= 4
+        world.seen(&format!("{PODS}?limit=1")).len() / 4 >= 4
     })
     .await;
     assert!(is_forwarded(&world, &gateway, 7).await);
@@ -204,7 +206,7 @@ async fn a_kind_in_another_etcd_has_a_floor_as_soon_as_the_last_kube_apiserver_w
 #[tokio::test]
 async fn a_return_at_another_kube_apiserver_expires_no_watch_at_one_that_keeps_the_override() {
     let world = World::new(1);
-    world.script.lock().revision_offset = 30;
+    override_pods(&world);
     let gateway = world.ready_gateway().await;
     get(&gateway, &world.certified("ann"), PODS, &[]).await;
     eventually("it is noted", || note(&world)["is_elsewhere"] == true).await;

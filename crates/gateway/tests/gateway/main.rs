@@ -12,6 +12,7 @@ mod memory;
 mod passing;
 mod processes;
 mod resumes;
+mod returned;
 mod rights;
 mod second_tries;
 mod startup;

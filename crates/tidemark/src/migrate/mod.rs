@@ -12,6 +12,7 @@ mod import;
 mod locks;
 mod lone_store;
 mod remote;
+mod returned;
 mod verify;
 mod versions;
 

@@ -101,7 +101,7 @@ impl Permit {
     pub fn has_floor_risen(&self, state: &Snapshot) -> bool {
         state.get(self.floor_key.as_bytes()).is_some_and(|stored| {
             let note = FloorNote::decode(&stored.value.read(), stored.mod_revision.0);
-            note.floor_at(state.revision.0) > self.floor
+            note.since > self.floor
         })
     }
 
