@@ -242,6 +242,67 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			})
 		}
 
+		run("a short watch opens inside the revision in which the long one is held up", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "cleat", "gone-1", "gone-2")
+			etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
+			var isListed, isDue, hasEnded atomic.Bool
+			var earlier atomic.Int64
+			proxy.answer(func(request *http.Request) bool {
+				return isLongWatch(request) || request.URL.Query().Get("timeoutSeconds") == "3"
+			}, func(w http.ResponseWriter, request *http.Request) {
+				if isLongWatch(request) {
+					forwarder.ServeHTTP(&oneDeletion{ResponseWriter: w}, request)
+					return
+				}
+				earlier.Add(1)
+				defer earlier.Add(-1)
+				switch {
+				case !isListed.Load():
+					forwarder.ServeHTTP(w, request)
+				case !isDue.Swap(false):
+					w.WriteHeader(http.StatusTooManyRequests)
+				default:
+					defer hasEnded.Store(true)
+					assert.EqualValues(t, 2, sure(etcd.Delete(t.Context(), "/registry/example.com/cleats/gone-", clientv3.WithPrefix())).Deleted)
+					write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"generateName":"later"}}`)
+					// This list takes the watch cache past the deletions.
+					fetch(t, client, "GET", cluster.URL()+path, "")
+					forwarder.ServeHTTP(&withoutEvent{ResponseWriter: w, text: `"gone-2"`}, request)
+				}
+			})
+			reader.fromMemory(path)
+			// No short watch from before may show the second deletion.
+			isListed.Store(true)
+			require.Eventually(t, func() bool { return earlier.Load() == 0 }, harness.Patience, time.Millisecond)
+			isDue.Store(true)
+			for !hasEnded.Load() {
+				body, _ := reader.get(path)
+				require.Equal(t, strings.Contains(body, "gone-1"), strings.Contains(body, "gone-2"), body)
+			}
+		})
+
+		run("no list is taken from a watch cache that lags behind etcd", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, _ := define(t, "toggle", "a")
+			var probes, lists atomic.Int64
+			proxy.answer(func(request *http.Request) bool {
+				if isExactList(request) {
+					lists.Add(1)
+				}
+				return request.URL.Path == path && strings.HasSuffix(request.URL.RawQuery, "tidemark.probe&resourceVersion=0")
+			}, func(w http.ResponseWriter, _ *http.Request) {
+				write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"generateName":"later"}}`)
+				probes.Add(1)
+				_, _ = io.WriteString(w, `{"metadata":{"resourceVersion":"1"}}`)
+			})
+			require.Eventually(t, func() bool {
+				go statusOf(client, reader.url+path+"?resourceVersion=0")
+				return lists.Load() > 0 || probes.Load() > 15
+			}, harness.Patience, 200*time.Millisecond)
+			assert.Zero(t, lists.Load())
+			proxy.intercept.Store(nil)
+			reader.fromMemory(path)
+		})
+
 		run("the changes during a move reach watchers", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "dent", "a")
 			_, revision := reader.fromMemory(path)

@@ -25,9 +25,7 @@ So the object stays wrong until its next write or the next comparison. By readin
 **What was rejected.** A second watch as a witness needs a bookmark to end, and 1.37 sends none at the revision of a watch's last change. After a move, a dial of its own for the probe would keep a watch at one of two processes
 behind a round-robin balancer, so the comparison's probe is used. A first watch's probe went over the shared HTTP/2 connection at first, and failed the test of how many kinds probe on one connection.
 
-**What remains,** by reading.
-
-- A short watch can open inside a revision too. Its bookmark passes that revision only if the long watch stalls after just as many of its changes for a second or more, and the next of them then ends the history with 410.
+It left [two](moved_watch_skips_rewritten_version.md) [gaps](short_watch_passes_part_of_revision.md), which are closed now.
 
 **Cost.** A move during which the kind changed costs a second list. Consistent reads and later changes wait for it: 1 s and the list, and 1 s more in an idle etcd. Such a move takes two of the 12 seams.
 A run's start costs one more dial and probe. In a rolling restart with 40,000 objects, the slowest read went from 1.0 to 3.8 s. Two lesser bugs came with it: [one with a small window](one_reset_keeps_watch_moving.md), and [one with frequent resets](repeated_resets_expire_watchers.md).

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::barrier::Barrier;
 use super::barrier::STANDSTILL;
-use super::requests::{passes, probe_path};
+use super::requests::probe_path;
 use super::seams::Seam;
 use super::upstream::KindUpstream;
 use super::{CHECK_TIMEOUT, MAX_MISSES, PATIENCE, RETRY};
@@ -163,7 +163,7 @@ impl KindUpstream {
                 (Some(held.context("the cache has ended the run")?), silence)
             }
         };
-        let has_passed = passes(connection, kind, revision, patience).await?;
+        let has_passed = self.passes(connection, revision, patience).await?;
         let Some(list) = list_on(connection, kind, revision, silence).await? else {
             return Ok(Outcome::Compacted);
         };

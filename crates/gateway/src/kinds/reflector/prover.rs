@@ -23,6 +23,7 @@ use super::definition::{Definition, Reading};
 use super::mark::Mark;
 use super::requests::{
     SHORT_WATCH_LIMIT, names_other_server, probe_path, revision_of, service_path, short_watch_path,
+    watch_cache_probe_path,
 };
 use super::survey::ApiOnly;
 use crate::Kind;
@@ -305,17 +306,29 @@ impl Prover {
         }
     }
 
+    async fn watch_cache_revision(&self, link: &Link) -> Option<i64> {
+        let path = watch_cache_probe_path(&self.kind);
+        revision_of(&link.ask(Query::get(&path, JSON)).await.ok()?).ok()
+    }
+
     /// Its objects are never used, so its process may be of any release.
     async fn watch_briefly(&self, slot: usize) -> Option<()> {
         let (link, start) = (self.link(slot)?, self.with_barrier(|it| it.last_whole()));
         let (path, mut mark) = (short_watch_path(&self.kind, start), Mark::whole(start));
+        let reached_before = self.watch_cache_revision(&link).await?;
         let response = link.open(Query::get(&path, self.kind.accept())).await.ok();
         let mut wire = Wire::new(response.filter(|it| it.status().is_success())?);
+        let may_have_opened_in = reached_before..=self.watch_cache_revision(&link).await?;
         for _ in 0..MAX_CHANGES {
             let (news, before) = (wire.replayed().await?, mark);
             mark = mark.after(&news);
             match news {
                 Replayed::Change(_) => self.with_barrier(|it| it.note_change(mark)),
+                // It would lack the rest of that revision, and the long watch may be held up at the same change.
+                Replayed::Through(_)
+                    if mark != before
+                        && before.last_whole() < before.revision
+                        && may_have_opened_in.contains(&before.revision) => {}
                 Replayed::Through(_) => self.with_barrier(|it| it.note_quiet(before, mark)),
                 Replayed::TooOld => {
                     self.with_barrier(|it| it.note_refusal(start));

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use serde_json::Value;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use super::CHECK_TIMEOUT;
-use super::prover::STANDSTILL_GAP;
 use crate::Kind;
 use crate::apiservers::{Answer, ApiServers, Dedicated, JSON, Query, Server};
 use crate::kinds::discovery::{SERVICES_PATH, service_name};
@@ -79,31 +78,19 @@ pub async fn probe(connection: &mut Dedicated<'_>, kind: &Kind) -> Result<Answer
     (timeout(PROBE_TIMEOUT, probing).await).context("it does not answer")?
 }
 
-/// The revision that the process's watch cache has reached. A consistent probe may be answered by etcd instead.
+/// A probe that the watch cache answers with the revision that it has reached. A consistent one may be
+/// answered by etcd instead.
+pub fn watch_cache_probe_path(kind: &Kind) -> String {
+    probe_path(kind) + "&resourceVersion=0"
+}
+
 pub async fn watch_cache_revision(
     connection: &mut Dedicated<'_>,
     kind: &Kind,
 ) -> Result<i64, Failure> {
-    let path = probe_path(kind) + "&resourceVersion=0";
+    let path = watch_cache_probe_path(kind);
     let asking = timeout(PROBE_TIMEOUT, connection.ask(Query::get(&path, JSON)));
     Ok(revision_of(&asking.await.context("it does not answer")??)?)
-}
-
-/// Whether the process passes `revision` within `patience`. It has then taken in all of its changes.
-pub async fn passes(
-    connection: &mut Dedicated<'_>,
-    kind: &Kind,
-    revision: i64,
-    patience: Duration,
-) -> Result<bool, Failure> {
-    let began = Instant::now();
-    loop {
-        let has_passed = revision_of(&probe(connection, kind).await?)? > revision;
-        if has_passed || began.elapsed() >= patience {
-            return Ok(has_passed);
-        }
-        sleep(STANDSTILL_GAP).await;
-    }
 }
 
 /// Fails while the process at the end of `connection` may go by an earlier schema than `shape`.

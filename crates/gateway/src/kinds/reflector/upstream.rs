@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
+use anyhow::anyhow;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -10,10 +12,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::RETRY;
 use super::barrier::STANDSTILL;
-use super::prover::Prover;
+use super::prover::{Prover, STANDSTILL_GAP};
 use super::requests::{
-    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, passes, revision_of,
-    short_watch_path,
+    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, probe, revision_of,
+    short_watch_path, watch_cache_revision,
 };
 use super::seams::Seams;
 use crate::apiservers::{Dedicated, Pinned, Query, SPREAD};
@@ -27,6 +29,8 @@ use crate::showing::{List, Replayed, Unfetched, WatchCache};
 
 /// Each may reach another process. One that has just started remembers less than the others.
 const ATTEMPTS: usize = 3;
+/// From Kubernetes 1.33 on, the watch cache can answer an exact list. Before that, etcd does.
+const FIRST_RELEASE_WITH_SNAPSHOTS: u32 = 33;
 
 #[derive(Clone)]
 pub struct KindUpstream {
@@ -69,6 +73,35 @@ impl KindUpstream {
             }
         });
         Ok(Some(connection))
+    }
+
+    /// Whether the process passes `revision` within `patience`. It has then taken in all of its changes.
+    /// It fails if only etcd does, since the watch cache may be stuck among them.
+    pub async fn passes(
+        &self,
+        connection: &mut Dedicated<'_>,
+        revision: i64,
+        patience: Duration,
+    ) -> Result<bool, Failure> {
+        let (kind, began) = (&self.archive.kind, Instant::now());
+        let lists_from_etcd =
+            (self.release.minor_release()).is_some_and(|it| it < FIRST_RELEASE_WITH_SNAPSHOTS);
+        loop {
+            let has_store_passed = revision_of(&probe(connection, kind).await?)? > revision;
+            if has_store_passed
+                && (lists_from_etcd || watch_cache_revision(connection, kind).await? > revision)
+            {
+                return Ok(true);
+            } else if began.elapsed() < patience {
+                sleep(STANDSTILL_GAP).await;
+            } else if has_store_passed {
+                return Err(Failure::Refused(anyhow!(
+                    "its watch cache lags behind etcd"
+                )));
+            } else {
+                return Ok(false);
+            }
+        }
     }
 
     /// Tells the cache which objects it may serve.
@@ -150,8 +183,9 @@ impl WatchCache for KindUpstream {
                     continue;
                 };
                 // The watch must not open inside the last revision that is wanted.
-                if let Some((reached, patience)) = reached.zip(STANDSTILL.checked_sub(upstream.began.elapsed()))
-                    && passes(&mut connection, kind, reached - 1, patience).await.is_err()
+                let patience = STANDSTILL.saturating_sub(upstream.began.elapsed());
+                if let Some(reached) = reached
+                    && upstream.passes(&mut connection, reached - 1, patience).await.is_err()
                 {
                     continue;
                 }
