@@ -1,6 +1,6 @@
 """Right: a lease that is renewed on time never ends early (docs/etcd-api.md, Leases).
 
-A cache with TLS stands in front of etcd. A plain writer renews a lease of 3 s there with etcdctl, and another etcdctl renews one at etcd itself.
+A cache with TLS stands in front of etcd. A plain writer grants a lease of 3 s there, and renews it with etcdctl. Another is renewed at etcd itself.
 etcd then takes about 8 s to apply one write, as it does to delete a million keys. It takes renewals meanwhile, so both leases' keys must stay.
 With CONTROL=1 an administrator holds the lease at the cache.
 """
@@ -34,7 +34,7 @@ def check(rig):
     callers.cache(FULL, "--etcd-listen", f"127.0.0.1:{SIDE}", upstream=url(ETCDS[0]))
     at_cache = ["--endpoints", https(SIDE), "--cacert", "pki/ca.crt", "--cert", f"pki/{HOLDER}.crt", "--key", f"pki/{HOLDER}.key"]
     for name, flags in ("cached", at_cache), ("direct", ["--endpoints", url(ETCDS[0])]):
-        lease = kv.call("Lease/LeaseGrant", f1=TTL)[2]
+        lease = int(callers.etcdctl(HOLDER, SIDE, "lease", "grant", str(TTL))[1].split()[1], 16)
         kv.put(f"/services/{name}", "up", lease)
         launch(rig, name, TOOLS / "bin/etcdctl", *flags, "lease", "keep-alive", f"{lease:x}")
     time.sleep(TTL + 2)

@@ -14,8 +14,8 @@ etcd answers renewals while it applies the write, but evidently not `LeaseTimeTo
 
 **Fix.** A renewal is refused only by a list that has come. If a member has had the question for 0.6 s and no member has answered, the renewal goes ahead. The cause of the delay does not matter.
 
-**Test.** `a_lease_is_renewed_while_etcd_lists_no_keys`, and `bugs/scripts/long_write_ends_writers_lease.py`.
+**Test.** `only_its_granter_renews_a_lease_while_etcd_lists_no_keys`, and `bugs/scripts/long_write_ends_writers_lease.py`.
 
-**Cost.** While etcd takes longer than that to list a lease's keys, [any writer can renew that lease](slow_list_lets_any_writer_renew.md), and a writer can cause such a delay. It always could renew by attaching a key of its own. A cache that is not ready yet, or whose rules at hand refuse, still waits for fresh rules.
+**Cost.** At first [any writer could renew a lease](slow_list_lets_any_writer_renew.md) during such a delay. Now only its granter can, so the script grants its lease at the cache. A cache that is not ready yet, or whose rules at hand refuse, still waits for fresh rules.
 
 **Rejected, by reasoning.** Going by the verdict on the previous renewal leaves each lease's first renewal at a cache waiting, and needs a table of all leases. Judging no renewal gives the rule up in plain use too.

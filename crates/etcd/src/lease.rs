@@ -6,15 +6,21 @@ use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::{LeaseGrantRequest, LeaseLeasesRequest, LeaseTimeToLiveRequest};
 
 use crate::access;
-use crate::backend::Backend;
+use crate::backend::{Authority, Backend};
 use crate::call::Call;
 use crate::grpc::Reply;
+use crate::renewals::grant_upstream;
 
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
 pub async fn grant<B: Backend>(mut call: Call<B>) -> Reply {
     let request: LeaseGrantRequest = call.request().await?;
     access::require(call.peer.caller.may_write())?;
+    // A cache that has just started may not know yet whether its store is etcd.
+    if let Authority::Upstream(upstream) = &call.front.authority {
+        let answer = grant_upstream(&call, &**upstream, request).await?;
+        return call.reply(answer).await;
+    }
     let flow = call.flow;
     call.delegate(request, async move |store, request| {
         store.lease_grant(flow, request).await

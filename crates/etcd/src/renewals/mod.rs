@@ -5,6 +5,7 @@
 //! [`attempt`] sends it once.
 
 mod attempt;
+mod granter;
 mod resend;
 mod rights;
 
@@ -24,6 +25,8 @@ use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::budget_with_share;
 use crate::grpc::{Reply, RequestReader, ResponseWriter};
+
+pub use granter::grant_upstream;
 
 pub const KEEP_ALIVE: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 

@@ -3,8 +3,8 @@
 //! etcd can only list all of a lease's keys, which may take megabytes. So a caller's renewals of one lease
 //! that are under way together share that list.
 //!
-//! While etcd applies a long write, it takes renewals but lists no keys. A lease that ends loses data, and
-//! one that is renewed without the right only lasts longer. So a renewal whose list is late goes ahead.
+//! While etcd applies a long write, it takes renewals but lists no keys. A lease that ends loses data, so
+//! a renewal whose list is late goes ahead if the caller has granted that lease. Any other waits for the list.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
 use super::attempt::Attempt;
+use super::granter::is_granter;
 use crate::backend::Backend;
 use crate::lease::TIME_TO_LIVE;
 use crate::rights::{ReadRange, Rights};
@@ -97,10 +98,15 @@ pub async fn may_renew<B: Backend>(attempt: &Attempt<'_, B>, id: i64) -> Result<
         return Ok(true);
     }
     let request = LeaseTimeToLiveRequest { id, keys: true };
-    let Ok(listed) = timeout(LIST_PATIENCE, attempt.ask(TIME_TO_LIVE, request)).await else {
-        return Ok(true);
+    let listing = attempt.ask(TIME_TO_LIVE, request);
+    let lease: LeaseTimeToLiveResponse = if is_granter(call.route.writer, id) {
+        let Ok(listed) = timeout(LIST_PATIENCE, listing).await else {
+            return Ok(true);
+        };
+        listed?
+    } else {
+        listing.await?
     };
-    let lease: LeaseTimeToLiveResponse = listed?;
     match call.authorize_renewal_at_etcd(attempt, &lease.keys).await {
         Err(refusal) if refusal.code() == Code::PermissionDenied => Ok(false),
         verdict => verdict.map(|()| true),

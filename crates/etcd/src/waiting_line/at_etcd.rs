@@ -18,8 +18,8 @@ use tidemark_proto::etcdserverpb::response_op::Response;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::{
-    LeaseGrantRequest, LeaseGrantResponse, RangeRequest, ResponseOp, TxnRequest, TxnResponse,
-    WatchCreateRequest, WatchRequest,
+    LeaseGrantRequest, RangeRequest, ResponseOp, TxnRequest, TxnResponse, WatchCreateRequest,
+    WatchRequest,
 };
 use tokio::time::sleep;
 use tonic::Status;
@@ -32,11 +32,11 @@ use crate::access::Footprint;
 use crate::backend::Backend;
 use crate::call::Call;
 use crate::delivery::was_answered;
+use crate::renewals::grant_upstream;
 use crate::route::Route;
 use crate::upstream::{Lane, TXN_PATH, Upstream};
 use crate::write_error::unreachable;
 
-const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
 /// A watch that has failed may fail again at once. The call then looks at its line this often.
 const PAUSE_AFTER_WATCH: Duration = Duration::from_millis(500);
 /// A watch stays silent if a proxy has led it to a frozen member. The 4,096 calls that a cache admits
@@ -196,8 +196,9 @@ impl<B: Backend> LineStore for AtEtcd<B> {
     const SEES_EVERY_TAKEOVER: bool = false;
 
     async fn grant(&self, request: LeaseGrantRequest) -> Result<i64, Status> {
-        let granting = self.call.ask_upstream(&*self.upstream, GRANT, request);
-        granting.await.map(|granted: LeaseGrantResponse| granted.id)
+        Ok(grant_upstream(&self.call, &*self.upstream, request)
+            .await?
+            .id)
     }
 
     async fn txn(&self, request: TxnRequest) -> Result<Committed, Status> {

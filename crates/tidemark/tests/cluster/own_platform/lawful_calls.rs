@@ -195,7 +195,7 @@ async fn a_ready_cache_serves_its_first_reader_without_the_store() {
 }
 
 #[tokio::test]
-async fn a_lease_is_renewed_while_etcd_lists_no_keys() {
+async fn only_its_granter_renews_a_lease_while_etcd_lists_no_keys() {
     let mut cluster = Cluster::builder().tls().caches(0).start().await;
     start_cache_behind(&mut cluster, &[], |request| match request.uri().path() {
         path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
@@ -205,7 +205,11 @@ async fn a_lease_is_renewed_while_etcd_lists_no_keys() {
     .await;
     cluster.ready().await;
     let writer = client(&cluster, &cluster.caches[0], "writer", &[Role::Writer]);
-    assert_eq!(writer.renew(writer.grant(600).await).await, Some(600));
+    let id = writer.grant(600).await;
+    assert_eq!(writer.renew(id).await, Some(600));
+
+    let other = client(&cluster, &cluster.caches[0], "other", &[Role::Writer]);
+    assert_eq!(other.renew(id).await, None);
 }
 
 #[tokio::test]
