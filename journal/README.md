@@ -106,6 +106,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
 | [recovery](recovery.md) | Starting from a disk that may be old |
 | [choosing-a-history](choosing-a-history.md) | Pausing when two histories meet, and leaving the choice to the operator |
+| [lone-restarts](lone-restarts.md) | A lone store skips to the clock at each restart, and compacts its history |
 | [lone-stores](lone-stores.md) | A lone store never grows in place, and a cluster never shrinks to one |
 | [one-protocol](one-protocol.md) | One protocol number, and no code for processes before 0.5.0 |
 | [carry-less](carry-less.md) | Running beside 0.7.0 only, and what still reads older data |

@@ -14,7 +14,10 @@ def check(rig):
         shutil.rmtree(rig.dir / "store")
         rig.founder.expect_new_store()
         argv = [TIDEMARK, "restore", "backup", "--data-dir", "store", "--members", f"store-1={url(STORE)}", *map(str, flags)]
-        return None if backup and subprocess.run(argv, cwd=rig.dir, capture_output=True).returncode else rig.store()
+        if backup and subprocess.run(argv, cwd=rig.dir, capture_output=True).returncode:
+            return None
+        # A lone store that is ahead of the clock must be told where to start.
+        return rig.store(*["--first-revision", flags[1] + 10] if flags else [])
 
     store, faults = rig.store(), []
     rig.put("/registry/pods/ns/kept", pod("kept"))

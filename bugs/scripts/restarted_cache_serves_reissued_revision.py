@@ -28,13 +28,15 @@ def check(rig):
         "FAKETIME": time.strftime("%F %T", time.localtime(time.time() + 2)),
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
+    # A lone store skips ahead as it starts. To issue the same revisions twice, it must find the same time there too.
+    same_start = [] if CONTROL else ["--first-revision", time.time_ns() // 1000 + 3600_000_000]
 
     def restore(running):
         rig.kill(running)
         shutil.rmtree(rig.dir / "store")
         argv = [TIDEMARK, "restore", "backup", "--data-dir", "store", "--members", f"store-1={url(STORE)}"]
         done = subprocess.run(argv, cwd=rig.dir, capture_output=True, timeout=60, env=os.environ | ({} if CONTROL else stuck))
-        return done.returncode == 0 and rig.store()
+        return done.returncode == 0 and rig.store(*same_start)
 
     if not (store := restore(store)):
         return []

@@ -302,7 +302,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Edge watch passes encrypted value](edge_watch_passes_encrypted_value.md)
 - [Early move spares old caches clients](early_move_spares_old_caches_clients.md)
 - [Proxy makes client write twice](proxy_makes_client_write_twice.md)
-- [Watch from unissued revision skips changes](watch_from_unissued_revision_skips_changes.md) (**open**)
+- [Watch from unissued revision skips changes](watch_from_unissued_revision_skips_changes.md)
 - [Managed list shows part of revision](managed_list_shows_part_of_revision.md)
 - [Chained cache skips events after apply](chained_cache_skips_events_after_apply.md)
 - [Waiting read crosses noticed restore](waiting_read_crosses_noticed_restore.md)
@@ -339,7 +339,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A forwarded informer keeps the old form if the only cache is killed within a second of a change to the CRD](killed_cache_leaves_floor_unraised.md)
 - [`collections move` takes a prefix that declares pods otherwise, and the pods vanish](move_changes_default_kind.md)
 - [After a restore by a slow clock, a cache that saw both histories still serves a resume from the first](restarted_cache_serves_reissued_revision.md)
-- [A watch that resumes late at a lone store on an old disk skips changes](late_resume_at_old_lone_disk_skips_changes.md) (**open**)
+- [A watch that resumes late at a lone store on an old disk skips changes](late_resume_at_old_lone_disk_skips_changes.md)
 - [With only the API, a cache misses a restore of etcd that is followed by new writes and a compaction](compaction_hides_etcd_restore.md)
 - [During the upgrade, a paged list of namespaces holds some twice](old_cache_repeats_namespaces.md)
 - [A cache that keeps running resumes a watch across the end of an etcd override, until it next looks for the resource](running_cache_resumes_across_return.md)
@@ -447,7 +447,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A transaction that also writes shows a plain writer the secrets of a newly recorded prefix](writing_txn_shows_new_secret.md)
 - [A paused cache sends a plain reader the secrets of a new prefix inside its own](paused_cache_shows_inner_secrets.md)
 - [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md)
-- [While etcd is slow to list a lease's keys, any writer can renew that lease](slow_list_lets_any_writer_renew.md) (**open**)
+- [While etcd is slow to list a lease's keys, any writer can renew that lease](slow_list_lets_any_writer_renew.md)
 - [With only the API and a balancer that ends TLS, a revoked user is shown newer objects](http_balancer_hides_revocation.md)
 
 ## Outage or memory

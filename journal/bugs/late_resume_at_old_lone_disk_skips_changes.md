@@ -1,6 +1,6 @@
 # A watch that resumes late at a lone store on an old disk skips changes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the store's latest fixes.
 
@@ -9,4 +9,6 @@ then resumed. It was not cancelled, and skipped 20 of the 30, in 3 runs of 3. Wi
 
 **Cause.** [The fix for an early resume](watch_from_unissued_revision_skips_changes.md) (`crates/etcd/src/watch/create.rs:85`) holds only until the store has issued the client's revision again.
 
-**Test.** `bugs/scripts/late_resume_at_old_lone_disk_skips_changes.py`, which is expected to fail.
+**Fix.** [A lone store skips to the clock at each restart](../lone-restarts.md), so it issues no revision twice.
+
+**Test.** `a_lone_store_on_an_old_disk_issues_no_revision_twice`, and `bugs/scripts/late_resume_at_old_lone_disk_skips_changes.py`.

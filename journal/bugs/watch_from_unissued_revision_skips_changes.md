@@ -1,6 +1,6 @@
 # Watch from unissued revision skips changes
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of defaults and documented caveats.
 
@@ -8,9 +8,9 @@ Status: open.
 
 **Cause,** with the lines of e512f444. crates/etcd/src/watch/create.rs:37 and 68 allow a million revisions ahead.
 
-**Fix.** Two have been tried, and both were taken back.
+**Fix.** [A lone store skips to the clock at each restart](../lone-restarts.md), and compacts all before. Two earlier fixes were taken back.
 
-**Test.** `bugs/scripts/watch_from_unissued_revision_skips_changes.py`, which is expected to fail.
+**Test.** `a_lone_store_on_an_old_disk_issues_no_revision_twice`, and `bugs/scripts/watch_from_unissued_revision_skips_changes.py`.
 
 **What failed.** We first let each start of a lone store skip to the clock's microseconds, with no compaction, and refused the skipped revisions. That kept watches from the future, and caught the late client too. The script passed, and so did 63 others.
 But much code takes the revisions within a history to be dense. A member's index by owner walked the gap 256 at a time, and an edge's list then failed in 10 runs of 36. By reading, a watch steps by 16,384, a cache fetches its past by the 1,000, and

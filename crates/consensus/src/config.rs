@@ -55,6 +55,10 @@ pub struct Config {
     /// lose writes, so no flag sets it. Tests turn it on to make the disks that those releases have
     /// left behind. See journal/lone-stores.md.
     pub resizes_freely: bool,
+    /// Keeps a lone store from reporting [`Status::has_restarted_alone`](crate::Status::has_restarted_alone),
+    /// so that it restarts with its history, as etcd does. On an old disk that gives wrong answers, so only
+    /// tests turn it on, to imitate etcd or to read a history from a disk. See journal/lone-restarts.md.
+    pub trusts_lone_disk: bool,
 }
 
 impl Config {
@@ -73,6 +77,7 @@ impl Config {
             term_command: None,
             version: tidemark_proto::PROTOCOL,
             resizes_freely: false,
+            trusts_lone_disk: false,
         }
     }
 

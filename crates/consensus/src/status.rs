@@ -92,6 +92,9 @@ pub struct Status {
     pub last_round: u64,
     /// The highest revision that a discarded history may have given out, or zero.
     pub issued_elsewhere: i64,
+    /// Whether this is a lone store that found a log on its disk. No other member can tell it whether
+    /// that is an old copy. It is set before the phase leaves [`Phase::Loading`].
+    pub has_restarted_alone: bool,
     /// Whether this member may answer, and if not, why.
     pub phase: Phase,
     /// The current Raft term.

@@ -92,11 +92,14 @@ impl Boot {
             // Only time keeps the revisions of several histories apart.
             config.started_at += Duration::from_micros(revision_from_clock() as u64);
         }
+        // etcd skips no revisions, and the checker can follow a skip only where it keeps several histories.
+        config.trusts_lone_disk = scenario.emphasis.is_on_etcd() || !scenario.emphasis.forks();
         config.snapshot_log_bytes = scenario.snapshot_log_bytes;
         config.commit_delay = scenario.commit_delay.unwrap_or(config.commit_delay);
         // A cluster starts just above the number that it is given, unless that is 1.
         let first_revision = Some((scenario.first_revision - 1).max(1));
-        config.first_command = FirstRevision { first_revision }.command()?;
+        let first_revision = FirstRevision { first_revision };
+        config.first_command = first_revision.command()?;
         let Forgetting {
             history_age,
             history_bytes,
@@ -111,6 +114,7 @@ impl Boot {
         let (routes, member) = tidemark_store::assemble(
             config,
             limits,
+            first_revision,
             Arc::new(disk),
             dialer,
             self.shutdown.clone(),

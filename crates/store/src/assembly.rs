@@ -24,7 +24,10 @@ use crate::retirement::Retirement;
 use crate::service::Service;
 use crate::substitutes::Substitutes;
 use crate::values::keep_outlined;
-use crate::{discarded_revisions, expiry, metrics, retention, timeline, wrong_state};
+use crate::{
+    FirstRevision, discarded_revisions, expiry, lone_start, metrics, retention, timeline,
+    wrong_state,
+};
 
 /// How much a store keeps. Give every member the same: the leader's history limits are the ones
 /// in force, and each member applies its own quota to the writes that it takes.
@@ -46,6 +49,7 @@ pub struct Limits {
 pub fn assemble(
     mut config: Config,
     limits: Limits,
+    first_revision: FirstRevision,
     disk: Arc<dyn Disk>,
     dialer: Dialer,
     shutdown: CancellationToken,
@@ -109,6 +113,7 @@ pub fn assemble(
             biased;
             outcome = runner.run(drained.clone()) => outcome,
             () = retired.cancelled() => Err(Fatal::Moved),
+            Err(refusal) = lone_start::skip_ahead(&member, first_revision) => Err(refusal),
             never = drain => match never {},
             never = member.watch_quorum(election_timeout) => match never {},
             never = expiry::run(&member, service.countdowns()) => match never {},

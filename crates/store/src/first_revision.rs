@@ -11,9 +11,9 @@ use crate::operator::{HIGHEST_START, revision_from_clock};
 /// A new cluster may replace one whose clients still hold its revisions. If it counted from 1, it
 /// would soon issue those revisions again, and a client that resumed would mix the two histories.
 /// So it starts as a restored one does: at the time in microseconds, with all below compacted.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct FirstRevision {
-    /// A new cluster starts just above this revision; 1 counts as etcd does [default: microseconds since 1970]
+    /// A new cluster starts just above this revision, and 1 counts as etcd does. So does a lone store that restarts, if this is above the clock [default: microseconds since 1970]
     // It gives revisions that a test can name. It is off because a fixed start lets clients of an
     // earlier cluster mix two histories. Turn it on for tests, or if the clock is wrong and you know a
     // number above all earlier revisions. See journal/new-history.md.

@@ -12,6 +12,7 @@ mod channels;
 mod discarded_revisions;
 mod expiry;
 mod first_revision;
+mod lone_start;
 mod lookahead;
 mod loudest;
 mod member;

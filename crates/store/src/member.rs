@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidemark_consensus::{self as consensus, ChangeError, Node, Patience, Phase};
@@ -33,6 +34,8 @@ pub(crate) struct Member {
     /// The history whose events the index by owner follows.
     pub indexed: watch::Sender<Option<Origin<()>>>,
     pub gate: ValueGate,
+    /// Set once it has served, and a lone store has skipped ahead.
+    pub has_started: AtomicBool,
 }
 
 impl Member {
@@ -44,6 +47,7 @@ impl Member {
             has_quorum: watch::Sender::new(false),
             indexed: watch::Sender::new(None),
             gate: ValueGate::default(),
+            has_started: AtomicBool::new(false),
         }
     }
 
@@ -58,6 +62,7 @@ impl Member {
         patience: Patience,
         command: Command,
     ) -> Result<Reply, Status> {
+        self.check_started()?;
         let encoded = command.encode();
         drop(command);
         let history = self.published.history().view().identity;
@@ -84,19 +89,20 @@ impl Member {
             .await
             .map_err(|error| self.refusal(error))?;
         self.set_quorum(true);
-        self.check_past_discarded()
+        self.check_revisions_are_new()
     }
 
     /// Fails while this member's state may be older than one that it has served before.
     pub fn serving(&self) -> Result<(), Status> {
         if self.status.borrow().phase == Phase::Serving {
-            self.check_past_discarded()
+            self.check_revisions_are_new()
         } else {
             Err(self.refusal(consensus::Error::Recovering))
         }
     }
 
-    fn check_past_discarded(&self) -> Result<(), Status> {
+    fn check_revisions_are_new(&self) -> Result<(), Status> {
+        self.check_started()?;
         match self.revision_to_skip() {
             Some(_) => Err(not_serving("skipping the revisions of a discarded history")),
             None => Ok(()),

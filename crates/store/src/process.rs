@@ -50,6 +50,11 @@ pub struct Options {
     pub threads: NonZeroUsize,
     #[command(flatten)]
     first_revision: FirstRevision,
+    /// For tests: a lone store restarts with its history, as etcd does
+    // It lets one process stand in for etcd or a cluster. It is off, and hidden, because a start from an old
+    // copy of the directory then gives wrong answers. See journal/lone-restarts.md.
+    #[arg(long, hide = true)]
+    trust_lone_disk: bool,
     #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
@@ -141,6 +146,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     config.election_timeout = options.election_timeout.unwrap_or(config.election_timeout);
     config.commit_delay = options.commit_delay.unwrap_or(config.commit_delay);
     config.first_command = options.first_revision.command()?;
+    config.trusts_lone_disk = options.trust_lone_disk;
     let limits = Limits {
         history_age: options.history_age,
         history_bytes: options.history_bytes.map(|it| it.as_u64() as usize),
@@ -150,7 +156,14 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     ensure_not_moved(&*disk)?;
     tracing::info!(name = config.name, address = %listener.local_addr(), "store listening");
 
-    let (routes, member) = assemble(config, limits, disk, security.dialer(), shutdown);
+    let (routes, member) = assemble(
+        config,
+        limits,
+        options.first_revision,
+        disk,
+        security.dialer(),
+        shutdown,
+    );
     // The port outlives the member, which needs it to hand over its leadership.
     let stopped = CancellationToken::new();
     let member = async {

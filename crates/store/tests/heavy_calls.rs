@@ -39,7 +39,14 @@ async fn start_member() -> Channel {
         quota_bytes: 1 << 30,
     };
     let disk = Arc::new(MemoryDisk::default());
-    let (routes, member) = assemble(config, limits, disk, dialer, never.clone());
+    let (routes, member) = assemble(
+        config,
+        limits,
+        Default::default(),
+        disk,
+        dialer,
+        never.clone(),
+    );
     tokio::spawn(member);
     tokio::spawn(serve(listener, routes, never));
     let (mut operator, order) = (OperatorClient::new(channel.clone()), Order::Found.into());

@@ -64,6 +64,7 @@ impl Member {
         let (routes, run) = assemble(
             config,
             limits,
+            Default::default(),
             Arc::new(disk.clone()),
             nobody,
             CancellationToken::new(),
@@ -390,7 +391,14 @@ async fn a_member_stops_although_its_disk_does_not_answer() {
         Dialer::from_fn(|_| unreachable!()),
         CancellationToken::new(),
     );
-    let (routes, run) = assemble(config(1), LIMITS, disk, nobody, stop.clone());
+    let (routes, run) = assemble(
+        config(1),
+        LIMITS,
+        Default::default(),
+        disk,
+        nobody,
+        stop.clone(),
+    );
     found(routes);
     let running = tokio::spawn(run);
     sleep(Duration::from_secs(5)).await;

@@ -59,7 +59,14 @@ impl Member {
             let (mut operator, order) = (OperatorClient::new(channel), Order::Found.into());
             tokio::spawn(async move { operator.give_order(OrderRequest { order }).await });
         }
-        let (routes, run) = assemble(config, LIMITS, Arc::new(disk), dialer, never.clone());
+        let (routes, run) = assemble(
+            config,
+            LIMITS,
+            Default::default(),
+            Arc::new(disk),
+            dialer,
+            never.clone(),
+        );
         let running = async {
             let (ran, served) = tokio::join!(run, tidemark_net::serve(listener, routes, never));
             ran.unwrap();

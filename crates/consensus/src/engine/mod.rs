@@ -300,6 +300,7 @@ impl<R: Send + 'static> Engine<R> {
         engine.announce_membership();
         engine.announce_disputes();
         engine.adopt_own_memberships();
+        engine.announce_lone_restart();
         engine
     }
 

@@ -35,6 +35,16 @@ impl<R: Send + 'static> Engine<R> {
         self.membership.is_lone() && !self.shared.config.resizes_freely
     }
 
+    /// Call it once, before this incarnation has logged anything.
+    pub(super) fn announce_lone_restart(&self) {
+        if self.shared.config.trusts_lone_disk {
+            return;
+        }
+        let is_lone = self.stays_lone() && self.is_sole_voter(&self.membership);
+        let has_log = self.raft.raft_log.last_index() > 0;
+        (self.shared.status).send_modify(|status| status.has_restarted_alone = is_lone && has_log);
+    }
+
     /// Whether this member is the only voter, or a change in its log would make it that.
     pub(super) fn may_lead_alone(&self) -> bool {
         let is_sole_voter = |membership: &Membership| self.is_sole_voter(membership);

@@ -18,11 +18,13 @@ const PORT: u16 = 7600;
 const CACHE_ETCD_PORT: u16 = 7640;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Describes a cluster. The default is one store and one cache, in plain text.
+/// Describes a cluster. The default is one store and one cache, in plain text. That store stands in for
+/// etcd or for several members, so it restarts with its history.
 pub struct Builder {
     stores: usize,
     caches: usize,
     tls: bool,
+    skips_at_restart: bool,
     store_arguments: Vec<String>,
     cache_arguments: Vec<String>,
 }
@@ -54,6 +56,12 @@ impl Builder {
         self.store_args(&["--first-revision=1"])
     }
 
+    /// Lets a lone store skip ahead at each restart, as it does outside tests.
+    pub fn skipping_at_restart(mut self) -> Self {
+        self.skips_at_restart = true;
+        self
+    }
+
     /// Sets further flags of every cache.
     pub fn cache_args(self, arguments: &[&str]) -> Self {
         Self {
@@ -71,7 +79,10 @@ impl Builder {
     }
 
     /// Lays the cluster out, and starts nothing.
-    pub fn build(self) -> Cluster {
+    pub fn build(mut self) -> Cluster {
+        if self.stores == 1 && !self.skips_at_restart {
+            self = self.store_args(&["--trust-lone-disk"]);
+        }
         static RAISED: std::sync::Once = std::sync::Once::new();
         RAISED.call_once(|| tidemark_net::raise_open_file_limit().unwrap());
         super::wait_for_cores();
@@ -142,6 +153,7 @@ impl Cluster {
             stores: 1,
             caches: 1,
             tls: false,
+            skips_at_restart: false,
             store_arguments: Vec::new(),
             cache_arguments: Vec::new(),
         }

@@ -15,7 +15,7 @@ use super::*;
 /// etcd-io/etcd#18089
 #[tokio::test]
 async fn compacting_at_a_deletion_keeps_its_event() {
-    let cluster = stores(1, &SMALL_LOG).await;
+    let cluster = stores_keeping_history(1, &SMALL_LOG).await;
     let store = &cluster.stores[0];
     let etcd = store.etcd();
     etcd.put("/a", "1").await;
@@ -53,7 +53,7 @@ async fn compacting_at_a_deletion_keeps_its_event() {
 /// etcd-io/etcd#17780
 #[tokio::test]
 async fn a_crash_while_compacting_away_deletions_keeps_the_revision() {
-    let cluster = stores(1, &[]).await;
+    let cluster = stores_keeping_history(1, &[]).await;
     let store = &cluster.stores[0];
     for delay_microseconds in [0, 200, 500, 1000, 5000] {
         let etcd = store.etcd();
@@ -127,7 +127,7 @@ async fn members_agree_after_fifty_crashes_under_load() {
 #[tokio::test]
 async fn members_that_all_crash_together_recover_by_themselves() {
     for count in [1, 3, 5] {
-        let cluster = stores(count, &SMALL_LOG).await;
+        let cluster = stores_keeping_history(count, &SMALL_LOG).await;
         loses_no_write(&cluster, &Vec::from_iter(&cluster.stores), async {
             for _ in 0..3 {
                 cluster.stores[0].etcd().put_eventually("/round", "").await;

@@ -72,8 +72,13 @@ fn path(fixture: &str, name: &str) -> PathBuf {
     PathBuf::from_iter([env!("CARGO_MANIFEST_DIR"), "tests/fixtures", fixture, name])
 }
 
+/// The store keeps its history, which shows that all of it was read.
 fn start_on_data_of(fixture: &str) -> Cluster {
-    let cluster = Cluster::builder().caches(0).build();
+    start_as(Cluster::builder(), fixture)
+}
+
+fn start_as(builder: Builder, fixture: &str) -> Cluster {
+    let cluster = builder.caches(0).build();
     let store = &cluster.stores[0];
     fs::create_dir(&store.data_dir).unwrap();
     for file in fs::read_dir(path(fixture, "data"))
@@ -136,6 +141,15 @@ async fn a_data_directory_of_each_release_opens_with_its_history() {
         store.kill();
         store.start();
         assert_holds(store, fixture).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lone_store_of_each_release_skips_ahead_with_its_keys_and_leases() {
+    for fixture in &FIXTURES {
+        let cluster = start_as(Cluster::builder().skipping_at_restart(), fixture.directory);
+        assert_holds(&cluster.stores[0], fixture).await;
+        assert!(too_old(&cluster.stores[0].etcd(), 6).await > 1 << 50);
     }
 }
 

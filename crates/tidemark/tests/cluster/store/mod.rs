@@ -12,6 +12,7 @@ mod interrupted_commands;
 mod late_writes;
 mod leases;
 mod limits;
+mod lone_restarts;
 mod lone_stores;
 mod membership;
 mod moved_directory;
@@ -40,6 +41,16 @@ use crate::harness::*;
 const SMALL_LOG: [&str; 2] = ["--snapshot-log-bytes", "1MiB"];
 
 async fn stores(count: usize, arguments: &[&str]) -> Cluster {
+    let builder = Cluster::builder().stores(count).caches(0);
+    builder
+        .skipping_at_restart()
+        .store_args(arguments)
+        .start()
+        .await
+}
+
+/// For a test that reads the history after a restart, which a lone store would compact.
+async fn stores_keeping_history(count: usize, arguments: &[&str]) -> Cluster {
     let builder = Cluster::builder().stores(count).caches(0);
     builder.store_args(arguments).start().await
 }

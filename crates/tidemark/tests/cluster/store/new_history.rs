@@ -359,7 +359,7 @@ async fn a_cluster_that_replaces_a_wiped_one_reuses_none_of_its_revisions() {
 #[tokio::test]
 async fn the_first_revision_can_be_chosen_and_counts_only_at_first_boot() {
     for (chosen, first) in [("1", 1), ("500", 501)] {
-        let cluster = stores(1, &["--first-revision", chosen]).await;
+        let cluster = stores_keeping_history(1, &["--first-revision", chosen]).await;
         let store = &cluster.stores[0];
         assert_eq!(store.etcd().put("/a", "").await, first + 1);
         store.restart().await;

@@ -13,13 +13,13 @@ async fn a_restarted_lone_store_and_its_cache_let_a_watch_wait_for_its_revision(
     let mut cluster = stores(1, &[]).await;
     cluster.add_cache(&cluster.stores[0].url.clone(), &[]);
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
-    // More than the cache writes for itself as it starts.
-    let start = store.etcd().put_pod("a", "n1").await + 50;
     store.kill();
     for node in [store, cache] {
         node.start();
         node.ready().await;
     }
+    // More than the cache writes for itself as it starts.
+    let start = store.etcd().put_pod("a", "n1").await + 50;
     let mut watches = Vec::new();
     for node in [store, cache] {
         watches.push(node.etcd().watch("/registry/pods/", start).await);
