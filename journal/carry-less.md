@@ -7,7 +7,7 @@ The decision stands, and supersedes the limit of [one-protocol](one-protocol.md)
 | --- | --- | --- |
 | The servers and commands | 623 | 235 |
 | Their tests | 266 | 145 |
-| The bugs' scripts and rigs | 1,090 | 177 |
+| The bugs' scripts and rigs | 1,131 | 177 |
 | The audit and other scripts | 37 | 19 |
 
 The changelog had 14,000 words. The steps that an older installation still needs take 2,300, in [the upgrade guide](../docs/upgrading.md).
@@ -58,10 +58,20 @@ Each row was checked against the source of 0.7.0, `1d128150`.
 
 ## The scripts
 
-Seventeen scripts needed an old process beside a new one, and are deleted. Their entries say so. Thirteen ask the same of 0.7.0. Thirteen now make their data under 0.5.0, and stop it before this build starts.
+Eighteen scripts needed an old process beside a new one, or the wait for one, and are deleted. Their entries say so. Thirteen ask the same of 0.7.0. Thirteen now make their data under 0.5.0, and stop it before this build starts.
 No simpler source has that data, since later stores refuse damage and do not grow. So `bugs/install --all` builds 0.5.0 and 0.6.0, and CI builds only 0.7.0.
 
 ## What is not refused
 
 Caches name no protocol, so a member cannot tell one of 0.6.0 from one of 0.7.0. Nor can a cache tell such a server before it sends a base. In front of etcd, nothing of ours hears an old cache at all.
 The upgrade guide therefore tells the operator to leave none running.
+
+## How it was checked
+
+All on debug builds of `89203700`, on three cores of a busy machine.
+
+- The two steps of `scripts/upgrade 1d128150` passed: the audit's three upgrades, and four installations with stock informers, of which none listed again.
+- Three members of 0.6.0 held 5.7 MB of values in 0.3 MB, so against bases. They were upgraded in turn to 0.7.0 and to this build, and one of each release was emptied meanwhile. At each mix, a new cache and a new edge listed every object and replayed every event.
+  A cache of this build in front of 0.6.0 stayed unready, and named that release.
+
+One guess was wrong. Several tests hid a store's timelines to reach the comparison of states, and so looked like tests of 0.5.0. That code is live in front of etcd, so they now make the store answer as a cache in front of etcd does.

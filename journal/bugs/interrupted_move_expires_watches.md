@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** The command disputes the old meanings with a fixed text that no cache serves, and readers of the key ignore that text. So nothing has to be taken back.
 
 **Test.** `a_move_that_was_only_announced_changes_no_meaning`, and `bugs/scripts/interrupted_move_expires_watches.py`.
+
+**Since 0.8.0** the script is deleted. The command [no longer waits for caches of 0.5.0](../carry-less.md), and its one transaction leaves nothing to interrupt.
