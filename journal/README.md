@@ -50,6 +50,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
 | [trust](trust.md) | Trusting members and contents, and not addresses and connections |
 | [restores-of-etcd](restores-of-etcd.md) | Noticing a restore of etcd by its Raft index, and refusing reused revisions |
+| [witness](witness.md) | A small file by which a restarted cache still notices a rollback of etcd |
 | [timelines](timelines.md) | A random id for each term of the store, by which a cache tells a restart from a rollback |
 | [upstream-calls](upstream-calls.md) | One way to call upstream, and the three outcomes of a failed write |
 | [stray-members](stray-members.md) | Which history a cache believes, and following members that move |

@@ -4,6 +4,7 @@ A cache notices a restore of etcd from etcd's Raft index, even if it starts afte
 answer "too old" to every request that names a revision, until etcd is restored properly or the operator runs `tidemark accept-restore`.
 Nothing rests on what a connection did before, or on a clock. Built in c0da77af.
 It supersedes [continuity](continuity.md)'s verdict on the Raft index, and the guards that the bugs about reused revisions describe.
+Since 0.8.0 a cache also keeps [a witness](witness.md) on disk, so what this entry says of a running cache holds for a restarted one too.
 
 ## The problem
 
@@ -110,7 +111,7 @@ Even under a good verdict, such a chance leaves single revisions in doubt:
 A starting cache also sets the floor after a proper restore, since the backup knows nothing of later restores. Accepting a restored etcd that has no note sets the floor too. An acceptance clears the spans.
 The note keeps eight, and joins the oldest. A cache behind another sees no processes, and only obeys the note.
 
-**What is left.** The cases of the next section [still get through](bugs/prompt_cache_resumes_across_rollback.md) if etcd issues the client's revision again only after a cache has looked.
+**What is left.** Unless a cache has [witnessed](witness.md) the lost writes, the cases of the next section [still get through](bugs/prompt_cache_resumes_across_rollback.md) if etcd issues the client's revision again only after a cache has looked.
 They also do if no cache can read etcd's metrics, if the disks are [from before the caches' upgrade](bugs/rollback_to_before_upgrade_is_missed.md), or if machines are set back with their memory. A running cache vouches by comparing its own prefix, so lost writes of other keys escape it.
 
 ## Preconditions after a restart
@@ -129,7 +130,7 @@ But it knew neither what such a request meant nor whether it was allowed. Model 
 | etcd takes only deletions | [A full etcd stayed full](bugs/full_etcd_refuses_deletes_after_restart.md) |
 
 It also missed [other API versions](bugs/other_version_passes_lost_precondition.md), [evictions](bugs/eviction_passes_lost_precondition.md) and [bounds](bugs/lost_bound_passes_compare.md).
-Each needed another exception, so that part was withdrawn, and those three bugs are open. After an unseen rollback, such requests fare as they do without a cache.
+Each needed another exception, so that part was withdrawn, and only [the witness](witness.md) guards them now. After an unseen rollback, such requests fare as they do without a cache.
 
 ## What no server can tell
 
@@ -198,7 +199,7 @@ run gives 2 cores more for three caches. Why kube-apiserver's memory grew was no
 | Trust a revision on the connection that listed it, as 0.5.0 did | Two informers share a connection, and one vouched for the other. It also could not help a cache that started later |
 | Refuse only up to the highest revision that the cache saw | Other caches and kube-apiserver may have seen more |
 | Stop the caches | Lists and writes are right, and the operator needs them most just then |
-| A file on each cache | It helps only on the same machine |
+| A file on each cache | It helps only on the same machine. It was [added later](witness.md) |
 | Trust an etcd that has no note | A backup from before the first note would slip through. Refusing with "too old" instead would make a fleet poll at its upgrade, hence the third verdict |
 | Read the index from `/metrics` where `Status` is kept for root | By reading, that gauge may lag behind the revision, which is a false alarm. etcd has opened `Status` again in later patch releases |
 | `Status` first and last, with the read between | A model that attacked the rule saw that a member which has just started shows a low index. Now a linearizable read comes first |

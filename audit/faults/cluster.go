@@ -171,7 +171,8 @@ func (n *node) start() {
 	must(err)
 	defer log.Close()
 	command := exec.Command(n.argv[0], n.argv[1:]...)
-	command.Env = append(command.Environ(), "TIDEMARK_ANONYMOUS_WRITES=local")
+	// Not as flags, which an earlier release may not know.
+	command.Env = append(command.Environ(), "TIDEMARK_ANONYMOUS_WRITES=local", "TIDEMARK_STATE_DIR="+filepath.Dir(n.log))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	_, err = os.Stat(filepath.Join(n.data, "member"))

@@ -35,7 +35,7 @@ func TestGatewayRunsAsItsStaticPodSaysAndExportsWhatItsAlertsRead(t *testing.T) 
 	cache.Crash()
 	const files = "/etc/kubernetes/pki/"
 	here := strings.NewReplacer(
-		"0.0.0.0:7443", cache.Address(),
+		"0.0.0.0:7443", cache.Address(), "/var/lib/tidemark-cache", cache.StateDir(),
 		"https://10.0.0.1:6443,https://10.0.0.2:6443,https://10.0.0.3:6443", plane.URL(),
 		"https://10.0.0.1:2379,https://10.0.0.2:2379,https://10.0.0.3:2379", plane.Store.Endpoints()[0],
 		"/etc/kubernetes/tidemark.conf", harness.WriteFile(t, strings.ReplaceAll(deployed("kubernetes/tidemark.conf"), files, plane.File("")+"/")),

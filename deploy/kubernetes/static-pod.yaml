@@ -30,6 +30,7 @@ spec:
         - --upstream-ca=/etc/kubernetes/pki/etcd/ca.crt
         - --upstream-cert=/etc/kubernetes/pki/apiserver-etcd-client.crt
         - --upstream-key=/etc/kubernetes/pki/apiserver-etcd-client.key
+        - --state-dir=/var/lib/tidemark-cache
         # To the container's log, which the kubelet rotates.
         - --audit-log-path=-
       livenessProbe:
@@ -53,8 +54,12 @@ spec:
         # The whole directory, so that the cache sees certificates that are replaced.
         - {name: certificates, mountPath: /etc/kubernetes/pki, readOnly: true}
         - {name: kubeconfig, mountPath: /etc/kubernetes/tidemark.conf, readOnly: true}
+        - {name: state, mountPath: /var/lib/tidemark-cache}
   volumes:
     - name: certificates
       hostPath: {path: /etc/kubernetes/pki, type: Directory}
     - name: kubeconfig
       hostPath: {path: /etc/kubernetes/tidemark.conf, type: File}
+    # The cache's witness of etcd. It helps only if it is not set back together with etcd's disk.
+    - name: state
+      hostPath: {path: /var/lib/tidemark-cache, type: DirectoryOrCreate}

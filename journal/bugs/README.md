@@ -117,7 +117,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Behind two caches in front of etcd, one reset of the first cache's connections ended a writer's renewed lease](comparison_ends_chained_lease.md)
 - [After a rollback of etcd, a forwarded update from a lost version gets through](other_version_passes_lost_precondition.md) (**open**)
 - [After a rollback of etcd, an eviction with a lost version as its precondition deletes the pod](eviction_passes_lost_precondition.md) (**open**)
-- [After a rollback of etcd, a write "if unchanged since" a lost revision replaces a confirmed write](lost_bound_passes_compare.md) (**open**)
+- [After a rollback of etcd, a write "if unchanged since" a lost revision replaces a confirmed write](lost_bound_passes_compare.md)
 - [Applying what `collections show` printed does not take a status subresource away again](shown_file_keeps_status_subresource.md)
 - [In a list with keys, a patch of one member of an item deletes a field that the schema has dropped](new_list_key_loses_dropped_field.md)
 - [In a list without keys, an item that one write moves and changes loses a field that the schema has dropped](keyless_item_loses_dropped_field.md)
@@ -318,7 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API and a balancer that ends TLS, consistent lists keep old defaults after a rolling restart](http_balancer_hides_other_defaults.md)
 - [With only the API, consistent lists give the old objects for seconds after an APIService takes a built-in group](new_apiservice_leaves_built_in_objects.md)
 - [With only the API, watchers never get the deletions of a deleted CRD's objects if one connection pauses for 3 s](deleted_crd_drops_held_deletions.md)
-- [A cache that starts right after a rollback of etcd later resumes a watch from the lost history](prompt_cache_resumes_across_rollback.md) (**open**)
+- [A cache that starts right after a rollback of etcd later resumes a watch from the lost history](prompt_cache_resumes_across_rollback.md)
 - [A cache with the address of one of etcd's three members resumes a watch across a rollback](cache_with_one_address_misses_rollback.md)
 - [A cache that was cut off during a rollback of etcd keeps later caches from noticing it](cut_off_cache_vouches_for_rollback.md)
 - [After a rollback of etcd, a cache in front of kube-apiserver serves later pages and exact lists from the other history](passed_on_page_crosses_rollback.md)
@@ -331,7 +331,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer keeps the objects of another etcd if the override ends with the upgrade from 0.6.0](upgraded_cache_resumes_across_end_of_override.md)
 - [`member disk-lost` says that Ctrl-C withdraws it, but an overruled history then serves again](withdrawn_disk_lost_takes_effect.md)
 - [After a rollback of etcd, a watch of the etcd API that resumes at once waits, and then skips changes](watch_ahead_waits_after_rollback.md)
-- [A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed](rollback_to_before_upgrade_is_missed.md) (**open**)
+- [A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed](rollback_to_before_upgrade_is_missed.md)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)
 - [An informer keeps the objects of a busy other etcd whose revision was a little ahead](resume_from_unnoted_revision_of_other_etcd.md) (**open**)

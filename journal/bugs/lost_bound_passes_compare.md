@@ -1,6 +1,8 @@
 # After a rollback of etcd, a write "if unchanged since" a lost revision replaces a confirmed write
 
-Status: open.
+Status: fixed.
+
+**Fix.** The cache that served the read now keeps [a witness](../witness.md). After its restart it finds etcd below what it saw, and all caches refuse transactions that compare revisions until the operator acts. If no cache saw the lost history, the compare passes as it does at etcd. The rest of this entry describes 0.7.0.
 
 **Found by** a model tester of restarts and rollbacks of etcd.
 
@@ -10,4 +12,4 @@ Status: open.
 
 **What was tried.** When this was found, the cache put a compared key again, or refused, if the revision was unwitnessed. That missed a bound above the span. After a plain restart it [broke fences](restart_breaks_fence_for_good.md) and [kept a full etcd full](full_etcd_refuses_deletes_after_restart.md), so it was [withdrawn](../restores-of-etcd.md#preconditions-after-a-restart). Refusing every bound above etcd's head was not built: clients send the largest number to mean "always", and a lost bound would still hold once etcd has passed it.
 
-**Test.** `bugs/scripts/lost_bound_passes_compare.py`, which is expected to fail.
+**Test.** `TestARestartedCacheNoticesThatEtcdHasLostWhatItSaw`, and `bugs/scripts/lost_bound_passes_compare.py`.

@@ -1,6 +1,8 @@
 # A cache that starts right after a rollback of etcd later resumes a watch from the lost history
 
-Status: open.
+Status: fixed.
+
+**Fix.** The argument below assumes that a restarted cache remembers nothing. It now keeps [a witness](../witness.md), by which it finds the lost writes missing, and all caches then refuse revisions until the operator acts. The argument still holds for a history that no cache saw, or whose caches never return. The rest of this entry describes 0.7.0.
 
 **Found by** a model tester of restores of etcd, forwarded reads and locks.
 
@@ -31,4 +33,4 @@ Two set-ups leave earlier revisions unguarded too, and the proof below does not 
 
 To go back on purpose, [restore etcd by the manual](../../docs/operations-store.md#restoring-etcd).
 
-**Test.** `bugs/scripts/prompt_cache_resumes_across_rollback.py`, which is expected to fail.
+**Test.** `TestARestartedCacheNoticesThatEtcdHasLostWhatItSaw`, and `bugs/scripts/prompt_cache_resumes_across_rollback.py`.

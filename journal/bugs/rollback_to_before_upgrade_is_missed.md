@@ -1,6 +1,8 @@
 # A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed
 
-Status: open.
+Status: fixed.
+
+**Fix.** The argument below assumes that a restarted cache remembers nothing. The upgraded cache now keeps [a witness](../witness.md), and finds that etcd lacks the note that it wrote. A plain upgrade costs no relist. The rest of this entry describes 0.7.0.
 
 **Found by** a model tester of restarts and rollbacks of etcd.
 
@@ -19,4 +21,4 @@ since any entry without a revision shifts it as a restart does. So the cache can
 etcd's counters of what the present process has applied do not settle it either. With a restart before the note, and with a crash just after it, etcd showed the same revision, index and term.
 `etcd_mvcc_put_total` differed by one in two runs and not at all in a third, presumably since etcd had applied the end of its log again. It also counts keys, and not revisions.
 
-**Test.** `bugs/scripts/rollback_to_before_upgrade_is_missed.py`, which is expected to fail.
+**Test.** `TestTheDefaultStateDirectoryKnowsItsEtcdByNotesOfTheLastRelease`, and `bugs/scripts/rollback_to_before_upgrade_is_missed.py`.

@@ -117,8 +117,10 @@ func (n *Node) Start(logDir string) (*Process, error) {
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
+	// A cache's witness of etcd must not outlast the run. It is no flag, which an earlier release would not know.
+	command.Env = append(os.Environ(), "TIDEMARK_STATE_DIR="+logDir)
 	if n.Socket != nil {
-		command.ExtraFiles, command.Env = []*os.File{n.Socket}, append(os.Environ(), "LISTEN_FDS=1")
+		command.ExtraFiles, command.Env = []*os.File{n.Socket}, append(command.Env, "LISTEN_FDS=1")
 	}
 	if err := command.Start(); err != nil {
 		return nil, err

@@ -130,6 +130,9 @@ func (s *Server) Log() string {
 	return string(text)
 }
 
+// StateDir is where a cache keeps its witness of etcd.
+func (s *Server) StateDir() string { return s.logDir }
+
 // Launch starts the server without waiting for it.
 func (s *Server) Launch() *Server {
 	process, err := s.Node.Start(s.logDir)

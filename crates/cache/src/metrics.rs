@@ -152,6 +152,11 @@ impl Collector for Exporter {
                 &gauge(usize::from(now.revisions != Verdict::Trusted)),
             ),
             (
+                "witness_failing",
+                "1 while a full or stalled disk keeps the cache from writing its witness of etcd.",
+                &gauge(now.witness_fault.is_some().into()),
+            ),
+            (
                 "collections_refused",
                 "1 if reads are refused for a second or moved prefix, or for want of a usable record of collections.",
                 &gauge(now.collections_refused.is_some().into()),

@@ -50,6 +50,15 @@ pub struct Options {
     // `tidemark limit` works without a restart. See journal/operators-limits.md.
     #[arg(long, value_name = "FILE")]
     pub limits: Option<PathBuf>,
+    /// In front of etcd, where to keep the small file by which a restarted cache notices a rollback of etcd.
+    /// Caches can share it [default: /var/tmp/tidemark-UID]
+    #[arg(long, value_name = "DIR")]
+    pub state_dir: Option<PathBuf>,
+    /// Keep no such file, even with --state-dir, and miss some rollbacks of etcd after a restart
+    // It lets a cache run where it can write nothing. It is off because that cache may then resume a watch, or
+    // pass a precondition, from a lost history. Turn it on only if the cache has no disk. See journal/witness.md.
+    #[arg(long)]
+    pub stateless: bool,
     /// How the cache behaves.
     #[command(flatten)]
     pub settings: Settings,

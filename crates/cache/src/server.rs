@@ -17,7 +17,7 @@ use serde_json::json;
 use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_gateway::Gateway;
 use tidemark_kube::{Catalog, Declaration, Status, TenantPath};
-use tidemark_mirror::restores::Verdict;
+use tidemark_mirror::restores::{Verdict, WitnessLocation};
 use tidemark_mirror::{Mirror, Need};
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
@@ -109,6 +109,10 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     settings.mirror.allow_empty_prefix |= options.gateway.is_on();
     settings.mirror.serves_etcd = options.etcd_listen.is_some();
     settings.mirror.is_copy_awaited = options.gateway.is_on();
+    settings.mirror.witness = (!options.stateless).then(|| WitnessLocation {
+        directory: options.state_dir.clone(),
+        address: options.listen.clone(),
+    });
     // Strangers may reach the port.
     if options.security.insecure && settings.anonymous_writes == AnonymousWrites::Local {
         settings.anonymous_writes = AnonymousWrites::Never;

@@ -61,7 +61,15 @@ impl Mirror {
         let history = History::without_state(HistoryId(0), Revision(0), index);
         let home = random.random_range(0..settings.upstream.len());
         let slices = Arc::new(Slices::new(history.reader(), settings.edge));
-        let upstream = Upstream::new(settings, history.reader(), slices.clone(), dialer, home);
+        let (reader, own_slices) = (history.reader(), slices.clone());
+        let upstream = Upstream::new(
+            settings,
+            reader,
+            own_slices,
+            dialer,
+            home,
+            seed.rotate_left(1),
+        );
         let upstream = Arc::new(upstream?);
         if upstream.settings.allow_empty_prefix {
             upstream.proof.prefix.send_replace(Prefix::Right);

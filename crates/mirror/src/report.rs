@@ -54,6 +54,9 @@ pub struct Report {
     /// See [`Mirror::restore_verdict`].
     #[serde(default)]
     pub revisions: Verdict,
+    /// Why its witness of etcd is out of date on disk.
+    #[serde(default)]
+    pub witness_fault: Option<String>,
     /// Why it refuses reads by collection, and what ends that.
     #[serde(default)]
     pub collections_refused: Option<String>,
@@ -118,6 +121,7 @@ impl Report {
             cannot_restart: 2 * departed.len() >= members.count(),
             departed,
             revisions: mirror.restore_verdict(),
+            witness_fault: mirror.upstream.restores.witness_fault(),
             members: members.learned(),
             collections_refused: (mirror.definitions().refusal())
                 .or_else(|| (mirror.has_wrong_prefix()).then(|| Unproven::WrongPrefix.to_string())),

@@ -6,6 +6,8 @@ use bytesize::ByteSize;
 use tidemark_history::KeyRange;
 use tidemark_net::parse_endpoint;
 
+use crate::restores::WitnessLocation;
+
 /// What a mirror copies, from where, and how much of the past it keeps.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "mirror")]
@@ -34,6 +36,9 @@ pub struct Settings {
     /// Whether it stands in front of kube-apiserver, where every node waits for the copy.
     #[arg(skip)]
     pub is_copy_awaited: bool,
+    /// Where it keeps its witness if it follows etcd itself. `None` if it has no disk.
+    #[arg(skip)]
+    pub witness: Option<WitnessLocation>,
     /// How long changes are kept for watchers that resume or fall behind
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
     pub window_age: Duration,

@@ -9,6 +9,7 @@ use tidemark_net::threads;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::index::Index;
+use crate::restores::WitnessLocation;
 use crate::slices::Slices;
 use crate::ticks::{TICK, TickCounter, Ticks};
 use crate::timing::{HEARTBEAT, HOMECOMING_INTERVAL, ROSTER_INTERVAL};
@@ -26,6 +27,9 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     tasks.spawn(stay_connected(upstream.clone()));
     tasks.spawn(learn_members(upstream.clone()));
     tasks.spawn(watch_for_restores(upstream.clone()));
+    if let Some(location) = upstream.settings.witness.clone() {
+        tasks.spawn(keep_witness(upstream.clone(), location));
+    }
     tasks.spawn(crate::definitions::keep_recorded(mirror.clone()));
     tasks.spawn(crate::peers::keep_exchanging(mirror.clone()));
     if upstream.settings.is_copy_awaited {
@@ -55,7 +59,7 @@ async fn send_probes(upstream: Arc<Upstream>) -> anyhow::Error {
             );
         }
         congestion.lock().note_probe_answered(Instant::now());
-        upstream.restores.check(members, probe, &mut answer).await;
+        upstream.restores.check(&upstream, probe, &mut answer).await;
         proof.answer(probe, answer, |era| members.vouch(era, connections));
         proof.probe_wanted().await;
     }
@@ -75,7 +79,12 @@ async fn stay_connected(upstream: Arc<Upstream>) -> anyhow::Error {
 }
 
 async fn watch_for_restores(upstream: Arc<Upstream>) -> anyhow::Error {
-    match upstream.restores.keep_reading(&upstream.members).await {}
+    match upstream.restores.keep_reading(&upstream).await {}
+}
+
+async fn keep_witness(upstream: Arc<Upstream>, location: WitnessLocation) -> anyhow::Error {
+    let prefix = &upstream.settings.prefix;
+    upstream.restores.keep_witness(&location, prefix).await
 }
 
 async fn learn_members(upstream: Arc<Upstream>) -> anyhow::Error {

@@ -65,6 +65,7 @@ fn with_entry(frame: &[u8], entry: &str) -> Option<Vec<u8>> {
         RequestOp {
             request: Some(RequestPut(write)),
         },
+        ..,
     ] = &txn.success[..]
     else {
         return None;

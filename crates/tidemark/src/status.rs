@@ -431,6 +431,7 @@ fn upstream_warnings(report: &Report) -> Vec<String> {
             format!("its {it} are stalled: it or kube-apiserver is too slow to follow them")
         }),
         report.limits_refused.clone(),
+        report.witness_fault.clone(),
     ];
     let strays = report
         .strays

@@ -139,6 +139,10 @@ pub struct Reading {
     pub is_from_known_server: bool,
     /// Whether that server is a cache, behind which etcd's restarts do not show.
     pub is_from_cache: bool,
+    /// What an earlier run of the cache knew of this etcd, compared with it already.
+    pub recalled: Option<Memory>,
+    /// Whether the cache's witness needs a newer note.
+    pub is_note_too_old: bool,
 }
 
 impl Reading {
@@ -153,7 +157,7 @@ impl Reading {
     }
 
     /// Whether it cannot come from later in the log of `mark`.
-    fn breaks(&self, mark: Mark) -> bool {
+    pub(super) fn breaks(&self, mark: Mark) -> bool {
         self.mark.cluster_id != mark.cluster_id
             || self.revision < mark.revision
             // A member that lags can have a higher lead, but not with a higher revision.
@@ -173,8 +177,13 @@ impl Reading {
     /// but a restore can repeat a term. If no process was ever known, that would be every election.
     fn may_follow_restart(&self, processes: Processes, term: u64) -> bool {
         [processes, self.processes] != [Processes::default(); 2]
-            && !processes.has_survivor_in(self.processes)
-            && (term != self.term || processes.shares_member_with(self.processes))
+            && !self.has_run_since(processes, term)
+    }
+
+    /// Whether some of etcd has kept running since it ran as `processes`, in `term`.
+    pub(super) fn has_run_since(&self, processes: Processes, term: u64) -> bool {
+        processes.has_survivor_in(self.processes)
+            || (term == self.term && !processes.shares_member_with(self.processes))
     }
 
     /// The note by which the operator accepts etcd as it is.
@@ -194,6 +203,27 @@ impl Reading {
             term: self.term,
             ..Note::default()
         }
+    }
+}
+
+/// The part of a [`Judge`] that outlasts a restart of its cache, in the witness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    /// The cache's last.
+    pub mark: Mark,
+    /// As in [`Note::highest`].
+    pub highest: i64,
+    /// As of the last note that the cache read.
+    pub acceptances: u64,
+    /// Whether etcd is known to lack writes that clients may have seen.
+    pub is_lost: bool,
+}
+
+impl Memory {
+    /// Whether the operator has accepted etcd since, or another cache has found it restored above all this.
+    pub(super) fn is_settled_by(&self, reading: &Reading) -> bool {
+        let sound = reading.note.filter(|it| !reading.breaks(it.mark));
+        sound.is_some_and(|it| it.acceptances > self.acceptances || reading.lead() > self.highest)
     }
 }
 
@@ -235,6 +265,16 @@ impl Judge {
     /// Whether any reading has shown a restore.
     pub fn has_seen_restore(&self) -> bool {
         self.has_seen_restore
+    }
+
+    /// What the cache has to know after its own restart. It is `None` before the first reading.
+    pub fn memory(&self) -> Option<Memory> {
+        Some(Memory {
+            mark: self.mark?,
+            highest: self.highest,
+            acceptances: self.acceptances,
+            is_lost: self.has_lost_writes || self.verdict == Verdict::Reused,
+        })
     }
 
     /// Notes up to which revision the next reading's server has the history that the cache holds.
@@ -282,9 +322,11 @@ impl Judge {
 
     /// Takes a reading that began after the last one had ended. Returns the note to write, if one is due.
     pub fn judge(&mut self, reading: &Reading) -> Option<Note> {
+        let recalls_loss = reading.recalled.is_some_and(|it| it.is_lost);
         let sound = reading.note.filter(|it| !reading.breaks(it.mark));
         let broken = reading.note.filter(|_| sound.is_none());
         self.has_seen_restore |= self.has_lost_writes
+            || recalls_loss
             || self.mark.is_some_and(|it| reading.breaks(it))
             || (reading.note).is_some_and(|it| it.is_reused || broken.is_some());
         if sound.is_some_and(|it| it.acceptances > self.acceptances) {
@@ -293,7 +335,9 @@ impl Judge {
                 ..Self::default()
             };
         }
+        self.saw(reading.recalled.map_or(0, |it| it.highest));
         let is_restored = std::mem::take(&mut self.has_lost_writes)
+            || recalls_loss
             || self.mark.is_some_and(|it| reading.breaks(it))
             || (broken.is_some() && broken != self.broken_note);
         self.verdict = match (self.verdict, sound) {
@@ -361,7 +405,7 @@ impl Judge {
         // Nobody may have seen how far the lost history came, so only a large bump is safe.
         let near_backup = match broken {
             Some(note) if note.is_renewed => Some(note.mark.revision),
-            _ => self.mark.map(|_| self.highest),
+            _ => (self.mark.is_some() || reading.recalled.is_some()).then_some(self.highest),
         };
         // The note may be from before an earlier restore, whose bump proves nothing about this one.
         let is_bumped =
@@ -388,6 +432,7 @@ impl Judge {
         let unwitnessed = self.doubts.unwitnessed.union(noted.unwitnessed);
         let is_current = sound.is_some_and(|it| {
             it.is_renewed
+                && !reading.is_note_too_old
                 && (it.is_reused, it.floor, it.unwitnessed) == (is_reused, floor, unwitnessed)
                 && (it.term == term || processes == Processes::default())
                 && it.processes.include(processes)

@@ -7,23 +7,32 @@ mod processes;
 #[cfg(test)]
 mod tests;
 mod unwitnessed;
+mod witness;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_history::Revision;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::judge::{Doubts, Judge, Mark, Note, Reading, Verdict};
-use self::note::NoteVersion;
+pub use self::judge::{Doubts, Judge, Mark, Memory, Note, Reading, Verdict};
 pub use self::note::{NOTE_KEY, accept_restore};
+use self::note::{Stamp, StoredNote};
 pub use self::processes::Processes;
 pub use self::unwitnessed::Unwitnessed;
+pub(crate) use self::witness::Events;
+pub use self::witness::Location as WitnessLocation;
+use self::witness::{Evidence, Keeper, Witness};
+use crate::Era;
 use crate::barrier::Probe;
 use crate::timing::{PROBE_TIMEOUT, PROOF_TIMEOUT, duration_of};
-use crate::upstream::{Answer, Members, Server, ServerId, absent_key};
+use crate::upstream::{Answer, Members, Server, ServerId, Upstream, absent_key};
 
 /// How soon a cache hears of an acceptance, or of a restore that only another cache could notice.
 const READING_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,13 +45,15 @@ const PROCESSES_INTERVAL: Duration = Duration::from_secs(30);
 /// More than etcd has members. A connection that is forgotten is only read once more.
 const REMEMBERED_SERVERS: usize = 16;
 
-#[derive(Default)]
 pub(crate) struct Restores {
     state: Mutex<State>,
     /// Every resume asks for it, so it is kept apart from the state's lock.
     verdict: watch::Sender<Verdict>,
     /// Likewise. It is set before the verdict.
     doubts: RwLock<Doubts>,
+    keeper: Keeper,
+    /// For the notes' stamps.
+    random: Mutex<SmallRng>,
 }
 
 #[derive(Default)]
@@ -59,6 +70,15 @@ struct State {
     next_write: Option<Instant>,
     /// When etcd's processes were last asked for.
     processes_read: Option<(Instant, Occasion)>,
+    /// See [`Stamp::root`].
+    root: Option<u64>,
+    /// It holds nothing of the eras before `evidence_era`, whose histories may be gone.
+    evidence: Evidence,
+    evidence_era: Era,
+    /// The witness of the cache's last run, until it has been judged. The file keeps it until then.
+    earlier_witness: Option<Arc<Witness>>,
+    /// Whether the latest probe was answered by etcd itself, and the cache has a directory.
+    keeps_witness: bool,
 }
 
 /// etcd's processes are read again when any of this changes.
@@ -82,13 +102,36 @@ impl Occasion {
 
 struct TakenReading {
     reading: Reading,
-    version: NoteVersion,
+    stored: StoredNote,
+    /// The witness that had yet to be judged when it began.
+    earlier_witness: Option<Arc<Witness>>,
     /// The [`State::round`] in which it began.
     round: u64,
     has_asked_for_processes: bool,
 }
 
+impl TakenReading {
+    /// Compares the server with the witness of the cache's last run, if that has yet to be judged.
+    async fn recall(&mut self, upstream: &Upstream, server: &Server) -> anyhow::Result<()> {
+        if let Some(witness) = &self.earlier_witness {
+            let comparing = witness.compare(upstream, server, (&self.reading, &self.stored));
+            self.reading.recalled = comparing.await?;
+        }
+        Ok(())
+    }
+}
+
 impl Restores {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            state: Mutex::default(),
+            verdict: watch::Sender::default(),
+            doubts: RwLock::default(),
+            keeper: Keeper::default(),
+            random: Mutex::new(SmallRng::seed_from_u64(seed)),
+        }
+    }
+
     /// Ask after the verdict.
     pub fn doubts(&self) -> Doubts {
         *self.doubts.read()
@@ -123,7 +166,14 @@ impl Restores {
     }
 
     /// Call before anybody acts on `answer`, so that no view of a restored etcd comes before its verdict.
-    pub async fn check(&self, members: &Members, probe: Probe, answer: &mut Answer) {
+    pub async fn check(&self, upstream: &Upstream, probe: Probe, answer: &mut Answer) {
+        let members = &upstream.members;
+        let keeps_witness =
+            upstream.settings.witness.is_some() && answer.store.is_etcd() && !answer.is_cache;
+        if keeps_witness {
+            self.keeper.start().await;
+        }
+        self.state.lock().keeps_witness = keeps_witness;
         if !answer.store.is_etcd() {
             return self.change(|state| {
                 (state.round, state.unchecked) = (state.round + 1, None);
@@ -132,8 +182,10 @@ impl Restores {
         }
         let server = members.believed_server().expect("one has just answered");
         if self.change(|state| state.meet(&server, probe, answer))
-            && let Some(taken) = self.read(members, &server).await
-            // That search would hold up the probes, so it is left to `keep_reading`.
+            && let Some(mut taken) = self.read(members, &server).await
+            // A comparison that takes longer is left to `keep_reading`.
+            && let Ok(Ok(())) = timeout(PROBE_TIMEOUT, taken.recall(upstream, &server)).await
+            // So is that search, which would hold up the probes.
             && !self.relies_on_gap(&taken)
         {
             self.conclude(&server, taken).await;
@@ -146,7 +198,37 @@ impl Restores {
         });
     }
 
-    pub async fn keep_reading(&self, members: &Members) -> Infallible {
+    /// Whether [`Restores::add_events`] has to be told of every batch of the feed.
+    pub fn wants_events(&self) -> bool {
+        self.keeper.has_started()
+    }
+
+    /// Call with the feed's events above `after` and up to `through`, before clients hear of them.
+    pub async fn add_events(&self, era: Era, after: Revision, events: Events, through: Revision) {
+        {
+            let mut state = self.state.lock();
+            if era < state.evidence_era {
+                return;
+            }
+            state.evidence.add_events(after.0, events, through.0);
+        }
+        self.keeper.save().await;
+    }
+
+    /// Why the witness on disk is out of date, if it is.
+    pub fn witness_fault(&self) -> Option<String> {
+        self.keeper.fault()
+    }
+
+    /// Ends only if the cache needs a witness, and its directory is set up wrongly.
+    pub async fn keep_witness(&self, location: &WitnessLocation, prefix: &str) -> anyhow::Error {
+        let recall = |it: Option<_>| self.state.lock().earlier_witness = it.map(Arc::new);
+        let current = || self.state.lock().witness(prefix);
+        self.keeper.run(location, recall, current).await
+    }
+
+    pub async fn keep_reading(&self, upstream: &Upstream) -> Infallible {
+        let members = &upstream.members;
         loop {
             self.wait_for(
                 |it| *it == Verdict::Unchecked,
@@ -164,6 +246,14 @@ impl Restores {
             let Some(mut taken) = self.read(members, &server).await else {
                 continue;
             };
+            if let Err(why) = taken.recall(upstream, &server).await {
+                tracing::warn!(
+                    "cannot compare etcd with this cache's witness, and will try again: {}",
+                    why.root_cause()
+                );
+                sleep(READING_INTERVAL).await;
+                continue;
+            }
             if self.relies_on_gap(&taken)
                 && let Err(why) =
                     bump::inspect_gap(server.channel(), &members.keys, &mut taken.reading).await
@@ -184,7 +274,7 @@ impl Restores {
     }
 
     async fn read(&self, members: &Members, server: &Server) -> Option<TakenReading> {
-        let round = self.state.lock().round;
+        let (round, earlier_witness) = self.change(|it| (it.round, it.earlier_witness.clone()));
         let take = || note::read(server.channel(), absent_key(&members.keys), server.probe());
         let reading = async {
             let first = take().await?;
@@ -196,7 +286,7 @@ impl Restores {
                 false => Processes::default(),
             };
             // It also shows that those processes have run beside this server, and so with its history.
-            let (reading, version) = match is_alarming || processes != Processes::default() {
+            let (reading, stored) = match is_alarming || processes != Processes::default() {
                 true => take().await?,
                 false => first,
             };
@@ -207,7 +297,8 @@ impl Restores {
                     is_from_cache: server.is_cache(),
                     ..reading
                 },
-                version,
+                stored,
+                earlier_witness,
                 round,
                 has_asked_for_processes: asks,
             })
@@ -220,31 +311,35 @@ impl Restores {
 
     /// Has a reading judged, and writes the note if one is due.
     async fn conclude(&self, server: &Server, taken: TakenReading) {
-        let TakenReading {
-            reading,
-            version,
-            round,
-            has_asked_for_processes,
-        } = taken;
-        let note = self.change(|state| {
-            if has_asked_for_processes && round == state.round {
-                state.processes_read = Some((Instant::now(), Occasion::of(server, &reading)));
-            }
-            state.take_reading(round, server.id, &reading)
+        let (note, root, era) = self.change(|state| {
+            let note = state.take_reading(server, &taken);
+            (note, state.root, state.evidence_era)
         });
-        let Some(note) = note else {
-            return;
-        };
-        let writing = timeout(PROBE_TIMEOUT, note::write(server.channel(), note, version));
-        if let Ok(Err(refusal)) = writing.await {
-            let next = Instant::now() + REFUSED_WRITE_PAUSE;
-            if self.state.lock().next_write.replace(next).is_none() {
-                tracing::warn!(
-                    key = ?NOTE_KEY,
-                    "cannot write the note by which caches judge a restore of etcd, so even a proper one may need `tidemark accept-restore`: {}",
-                    refusal.message()
-                );
+        if let Some(note) = note {
+            let [new_root, id] = self.random.lock().random::<[u64; 2]>().map(Some);
+            let root = root.or(new_root);
+            let writing = note::write(server.channel(), (note, Stamp { root, id }), &taken.stored);
+            match timeout(PROBE_TIMEOUT, writing).await {
+                Ok(Ok((_, stored))) => self.change(|state| {
+                    if state.evidence_era == era {
+                        state.take_note(&stored);
+                    }
+                }),
+                Ok(Err(refusal)) => self.note_refused_write(&refusal),
+                Err(_) => {}
             }
+        }
+        self.keeper.save().await;
+    }
+
+    fn note_refused_write(&self, refusal: &tonic::Status) {
+        let next = Instant::now() + REFUSED_WRITE_PAUSE;
+        if self.state.lock().next_write.replace(next).is_none() {
+            tracing::warn!(
+                key = ?NOTE_KEY,
+                "cannot write the note by which caches judge a restore of etcd, so even a proper one may need `tidemark accept-restore`: {}",
+                refusal.message()
+            );
         }
     }
 
@@ -280,6 +375,8 @@ impl State {
             self.round += 1;
             self.judged.clear();
             self.judge.witness(0);
+            self.evidence = Evidence::starting_at(answer.revision.0);
+            self.evidence_era = probe.era.next();
             if server.has_lost_writes(probe) {
                 self.judge.saw_lost_writes();
             }
@@ -298,13 +395,42 @@ impl State {
         ![Verdict::Trusted, self.judge.verdict()].contains(&trial.verdict())
     }
 
-    /// Has a reading judged that began in `round`, and returns the note to write.
-    fn take_reading(&mut self, round: u64, server: ServerId, reading: &Reading) -> Option<Note> {
+    /// What the file should hold now, unless it has to stay as it is.
+    fn witness(&self, prefix: &str) -> Option<Witness> {
+        (self.keeps_witness && self.earlier_witness.is_none()).then_some(Witness {
+            root: self.root,
+            prefix: prefix.to_owned(),
+            memory: self.judge.memory()?,
+            evidence: self.evidence.clone(),
+        })
+    }
+
+    fn take_note(&mut self, stored: &StoredNote) {
+        self.root = stored.stamp.root.or(self.root).or(stored.root());
+        self.evidence.add_note(stored);
+    }
+
+    /// Has a reading judged, and returns the note to write.
+    fn take_reading(&mut self, server: &Server, taken: &TakenReading) -> Option<Note> {
         // One that another has overtaken would look like a step back.
-        if round != self.round {
+        if taken.round != self.round {
             return None;
         }
         self.round += 1;
+        if taken.has_asked_for_processes {
+            self.processes_read = Some((Instant::now(), Occasion::of(server, &taken.reading)));
+        }
+        if let Some(earlier) = &taken.earlier_witness {
+            self.earlier_witness = None;
+            self.root = self.root.or(taken.reading.recalled.and(earlier.root));
+        }
+        self.take_note(&taken.stored);
+        let is_note_too_old = self.evidence.needs_new_note(taken.reading.revision);
+        let reading = &Reading {
+            is_note_too_old: self.keeps_witness && is_note_too_old,
+            ..taken.reading
+        };
+        let server = server.id;
         self.unchecked.take_if(|it| *it == server);
         self.judged.retain(|it| *it != server);
         if self.judged.len() == REMEMBERED_SERVERS {

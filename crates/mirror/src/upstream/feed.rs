@@ -19,6 +19,7 @@ use super::retry::{Failures, Patience, doubled};
 use super::watch::{Update, Watch, WatchOptions};
 use crate::barrier::Probed;
 use crate::change::{Change, Changes};
+use crate::restores::Events;
 use crate::slices::{Decline, SliceStream};
 use crate::slices::{Route, Slices};
 use crate::timing::{
@@ -38,6 +39,8 @@ const MAX_SLOWLY_REPLACED_BYTES: usize = 4 << 20;
 pub struct Batch {
     pub changes: Vec<Change>,
     pub through: Revision,
+    /// The same changes in short, if the cache keeps a witness of them.
+    pub for_witness: Option<Events>,
 }
 
 /// The store no longer has the changes that the mirror needs next, or they are too large to hold.
@@ -168,6 +171,7 @@ impl Link {
             None => Ok(Batch {
                 changes: changes.all.into(),
                 through,
+                for_witness: (upstream.restores.wants_events()).then(|| Events::of(&events)),
             }),
         }))
     }
@@ -190,9 +194,13 @@ impl Feed<'_> {
                 Err(compacted) => return Ok(Err(compacted)),
             },
         };
-        let outcome = self.wait(&mut link).await?;
-        if let Ok(batch) = &outcome {
+        let mut outcome = self.wait(&mut link).await?;
+        if let Ok(batch) = &mut outcome {
             (self.upstream.members.witness.lock()).extend(batch, self.fences)?;
+            if let Some(events) = batch.for_witness.take() {
+                let (restores, after) = (&self.upstream.restores, self.lag.position);
+                (restores.add_events(self.start.era, after, events, batch.through)).await;
+            }
             self.link = Some(link);
             self.lag.deliver(batch.through, Instant::now());
             self.failures.reset();

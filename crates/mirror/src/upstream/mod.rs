@@ -33,6 +33,7 @@ pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
 pub use versions::{ranges_at, versions_at};
+pub use watch::{Update, Watch, WatchOptions};
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -80,13 +81,14 @@ impl Upstream {
         slices: Arc<Slices>,
         dialer: Dialer,
         home: usize,
+        seed: u64,
     ) -> anyhow::Result<Self> {
         let proof = Proof::new(settings.max_waiting_reads);
         let followed = Followed::nothing(proof.probe_wanted.clone());
         Ok(Self {
             members: Members::new(&settings, history.clone(), slices, dialer, home, followed)?,
             proof,
-            restores: Restores::default(),
+            restores: Restores::new(seed),
             definitions: Keeper::new(&settings, history.view().indexes.catalog.clone()),
             settings,
             history,

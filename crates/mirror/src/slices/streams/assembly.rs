@@ -79,7 +79,11 @@ impl Assembly {
             let later = self.events.split_off(whole);
             let changes = std::mem::replace(&mut self.events, later);
             (
-                Batch { changes, through },
+                Batch {
+                    changes,
+                    through,
+                    for_witness: None,
+                },
                 std::mem::take(&mut self.discarded),
             )
         })

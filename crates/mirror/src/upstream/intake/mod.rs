@@ -52,6 +52,7 @@ pub fn intake(
                 Ok(probed) = probes.wait_for(is_within_reach).map_ok(|probed| *probed) => Ok(Batch {
                     changes: Vec::new(),
                     through: probed.revision,
+                    for_witness: None,
                 }),
             };
             match batch {

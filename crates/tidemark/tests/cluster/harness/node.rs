@@ -51,6 +51,7 @@ impl Node {
     pub fn start_under(&self, launcher: &[&str]) {
         assert!(!self.is_running(), "{} is already running", self.name);
         let mut command = Process::command_under(launcher, self.arguments.lock().iter());
+        command.env("TIDEMARK_STATE_DIR", &self.data_dir);
         for &(resource, limit) in self.limits.lock().iter() {
             Process::limit(&mut command, resource, limit);
         }

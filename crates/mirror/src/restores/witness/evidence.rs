@@ -1,0 +1,212 @@
+//! A short record of etcd's history as this cache saw it, which any other history contradicts.
+//!
+//! The note holds a random id, so a history with the same note is the same up to that write. From there on,
+//! the record has a running sum of the digests of all events.
+
+use serde::{Deserialize, Serialize};
+use tidemark_proto::mvccpb::KeyValue;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::change::RawEvent;
+use crate::restores::note::StoredNote;
+use crate::restores::processes::Processes;
+
+/// The note is renewed this often, which bounds the events that etcd has to replay.
+pub const RENEWAL_REVISIONS: i64 = 10_000;
+const MAX_LATEST_VERSIONS: usize = 3;
+const MAX_CHECKPOINTS: usize = 16;
+/// With the limits above, it keeps a witness within its slot of the file.
+const MAX_KEY_BYTES: usize = 512;
+
+/// What one revision wrote to one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    pub key: String,
+    pub revision: i64,
+    /// `None` for a deletion.
+    pub digest: Option<u64>,
+}
+
+impl Version {
+    /// `None` if the key is too long or too odd to keep.
+    fn of(version: &KeyValue) -> Option<Self> {
+        let is_plain = |key: &&str| key.len() <= MAX_KEY_BYTES && !key.contains(char::is_control);
+        let key = str::from_utf8(&version.key).ok().filter(is_plain)?;
+        Some(Self {
+            key: key.to_owned(),
+            revision: version.mod_revision,
+            digest: (version.version > 0).then(|| digest_of(version)),
+        })
+    }
+}
+
+pub fn digest_of(version: &KeyValue) -> u64 {
+    let numbers = [
+        version.mod_revision,
+        version.create_revision,
+        version.version,
+        version.lease,
+    ];
+    let seed = xxh3_64(numbers.map(i64::to_le_bytes).as_flattened());
+    xxh3_64_with_seed(&version.value, xxh3_64_with_seed(&version.key, seed))
+}
+
+/// The note's latest version, and how etcd ran just before that was written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub version: Version,
+    /// A note of 0.7.0 or of the operator has none, so another history may hold the same.
+    pub has_id: bool,
+    pub processes: Processes,
+    pub term: u64,
+}
+
+/// The sums of two checkpoints differ by the digests of the events between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub revision: i64,
+    pub sum: u64,
+}
+
+/// Some consecutive events, in short.
+#[derive(Default)]
+pub struct Events {
+    pub sum: u64,
+    latest: Vec<Version>,
+}
+
+impl Events {
+    pub fn of(events: &[RawEvent]) -> Self {
+        let digests = events.iter().map(|it| digest_of(&it.version));
+        let latest = &events[events.len().saturating_sub(MAX_LATEST_VERSIONS)..];
+        Self {
+            sum: digests.fold(0, u64::wrapping_add),
+            latest: Vec::from_iter(latest.iter().filter_map(|it| Version::of(&it.version))),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub anchor: Option<Anchor>,
+    /// The last events, oldest first. One read checks each, however far etcd has gone since.
+    pub latest: Vec<Version>,
+    /// Where a replay can begin, oldest first. The later ones outlast a compaction of the first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// How far the feed has come.
+    pub end: Checkpoint,
+}
+
+impl Evidence {
+    /// For a cache that has just found etcd at `revision`.
+    pub fn starting_at(revision: i64) -> Self {
+        let end = Checkpoint { revision, sum: 0 };
+        Self {
+            checkpoints: vec![end],
+            end,
+            ..Self::default()
+        }
+    }
+
+    /// Takes all events above revision `after`, up to `through`.
+    pub fn add_events(&mut self, after: i64, events: Events, through: i64) {
+        // A feed that has started over leaves a gap, which no sum covers.
+        if after != self.end.revision {
+            self.end.revision = after;
+            self.checkpoints = vec![self.end];
+        }
+        self.end = Checkpoint {
+            revision: through,
+            sum: self.end.sum.wrapping_add(events.sum),
+        };
+        self.latest.extend(events.latest);
+        let excess = self.latest.len().saturating_sub(MAX_LATEST_VERSIONS);
+        self.latest.drain(..excess);
+    }
+
+    /// Takes the note that etcd holds now.
+    pub fn add_note(&mut self, stored: &StoredNote) {
+        let note = stored.note.unwrap_or_default();
+        let version = stored.version.as_ref().and_then(Version::of);
+        self.anchor = version.map(|version| Anchor {
+            version,
+            has_id: stored.stamp.id.is_some(),
+            processes: note.processes,
+            term: note.term,
+        });
+        if self.checkpoints.last() != Some(&self.end) {
+            self.checkpoints.push(self.end);
+        }
+        let anchored = self.anchored_revision();
+        let covered = (self.checkpoints).partition_point(|it| it.revision <= anchored);
+        self.checkpoints.drain(..covered.saturating_sub(1));
+        if self.checkpoints.len() > MAX_CHECKPOINTS {
+            self.checkpoints.remove(1);
+        }
+    }
+
+    fn anchored_revision(&self) -> i64 {
+        let anchor = self.anchor.as_ref().filter(|it| it.has_id);
+        anchor.map_or(0, |it| it.version.revision)
+    }
+
+    /// Whether the note is too old for an etcd at `revision`, or older than the events in the sum.
+    pub fn needs_new_note(&self, revision: i64) -> bool {
+        let anchored = self.anchored_revision();
+        (self.checkpoints.first()).is_none_or(|first| anchored < first.revision)
+            || revision - anchored >= RENEWAL_REVISIONS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::restores::NOTE_KEY;
+
+    fn note_at(revision: i64, value: &'static str) -> StoredNote {
+        StoredNote::of(Some(KeyValue {
+            key: NOTE_KEY,
+            value: value.into(),
+            mod_revision: revision,
+            version: 1,
+            ..KeyValue::default()
+        }))
+    }
+
+    fn add_event(evidence: &mut Evidence, revision: i64) {
+        let latest = Vec::new();
+        evidence.add_events(revision - 1, Events { sum: 1, latest }, revision);
+    }
+
+    #[test]
+    fn the_note_is_renewed_unless_it_and_the_sum_cover_every_revision() {
+        let mut evidence = Evidence::starting_at(100);
+        for (revision, value, is_due) in [
+            (99, r#"{"id":1}"#, true),
+            (100, "{}", true),
+            (100, r#"{"id":1}"#, false),
+        ] {
+            evidence.add_note(&note_at(revision, value));
+            assert_eq!(evidence.needs_new_note(100), is_due);
+        }
+        add_event(&mut evidence, 101);
+        assert!(!evidence.needs_new_note(101));
+        assert!(evidence.needs_new_note(100 + RENEWAL_REVISIONS));
+        add_event(&mut evidence, 103);
+        assert!(evidence.needs_new_note(103));
+    }
+
+    #[test]
+    fn a_replay_can_always_begin_at_or_before_the_note_and_close_to_the_end() {
+        let mut evidence = Evidence::starting_at(100);
+        for revision in 101..200 {
+            add_event(&mut evidence, revision);
+            let noted = if revision < 150 { 100 } else { 148 };
+            evidence.add_note(&note_at(noted, r#"{"id":1}"#));
+            let (first, sum) = (evidence.checkpoints[0], noted as u64 - 100);
+            assert_eq!((first.revision, first.sum), (noted, sum));
+            assert_eq!(evidence.checkpoints.last(), Some(&evidence.end));
+            assert!(evidence.checkpoints.len() <= MAX_CHECKPOINTS);
+        }
+    }
+}
