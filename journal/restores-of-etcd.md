@@ -99,6 +99,7 @@ Another cache's sound note proves all but the first of these.
 
 A rollback or a restore replaces all of etcd's processes, whatever the Raft index says. So the note holds the **processes** that caches have seen, and the Raft term. etcd has *kept running* if one of those still runs,
 or if the term is the same and no member in sight has restarted. Anything else was a chance to go back. The term alone would not do: a restore begins again at term 2, and a plain election would make clients relist.
+Where no cache can read the metrics, [the term has to do](bugs/split_ports_hide_rollback.md).
 A process is a digest of `etcd_server_id` and `process_start_time_seconds`. A cache reads `/metrics` at each of its addresses when it connects, after each election, and every 30 s.
 
 Even under a good verdict, such a chance leaves single revisions in doubt:
@@ -112,7 +113,7 @@ A starting cache also sets the floor after a proper restore, since the backup kn
 The note keeps eight, and joins the oldest. A cache behind another sees no processes, and only obeys the note.
 
 **What is left.** Unless a cache has [witnessed](witness.md) the lost writes, the cases of the next section [still get through](bugs/prompt_cache_resumes_across_rollback.md) if etcd issues the client's revision again only after a cache has looked.
-They also do if no cache can read etcd's metrics, if the disks are [from before the caches' upgrade](bugs/rollback_to_before_upgrade_is_missed.md), or if machines are set back with their memory. A running cache vouches by comparing its own prefix, so lost writes of other keys escape it.
+They also do if the disks are [from before the caches' upgrade](bugs/rollback_to_before_upgrade_is_missed.md), or if machines are set back with their memory. A running cache vouches by comparing its own prefix, so lost writes of other keys escape it.
 
 ## Preconditions after a restart
 

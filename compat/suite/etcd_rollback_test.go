@@ -215,3 +215,32 @@ func TestAWatchFromNowPassesAChainOfCachesWhileRevisionsAreRefused(t *testing.T)
 	require.NoError(t, err)
 	assert.NotEmpty(t, (<-watch).Events)
 }
+
+// k3s and OpenShift serve only gRPC at etcd's client address, so caches see none of its processes.
+func TestARollbackIsNoticedWhereEtcdServesItsMetricsAtAnotherPort(t *testing.T) {
+	t.Parallel()
+	etcd := harness.NewEtcd(t, "etcd", 1)[0]
+	elsewhere := harness.NewCache(t).HTTP
+	etcd.Argv = append(etcd.Argv, "--listen-client-http-urls", elsewhere)
+	store := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}
+	etcd.Endpoint = elsewhere
+	etcd.Launch().Await()
+	newCache := func() *harness.Server { return harness.StartCache(t, store.Endpoints()...) }
+	first := newCache()
+	awaitResume(t, first, store, `"next"`)
+	first.Crash()
+	kept := store.put("default/kept", "node-1", "one")
+	store.put("default/last", "node-1", "first")
+	second := newCache()
+	assertResumeGets(t, second, kept, `"last"`)
+	second.Crash()
+
+	rollBack := copyDisks(t, etcd)
+	lost := store.put("default/lost", "node-1", "one")
+	rollBack()
+	store.put("default/new", "node-1", "one")
+	store.put("default/last", "node-1", "one")
+	last := newCache()
+	assertResumeGets(t, last, lost, `"code":410`)
+	awaitResume(t, last, store, `"next"`)
+}

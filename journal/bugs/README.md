@@ -332,6 +332,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`member disk-lost` says that Ctrl-C withdraws it, but an overruled history then serves again](withdrawn_disk_lost_takes_effect.md)
 - [After a rollback of etcd, a watch of the etcd API that resumes at once waits, and then skips changes](watch_ahead_waits_after_rollback.md)
 - [A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed](rollback_to_before_upgrade_is_missed.md)
+- [A rollback goes unnoticed where etcd serves its metrics at another port](split_ports_hide_rollback.md)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)
 - [An informer keeps the objects of a busy other etcd whose revision was a little ahead](resume_from_unnoted_revision_of_other_etcd.md) (**open**)

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** `crates/mirror/src/restores/processes.rs:50-61` asks only the cache's own addresses, and needs most voters to answer. Otherwise the check is skipped. By reading, a cache with all addresses whose first reading of the metrics fails also serves such resumes for up to 30 s.
 
-**Fix.** Once any process is known, etcd counts as having kept running only if a process in the note still runs, or if the Raft term is still the note's and no member that the cache sees has restarted. One address is enough for the first, and the second covers a reading of the metrics that fails. Where no cache can ever read them, [the rollback still goes unnoticed](prompt_cache_resumes_across_rollback.md).
+**Fix.** Once any process is known, etcd counts as having kept running only if a process in the note still runs, or if the Raft term is still the note's and no member that the cache sees has restarted. One address is enough for the first, and the second covers a reading of the metrics that fails. Where no cache can ever read them, [the term alone has decided since 0.8.0](split_ports_hide_rollback.md).
 
 **Test.** `TestACacheWithOneMembersAddressNoticesARollback`, `a_cache_that_sees_few_processes_or_none_takes_an_election_for_a_restart`, and `bugs/scripts/cache_with_one_address_misses_rollback.py`.
 

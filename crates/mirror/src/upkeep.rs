@@ -59,7 +59,10 @@ async fn send_probes(upstream: Arc<Upstream>) -> anyhow::Error {
             );
         }
         congestion.lock().note_probe_answered(Instant::now());
-        upstream.restores.check(&upstream, probe, &mut answer).await;
+        upstream
+            .restores
+            .check(&upstream, probe, connections, &mut answer)
+            .await;
         proof.answer(probe, answer, |era| members.vouch(era, connections));
         proof.probe_wanted().await;
     }

@@ -14,6 +14,7 @@ use tower::ServiceExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::check::Revision;
+use crate::elections::Elections;
 use crate::ledger::{FRAME_HEADER_BYTES, framed};
 use crate::network::{Host, url};
 use crate::servers::ETCD_PORT;
@@ -46,6 +47,7 @@ struct Front {
     log: EtcdLog,
     host: Host,
     members: Range<Host>,
+    elections: Elections,
 }
 
 impl EtcdLog {
@@ -55,11 +57,18 @@ impl EtcdLog {
     };
 
     /// The `routes` of the member on `host`, as etcd's. `members` are those on its command line.
-    pub fn in_front_of(self, routes: Router, host: Host, members: Range<Host>) -> Router {
+    pub fn in_front_of(
+        self,
+        routes: Router,
+        host: Host,
+        members: Range<Host>,
+        elections: Elections,
+    ) -> Router {
         let front = Front {
             log: self,
             host,
             members,
+            elections,
         };
         Router::new().fallback(async move |mut request: Request<Body>| {
             let path = request.uri().path().to_owned();
@@ -103,6 +112,9 @@ impl Front {
     }
 
     fn edit(&self, path: &str, message: &[u8]) -> Vec<u8> {
+        if path == "/etcdserverpb.KV/Range" {
+            self.elections.saw_range(&decode(message));
+        }
         match path {
             "/etcdserverpb.Maintenance/Status" => self.status(decode(message)).encode_to_vec(),
             "/etcdserverpb.Cluster/MemberList" => self.members(decode(message)).encode_to_vec(),
@@ -132,6 +144,7 @@ impl Front {
 
     fn status(&self, own: StatusResponse) -> StatusResponse {
         let header = own.header.unwrap_or_default();
+        self.elections.saw_status(own.raft_term, header.revision);
         // A member that has yet to be filled is below the log's first revision.
         let index = (header.revision - self.log.first_revision + FIRST_ENTRIES).max(0) as u64;
         StatusResponse {

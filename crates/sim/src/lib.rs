@@ -8,6 +8,7 @@
 
 mod check;
 mod clients;
+mod elections;
 mod etcd_front;
 mod faults;
 mod ledger;

@@ -130,7 +130,12 @@ impl Boot {
         tokio::spawn(show_signs(routes.clone(), self.signs.clone()));
         let mut routes = ledger::entering_advances(routes, self.seed);
         if scenario.emphasis.is_on_etcd() {
-            routes = self.etcd_log.in_front_of(routes, self.host, members);
+            routes = self.etcd_log.in_front_of(
+                routes,
+                self.host,
+                members,
+                self.network.elections.clone(),
+            );
         }
         let stopped = CancellationToken::new();
         let member = async {

@@ -137,6 +137,8 @@ pub struct Reading {
     pub processes: Processes,
     /// Whether this run of this server has answered an earlier reading.
     pub is_from_known_server: bool,
+    /// Whether it ran at the same time as one that has.
+    pub has_run_beside_known_server: bool,
     /// Whether that server is a cache, behind which etcd's restarts do not show.
     pub is_from_cache: bool,
     /// What an earlier run of the cache knew of this etcd, compared with it already.
@@ -173,14 +175,8 @@ impl Reading {
         })
     }
 
-    /// Whether all of etcd may have stopped since it ran as `processes`, in `term`. That takes an election,
-    /// but a restore can repeat a term. If no process was ever known, that would be every election.
-    fn may_follow_restart(&self, processes: Processes, term: u64) -> bool {
-        [processes, self.processes] != [Processes::default(); 2]
-            && !self.has_run_since(processes, term)
-    }
-
-    /// Whether some of etcd has kept running since it ran as `processes`, in `term`.
+    /// Whether some of etcd has kept running since it ran as `processes`, in `term`. A restart of all of it
+    /// takes an election. So where etcd's metrics cannot be read, every election may have been one.
     pub(super) fn has_run_since(&self, processes: Processes, term: u64) -> bool {
         processes.has_survivor_in(self.processes)
             || (term == self.term && !processes.shares_member_with(self.processes))
@@ -366,14 +362,16 @@ impl Judge {
         let (is_starting, noted) = (self.mark.is_none(), sound.unwrap_or_default());
         let is_own_witness = !is_starting
             && !reading.is_from_cache
-            && (reading.is_from_known_server || self.processes.has_survivor_in(reading.processes));
+            && (reading.is_from_known_server
+                || reading.has_run_beside_known_server
+                || self.processes.has_survivor_in(reading.processes));
         let (processes, term) = match noted.term {
             0 => (self.processes, self.term),
             term => (noted.processes, term),
         };
         let may_have_gone_back = !(is_restored || is_own_witness || reading.is_from_cache)
             && term != 0
-            && reading.may_follow_restart(processes, term);
+            && !reading.has_run_since(processes, term);
         let Doubts { floor, unwitnessed } = &mut self.doubts;
         if is_starting || is_restored {
             *floor = noted.floor.max(reading.oldest_readable);
@@ -421,7 +419,7 @@ impl Judge {
         let (processes, term) = match reading.is_from_cache {
             // It must not remove the evidence before a cache that can judge it has come.
             true => (noted.processes, noted.term),
-            false if reading.may_follow_restart(noted.processes, noted.term) => {
+            false if !reading.has_run_since(noted.processes, noted.term) => {
                 (self.processes, reading.term)
             }
             // A client has deleted the note. Without the processes it would have to be written twice.
@@ -434,7 +432,7 @@ impl Judge {
             it.is_renewed
                 && !reading.is_note_too_old
                 && (it.is_reused, it.floor, it.unwitnessed) == (is_reused, floor, unwitnessed)
-                && (it.term == term || processes == Processes::default())
+                && it.term == term
                 && it.processes.include(processes)
                 && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
         });

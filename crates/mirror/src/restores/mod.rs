@@ -63,6 +63,8 @@ struct State {
     round: u64,
     /// The servers whose readings have been judged, the latest last.
     judged: VecDeque<ServerId>,
+    /// The connections up to this serial number were made before one of those answered a probe.
+    outlasted: u64,
     /// The server that answers probes, for as long as it is none of those.
     unchecked: Option<ServerId>,
     /// Watches that began before revisions were found to be reused have yet to be ended.
@@ -166,7 +168,14 @@ impl Restores {
     }
 
     /// Call before anybody acts on `answer`, so that no view of a restored etcd comes before its verdict.
-    pub async fn check(&self, upstream: &Upstream, probe: Probe, answer: &mut Answer) {
+    /// `connections` is the serial number of the latest connection when `probe` was sent.
+    pub async fn check(
+        &self,
+        upstream: &Upstream,
+        probe: Probe,
+        connections: u64,
+        answer: &mut Answer,
+    ) {
         let members = &upstream.members;
         let keeps_witness =
             upstream.settings.witness.is_some() && answer.store.is_etcd() && !answer.is_cache;
@@ -192,6 +201,9 @@ impl Restores {
         }
         self.change(|state| {
             state.unchecked = Some(server.id).filter(|id| !state.judged.contains(id));
+            if state.unchecked.is_none() {
+                state.outlasted = connections;
+            }
             if std::mem::take(&mut state.must_start_over) {
                 members.start_over(&server, probe, answer);
             }
@@ -290,10 +302,12 @@ impl Restores {
                 true => take().await?,
                 false => first,
             };
+            let state = self.state.lock();
             anyhow::Ok(TakenReading {
                 reading: Reading {
                     processes,
-                    is_from_known_server: self.state.lock().judged.contains(&server.id),
+                    is_from_known_server: state.judged.contains(&server.id),
+                    has_run_beside_known_server: server.has_run_since(state.outlasted),
                     is_from_cache: server.is_cache(),
                     ..reading
                 },
@@ -374,6 +388,7 @@ impl State {
         if answer.is_replaced || answer.identity != probe.identity {
             self.round += 1;
             self.judged.clear();
+            self.outlasted = 0;
             self.judge.witness(0);
             self.evidence = Evidence::starting_at(answer.revision.0);
             self.evidence_era = probe.era.next();

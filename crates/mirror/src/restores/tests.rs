@@ -278,7 +278,11 @@ fn only_a_restart_of_all_members_that_no_cache_has_seen_sets_a_floor() {
 
 #[test]
 fn a_cache_that_sees_few_processes_or_none_takes_an_election_for_a_restart() {
-    for (before, after) in [([1, 0, 0], [0, 2, 0]), ([1, 2, 3], [0; 3])] {
+    for (before, after) in [
+        ([1, 0, 0], [0, 2, 0]),
+        ([1, 2, 3], [0; 3]),
+        ([0; 3], [0; 3]),
+    ] {
         let mut etcd = Etcd::new();
         etcd.processes = before;
         etcd.judged_by_new_cache();
@@ -287,6 +291,23 @@ fn a_cache_that_sees_few_processes_or_none_takes_an_election_for_a_restart() {
         etcd.term += 1;
         assert_eq!({ etcd }.floor_of_new_cache(), etcd.revision);
     }
+}
+
+#[test]
+fn an_election_that_a_cache_sits_through_costs_nothing_even_without_metrics() {
+    let (mut etcd, mut running) = (Etcd::new(), Judge::default());
+    etcd.processes = [0; 3];
+    etcd.judged_by(&mut running);
+    etcd.write(10);
+    etcd.term += 1;
+    etcd.note = running.judge(&Reading {
+        has_run_beside_known_server: true,
+        ..etcd.reading()
+    });
+    etcd.write(1);
+    let mut later = Judge::default();
+    etcd.judged_by(&mut later);
+    assert!(etcd.note.is_some() && !running.doubts().are_any() && !later.doubts().are_any());
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl Actor {
         demand: Demand,
     ) -> Result<Revision, Setback> {
         let past = Some(request.revision).filter(|&revision| revision > 0);
+        self.named = past.unwrap_or(Revision::MAX);
         let response = patiently(async { Ok(client.range(request).await?.into_inner()) }).await?;
         // The header of a historical read has the current revision.
         let revision = past.unwrap_or(response.header.unwrap_or_default().revision);

@@ -92,6 +92,7 @@ impl Actor {
                 if response.watch_id == watch.id
                     || response.watch_id == WHOLE_STREAM && watch.is_created
                 {
+                    self.named = watch.position.unwrap_or(Revision::MAX);
                     match watch.take(&response) {
                         // As with etcd's clients, the stream's other watches go on.
                         Err(Setback::TooOld) => {

@@ -190,6 +190,10 @@ impl Actor {
         }
         let (mut query, mut from) = (selection.query.clone(), version.to_owned());
         loop {
+            self.named = match demand {
+                Demand::Exactly(revision) => revision,
+                _ => Revision::MAX,
+            };
             let (page, token) = match (
                 patiently(self.page(&format!("{target}{from}"))).await,
                 demand,
@@ -301,6 +305,7 @@ impl Actor {
                     }
                 }
                 position.take_if(|_| matches!(setback, Setback::TooNew));
+                self.named = position.as_ref().map_or(self.named, |it| it.revision);
                 match position.take_if(|_| matches!(setback, Setback::TooOld)) {
                     // Whether this relist is needless depends on what that revision holds.
                     Some(Position { revision, source }) if !self.may_be_forgotten() => {

@@ -55,6 +55,8 @@ struct Actor {
     network: Network,
     log: Client,
     random: StdRng,
+    /// The revision that its latest request has named.
+    named: Revision,
 }
 
 /// Why an attempt ended.
@@ -82,6 +84,7 @@ pub async fn run(stage: Stage, seed: u64) {
         network: stage.network.clone(),
         log: stage.log.client(role),
         random: random.fork(),
+        named: Revision::MAX,
     };
     for _ in 0..WRITERS {
         tokio::spawn(actor("writer").write());
@@ -183,7 +186,9 @@ impl Actor {
 
     /// Whether a server may lack the past of a revision that a client has got.
     fn may_be_forgotten(&self) -> bool {
-        self.scenario.forgetting.is_some() || self.log.has_forked()
+        self.scenario.forgetting.is_some()
+            || self.log.has_forked()
+            || self.network.elections.may_put_in_doubt(self.named)
     }
 
     /// Notes a setback, and waits as long as a prompt client does.

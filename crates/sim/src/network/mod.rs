@@ -94,6 +94,8 @@ pub struct Network {
     state: Arc<Mutex<State>>,
     /// It has no caches, unless one is to fall sick.
     pub balancer: balancer::Balancer,
+    /// What etcd's answers on it have shown.
+    pub elections: crate::elections::Elections,
 }
 
 struct State {
@@ -125,8 +127,11 @@ impl Network {
             write_delays: BTreeMap::new(),
             trace: Xxh3::new(),
         }));
-        let balancer = Default::default();
-        Self { state, balancer }
+        Self {
+            state,
+            balancer: Default::default(),
+            elections: Default::default(),
+        }
     }
 
     /// The port is open until the receiver is dropped.

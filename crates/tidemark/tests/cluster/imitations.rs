@@ -45,7 +45,7 @@ async fn behind(
     });
     let (kv, is_due) = (store.kv(), CancellationToken::new());
     let due = is_due.clone();
-    start_cache_behind(&mut cluster, &[], move |request| {
+    start_cache_behind(&mut cluster, &["--stateless"], move |request| {
         let path = request.uri().path();
         if path.starts_with("/tidemark.") {
             refuse(Status::unimplemented(""))

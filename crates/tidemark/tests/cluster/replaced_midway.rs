@@ -75,24 +75,28 @@ async fn a_fetch_of_an_old_state_ends_with_its_history() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_streamed_list_of_one_history_is_not_followed_by_the_events_of_another() {
     let mut cluster = Cluster::start(1, 0).await;
-    leave_note(&cluster.stores[0]).await;
+    let store = &cluster.stores[0];
+    leave_note(store).await;
+    store.kill();
+    let empty = store.copy_disk();
+    store.restart().await;
+    leave_note(store).await;
     let is_waiting = Arc::new(AtomicBool::new(false));
     let noted = is_waiting.clone();
-    start_cache_behind(&mut cluster, &[], move |request| {
-        match request.uri().path() {
+    start_cache_behind(
+        &mut cluster,
+        &["--stateless"],
+        move |request| match request.uri().path() {
             path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
             path if path.ends_with("/Txn") => {
                 noted.store(true, SeqCst);
                 Break(std::future::pending().boxed())
             }
             _ => Continue(request),
-        }
-    })
+        },
+    )
     .await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
-    store.kill();
-    let empty = store.copy_disk();
-    store.restart().await;
     cluster.ready().await;
     let lost = ["lost-1", "lost-2"].map(|name| (pod_key(name), pod(name, "n1").to_string()));
     store.etcd().put_eventually("/registry/other", "").await;

@@ -404,12 +404,14 @@ async fn a_restore_of_etcd_is_noticed_although_a_compaction_hides_its_events() {
     let mut cluster = Cluster::start(1, 0).await;
     let is_silent = Arc::new(AtomicBool::new(false));
     let hangs = is_silent.clone();
-    start_cache_behind(&mut cluster, &[], move |request| {
-        match request.uri().path().starts_with("/tidemark.") {
-            _ if hangs.load(SeqCst) => Break(pending().boxed()),
-            true => refuse(Status::unimplemented("")),
-            false => Continue(request),
-        }
+    start_cache_behind(&mut cluster, &["--stateless"], move |request| match request
+        .uri()
+        .path()
+        .starts_with("/tidemark.")
+    {
+        _ if hangs.load(SeqCst) => Break(pending().boxed()),
+        true => refuse(Status::unimplemented("")),
+        false => Continue(request),
     })
     .await;
     let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);

@@ -28,7 +28,7 @@ async fn progress_that_comes_before_created_skips_no_event() {
     let store = cluster.stores[0].etcd();
     store.put_pod("a", "n1").await;
     let channel = store.channel.clone();
-    start_cache_behind(&mut cluster, &[], move |request| {
+    start_cache_behind(&mut cluster, &["--stateless"], move |request| {
         let path = request.uri().path();
         if path.starts_with("/tidemark.") {
             return refuse(Status::unimplemented(""));
@@ -89,7 +89,7 @@ async fn a_feed_that_is_far_behind_etcd_catches_up_with_several_watches_and_skip
     let (channel, waiting) = (store.channel.clone(), Arc::new(watch::Sender::new(())));
     let watches = watch::Sender::new(Watches::Served);
     let state = watches.clone();
-    start_cache_behind(&mut cluster, &[], move |request| {
+    start_cache_behind(&mut cluster, &["--stateless"], move |request| {
         let path = request.uri().path();
         if path.starts_with("/tidemark.") {
             return refuse(Status::unimplemented(""));

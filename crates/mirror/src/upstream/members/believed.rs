@@ -36,6 +36,11 @@ impl Server {
         self.connection.is_cache()
     }
 
+    /// Whether this run had been greeted when the connection with this serial number was made.
+    pub fn has_run_since(&self, serial: u64) -> bool {
+        self.id.serial <= serial && Run::of(&self.connection.greeted) == self.id.run
+    }
+
     pub fn is_up(&self) -> bool {
         !self.connection.is_known_to_be_broken()
     }

@@ -131,8 +131,8 @@ pub async fn accept_restore(cluster: &Cluster) {
     }
 }
 
-/// Gives a store that is to pass for etcd the note that an earlier cache would have left. A cache then
-/// takes no revision for its own, and trusts the store's own status too.
+/// Gives a store that is to pass for etcd the note that an earlier cache would have left. A cache with
+/// `--stateless` then takes no revision for its own, and trusts the store's own status too.
 pub async fn leave_note(store: &Node) {
     let etcd = store.patient_etcd();
     let any = RangeRequest {
@@ -150,6 +150,7 @@ pub async fn leave_note(store: &Node) {
             revision: at.revision,
         },
         is_renewed: true,
+        term: at.raft_term,
         ..Note::default()
     };
     let (key, note) = (
