@@ -13,7 +13,7 @@ from plain_settings import CONTROL, listed, resumed
 def check(rig):
     def start_cache():
         rig.stores = ETCDS if CONTROL else ETCDS[:1]
-        return rig.cache(FULL)
+        return rig.cache(FULL, "--stateless")
 
     put = lambda name: Kv(ETCDS[0]).put(f"/registry/pods/ns/{name}", pod(name))
     members = etcd(rig, 3)

@@ -42,7 +42,8 @@ def run(rig, is_noted):
     [server] = etcd(rig)
     new = [f"new{number}" for number in range(5)]
     [put(name) for name in new]
-    cache = rig.spawn(FULL, "cache", "--upstream", url(PORT))
+    # A new cache has no witness of the one before.
+    cache = rig.spawn(FULL, "cache", "--upstream", url(PORT), "--stateless")
     need(until(lambda: names(FULL) == ["kept", *new], 30), "the new cache does not list what etcd has")
     answer, code = resume(seen), 410 if is_noted else 429
     if b'"code":%d' % code not in answer or not (CONTROL or b"tidemark accept-restore" in answer):

@@ -30,7 +30,7 @@ def check(rig):
     etcd(rig)
     [put(name) for name in ("new1", "new2", "new3")]
     if not CONTROL:
-        rig.cache(FULL)
+        rig.cache(FULL, "--stateless")
     need(until(lambda: "new3" in (names(FULL) or []), 30), "the cache does not list")
     status, body = get(FULL, f"/api/v1/pods?watch=1&timeoutSeconds=3&resourceVersion={seen}")
     events = [json.loads(line) for line in body.splitlines()] if status == 200 else []
