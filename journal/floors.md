@@ -33,6 +33,7 @@ No floor can separate two etcds that have issued the same numbers. 0.7.0 noted h
 - **A false mark would stop a resource's watches,** so it takes a second look, at a process that keeps namespaces in this store, with no restore in between and none in doubt. A history that ends on a difference from the store writes nothing.
 - **A cache's own continue tokens go on,** since only memory issues them.
 - **A look that finds the resource elsewhere tries the other ready kube-apiservers,** or a resume could be forwarded to one that has it back.
+- **The floor rises once for each mark.** Each rise ends every cache's history, and a cache that meets both sorts of kube-apiserver would cause the next.
 - **Even a proper restore does not end the wait.** The other etcd may be more than one bump ahead.
 - **The command writes the keys itself.** Counting acceptances in the note on restores would need no `--etcd-prefix`. But Tidemark's store has no such note, and accepting one resource would also dismiss every doubt about a rollback. Without `--resource` it leaves a resource that is still elsewhere.
 

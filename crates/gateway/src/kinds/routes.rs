@@ -94,6 +94,8 @@ pub enum Route {
 pub(super) struct BeforeLook {
     noted_floor: i64,
     lineup: Lineup,
+    /// Whether the note said after that look that the kind lies elsewhere.
+    is_noted_elsewhere: bool,
 }
 
 struct Entry {
@@ -386,15 +388,16 @@ impl Routes {
         found.map(|((resource, _), _)| resource.clone()).collect()
     }
 
-    /// When a cache last raised a kind's own floor, as each does that finds it back from another etcd.
-    fn noted_floor(&self, name: &KindName) -> Option<i64> {
-        Some(FloorNote::in_state(&*self.memory.last_state()?, &name.0)?.since)
+    /// A cache that finds a kind back from another etcd rewrites this.
+    fn note(&self, name: &KindName) -> Option<FloorNote> {
+        FloorNote::in_state(&*self.memory.last_state()?, &name.0)
     }
 
     pub(super) fn before_look(&self, kind: &Kind) -> BeforeLook {
         BeforeLook {
-            noted_floor: self.noted_floor(&kind.name()).unwrap_or(0),
+            noted_floor: self.note(&kind.name()).map_or(0, |it| it.since),
             lineup: self.servers.lineup(),
+            is_noted_elsewhere: false,
         }
     }
 
@@ -404,9 +407,12 @@ impl Routes {
         self.entry(name).is_some_and(|entry| {
             let entry = entry.borrow();
             let before = &entry.before_look;
+            let is_found_back = |note: FloorNote| {
+                note.since != before.noted_floor || before.is_noted_elsewhere && !note.is_elsewhere
+            };
             entry.reason == Reason::Elsewhere
                 && (self.servers.lineup() != before.lineup
-                    || (self.noted_floor(name)).is_some_and(|it| it != before.noted_floor))
+                    || self.note(name).is_some_and(is_found_back))
         })
     }
 
@@ -418,9 +424,15 @@ impl Routes {
     }
 
     /// The pause after a look that has had a kind passed on. It ends early if the kind may be back.
-    pub(super) async fn pause_after_look(&self, kind: &Kind, before: BeforeLook, pause: Duration) {
-        self.modify(kind, |entry| entry.before_look = before);
+    pub(super) async fn pause_after_look(
+        &self,
+        kind: &Kind,
+        mut before: BeforeLook,
+        pause: Duration,
+    ) {
         let name = kind.name();
+        before.is_noted_elsewhere = self.note(&name).is_some_and(|it| it.is_elsewhere);
+        self.modify(kind, |entry| entry.before_look = before);
         poll_for(pause, || self.may_be_back(&name)).await;
     }
 

@@ -32,7 +32,7 @@ use super::{LongPast, Shared};
 use crate::apiservers::{Pinned, Query, Server};
 use crate::floor::{FloorNote, amend, fresh_state};
 use crate::memory::current_state;
-use crate::returned::{WHY_REFUSED, mark, was_elsewhere};
+use crate::returned::{WHY_REFUSED, mark, mark_key, was_elsewhere};
 use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
 use crate::{Kind, State};
 
@@ -355,9 +355,18 @@ impl Run<'_> {
         if (memory.last_state()).is_some_and(|it| is_returning(&*it)) {
             tracing::error!(resource, "{WHY_REFUSED}");
         }
+        let marked_at = (memory.last_state()).and_then(|it| it.revision_of(&mark_key(&resource)));
         let arrive = |note: Option<FloorNote>| {
             let note = note.filter(|it| it.is_elsewhere || it.reached_elsewhere >= it.since.max(1));
-            note.map(FloorNote::arrived)
+            // One rise does for each mark. Another would have all caches list the kind again, and those
+            // that meet a kube-apiserver with the override would then raise it for each other without end.
+            note.map(|it| match marked_at.is_some_and(|at| at <= it.since) {
+                true => FloorNote {
+                    is_elsewhere: false,
+                    ..it
+                },
+                false => it.arrived(),
+            })
         };
         amend(memory, &resource, arrive).await
     }

@@ -118,3 +118,22 @@ async fn what_only_looks_like_an_override_leaves_no_mark() {
         assert!(!is_marked(&world) && note(&world).is_null());
     }
 }
+
+#[tokio::test]
+async fn the_floor_rises_only_once_for_each_mark() {
+    let world = World::new(1);
+    (world.memory.0.lock().own_keys).insert(mark_key("pods"), "{}".into());
+    set_note(&world, json!({"since": REVISION + 1, "is_elsewhere": true}));
+    let gateway = world.ready_gateway().await;
+    until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
+    eventually("it is noted", || note(&world)["is_elsewhere"] == false).await;
+    assert_eq!(note(&world)["since"], REVISION + 1);
+}
+
+#[tokio::test]
+async fn a_return_at_another_cache_that_raises_no_floor_expires_no_watch_in_the_other_etcd() {
+    let world = World::new(1);
+    let gateway = with_pods_elsewhere(&world).await;
+    set_note(&world, json!({"is_elsewhere": false}));
+    assert_eq!(resumes(&world, &gateway).await, [true; 2]);
+}
