@@ -269,6 +269,10 @@ impl<I: Cataloged> Source<I> {
     /// Cuts a slice at the present position, and delivers its later events to `stream`. Whatever
     /// takes long is left to the cut, since all streams wait for this.
     pub fn join(&mut self, stream: StreamId, join: Join) -> Result<(Subscriber, Cut<I>), Refusal> {
+        // The events that the member has dropped return with its snapshot, but a holder remembers "too old".
+        if self.view.awaits_replacement {
+            return Err(Refusal::NotYet);
+        }
         let (slice, at) = (Arc::new(join.slice), self.view.revision());
         let after = join.after.unwrap_or(at).min(at);
         let (mut searched, mut last_split) = (0, self.forgotten.last_split_in(&slice.keys));

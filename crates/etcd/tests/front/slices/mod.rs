@@ -329,6 +329,32 @@ async fn a_cache_fetches_a_past_from_before_its_window_while_other_slices_go_on(
 }
 
 #[tokio::test(start_paused = true)]
+async fn events_that_were_freed_for_a_snapshot_make_a_join_wait() {
+    let mut server = Server::at(10);
+    server.backend.reached_back.cancel();
+    let mut restored = empty_history(1, 10);
+    for event in server.write(&[(pod_key(0), Some(pod(0, "n", 0)))]) {
+        restored.change(event.record);
+    }
+    server.history.make_room_for_replacement(Revision(11));
+    server.history.publish();
+    let resume = join(0, key(&pod_key(0)), Some(10));
+    let mut holder = server.follow().await;
+    holder.ask(server.revision(), vec![resume.clone()], vec![]);
+    loop {
+        match holder.next().await.unwrap().remove(0) {
+            Update::Changes { .. } => {}
+            Update::Refused(_, Refusal::NotYet) => break,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    server.history.catch_up(restored);
+    let mut holder = server.follow().await;
+    assert_eq!(holder.join(&server, resume).await, Ok(10));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_event_overtakes_a_large_slice_and_a_storm_of_joins() {
     let mut server = Server::at(1);
     (0..2000).for_each(|number| server.put_pod(number, "n", 0));
