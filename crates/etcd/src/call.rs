@@ -166,35 +166,32 @@ impl<B: Backend> Call<B> {
 
     /// The call's one request.
     pub async fn request<M: Message + Default>(&mut self) -> Result<M, Status> {
-        let encoded = self.receive().await?;
-        let (bytes, request) = (encoded.len(), grpc::decode(encoded)?);
-        self.deliver_head(bytes).await?;
-        Ok(request)
+        self.receive(grpc::decode).await
     }
 
     /// The same, as it came.
     pub async fn encoded_request(&mut self) -> Result<bytes::Bytes, Status> {
-        let encoded = self.receive().await?;
-        self.deliver_head(encoded.len()).await?;
-        Ok(encoded)
+        self.receive(Ok).await
     }
 
-    /// The client decides how long this takes, so its request counts against its connection meanwhile.
-    async fn deliver_head(&mut self, request_bytes: usize) -> Result<(), Status> {
-        let Some(head) = self.early_head.take() else {
-            return Ok(());
-        };
-        let _held = grpc::hold_message(&self.peer.connection, request_bytes)?;
-        head.deliver(&self.peer.connection).await
-    }
-
-    async fn receive(&mut self) -> Result<bytes::Bytes, Status> {
-        let encoded = self.requests().only(MAX_REQUEST_BYTES).await?;
+    async fn receive<M>(
+        &mut self,
+        decode: fn(bytes::Bytes) -> Result<M, Status>,
+    ) -> Result<M, Status> {
+        let mut reader = self.requests();
+        let encoded = reader.only(MAX_REQUEST_BYTES).await?;
+        let received = encoded.len();
         self.tally.meter().charge(Usage {
-            received: encoded.len(),
+            received,
             ..Usage::default()
         });
-        Ok(encoded)
+        let request = decode(encoded)?;
+        if let Some(head) = self.early_head.take() {
+            // The client decides how long this takes, so its request stays counted meanwhile.
+            let _counted = reader.keep_counted(received)?;
+            head.deliver(&self.peer.connection).await?;
+        }
+        Ok(request)
     }
 
     /// Refuses `keys` that could hold a secret, unless the caller may touch those.

@@ -16,5 +16,5 @@ pub use framing::{
     put_message, put_prefix, shortened,
 };
 pub use head::{Head, write_timeout};
-pub use reader::{RequestReader, decode, hold_message};
+pub use reader::{RequestReader, decode};
 pub use writer::{ResponseWriter, Stalls};

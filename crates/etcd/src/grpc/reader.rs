@@ -8,7 +8,7 @@ use futures::FutureExt;
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_kv::Error;
-use tidemark_net::{Charge, Connection, FlowId, Peer, Permit, Queue, threads};
+use tidemark_net::{Charge, FlowId, Peer, Permit, Queue, threads};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
@@ -18,8 +18,8 @@ use super::gzip;
 
 /// How long a call may take to send its only message, or the rest of any that it has begun.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// A message up to this size takes nothing from the shared budget, so large writes never crowd out
-/// reads and ordinary writes.
+/// A message up to this size takes nothing from the shared budget while its connection has room for it,
+/// so large writes never crowd out reads and ordinary writes.
 const UNMETERED_BYTES: usize = 64 << 10;
 
 /// The receiving half of a call.
@@ -39,8 +39,11 @@ pub struct RequestReader {
     flow: FlowId,
     peer: Peer,
     claim: Option<Permit>,
-    /// While a message is incomplete: its deadline, and its place in its connection's memory.
-    incomplete: Option<Box<(Instant, Charge)>>,
+    /// The latest message's place in its connection's memory. It is empty if the budget counts that message,
+    /// and `None` if nothing does, because the message arrived whole.
+    room: Option<Charge>,
+    /// Set while a message is incomplete.
+    deadline: Option<Instant>,
 }
 
 impl RequestReader {
@@ -58,7 +61,8 @@ impl RequestReader {
             flow,
             peer,
             claim: None,
-            incomplete: None,
+            room: None,
+            deadline: None,
         }
     }
 
@@ -70,12 +74,30 @@ impl RequestReader {
             .ok_or_else(|| Status::internal("tidemark: the call carried no request"))
     }
 
+    /// Counts the request that [`Self::only`] has returned, until the result is dropped. It has `length` bytes.
+    pub fn keep_counted(
+        mut self,
+        length: usize,
+    ) -> Result<(Option<Charge>, Option<Permit>), Error> {
+        let counted = self.room.take().filter(|_| !self.is_compressed);
+        let unmetered = if length > UNMETERED_BYTES { 0 } else { length };
+        match counted.or_else(|| self.peer.connection.hold_input(unmetered)) {
+            Some(room) => Ok((Some(room), None)),
+            // To wait for the budget would leave the request uncounted meanwhile.
+            None => match self.budget.try_admit(self.flow, length) {
+                Some(claim) => Ok((None, Some(claim))),
+                None => Err(Error::TooManyRequests),
+            },
+        }
+    }
+
     /// The next message, or `None` once the client has finished sending. Safe to cancel.
     pub async fn next<M: Message + Default>(
         &mut self,
         max_bytes: usize,
     ) -> Result<Option<M>, Status> {
         let message = self.next_encoded(max_bytes).await?;
+        self.room = None;
         // Each message is a request of its own, and the stream may be older than the client's trust.
         if message.is_some() && !self.peer.confirm_trust() {
             return Err(Status::unavailable(
@@ -128,34 +150,39 @@ impl RequestReader {
                 None => return Ok(None),
             },
         };
-        if length > UNMETERED_BYTES && self.claim.is_none() {
-            // It takes all that it may need at once. Messages that each held a part and waited for
-            // the rest would wait for each other.
-            let bytes = length + if self.is_compressed { max_bytes } else { 0 };
-            self.claim = Some(Box::pin(take_memory(&self.budget, self.flow, bytes)).await?);
+        if self.room.is_none() && length > self.unread.len().min(UNMETERED_BYTES) {
+            self.room = Some(Box::pin(self.make_room(length, max_bytes)).await?);
         }
         let message = match self.take(length).now_or_never() {
             Some(whole) => whole,
             None => Box::pin(self.await_rest(length)).await,
         };
         let mut message = message?.ok_or_else(cut_short)?;
-        (self.length, self.incomplete) = (None, None);
+        (self.length, self.deadline) = (None, None);
         if let Some(claim) = self.claim.take_if(|_| !self.is_compressed) {
             message = claimed(message, claim);
         }
         Ok(Some(message))
     }
 
+    /// Has the connection or else the budget count a message, before any more of it is read.
+    async fn make_room(&mut self, length: usize, max_bytes: usize) -> Result<Charge, Error> {
+        if length <= UNMETERED_BYTES
+            && let Some(room) = self.peer.connection.hold_input(length)
+        {
+            return Ok(room);
+        }
+        // It takes all that it may need at once. Messages that each held a part and waited for
+        // the rest would wait for each other.
+        let bytes = length + if self.is_compressed { max_bytes } else { 0 };
+        self.claim = Some(take_memory(&self.budget, self.flow, bytes).await?);
+        Ok(Charge::default())
+    }
+
     async fn await_rest(&mut self, length: usize) -> Result<Option<Bytes>, Status> {
-        let deadline = match &self.incomplete {
-            Some(incomplete) => incomplete.0,
-            None => {
-                let charge = hold_message(&self.peer.connection, length)?;
-                let deadline = Instant::now() + REQUEST_TIMEOUT;
-                self.incomplete = Some(Box::new((deadline, charge)));
-                deadline
-            }
-        };
+        let deadline = *self
+            .deadline
+            .get_or_insert_with(|| Instant::now() + REQUEST_TIMEOUT);
         (timeout_at(deadline, self.take(length)).await).map_err(too_late)?
     }
 
@@ -195,12 +222,6 @@ impl RequestReader {
             }
         }
     }
-}
-
-/// Counts a message that waits for its client, unless the budget for large ones has it.
-pub fn hold_message(connection: &Connection, length: usize) -> Result<Charge, Error> {
-    let unmetered = if length > UNMETERED_BYTES { 0 } else { length };
-    (connection.hold_input(unmetered)).ok_or(Error::TooManyRequests)
 }
 
 /// Decodes a request.
@@ -328,6 +349,31 @@ mod tests {
         let count = |code| codes.iter().filter(|it| **it == code).count();
         assert_eq!(count(tonic::Code::DeadlineExceeded), 1024);
         assert_eq!(count(tonic::Code::ResourceExhausted), 76);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_that_overfills_its_connection_takes_turns_in_the_budget() {
+        let mut sent = Vec::new();
+        crate::grpc::framing::put_message(&mut sent, &Bytes::from(vec![7; 60_000])).unwrap();
+        let (sent, budget) = (Bytes::from(sent), crate::front::budget(64 << 20));
+        let peer = Peer::detached(tidemark_net::Caller::anonymous());
+        let reads = (0..2000).map(|_| {
+            // Every reader has begun its message before any has all of it.
+            let pieces = futures::stream::iter([sent.slice(..100), sent.slice(100..)]);
+            let pieces = futures::StreamExt::then(pieces, async |piece| {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                Ok::<_, Infallible>(piece)
+            });
+            let body = Body::from_stream(pieces);
+            let mut reader =
+                RequestReader::new(body, false, budget.clone(), peer.flow(), peer.clone());
+            async move {
+                let request = reader.only(1 << 20).await.unwrap();
+                let _counted = reader.keep_counted(request.len()).unwrap();
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        });
+        futures::future::join_all(reads).await;
     }
 
     proptest! {
