@@ -1,6 +1,6 @@
 # A write that goes straight to a member without a leader fails at once
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of clients and connectors.
 
@@ -12,4 +12,9 @@ The same put through a cache waited and succeeded, in 3 runs of 3. Nothing is lo
 But etcd's Go client repeats no write after those words. By reading, a client with all three addresses therefore loses a third of its writes for as long as one member is cut off from the others.
 A stalled member answers with `referral()`, after which that client does try its next endpoint.
 
-**Test.** `bugs/scripts/leaderless_member_fails_writes.py`.
+**Fix.** A client's write waits up to 10 s until the member knows a leader (`crates/etcd/src/leaderless.rs`). etcd's Go client waits only 0.1 s, and is then referred to its next endpoint, which it does 100 times.
+So it gets through an outage of about 10 s with one address, and past a member that is cut off with several. Caches, and calls with `hasleader`, are still refused at once.
+
+**Rejected, by reasoning.** A referral with no wait uses up those attempts in 2.5 s. A long wait for all makes a third of a Go client's writes take 10 s while one member is cut off.
+
+**Test.** `a_write_at_a_member_without_a_leader_waits_for_one_or_is_referred`, and `bugs/scripts/leaderless_member_fails_writes.py`.

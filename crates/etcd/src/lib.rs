@@ -17,6 +17,7 @@ mod front;
 mod grpc;
 mod health;
 mod kv;
+mod leaderless;
 mod lease;
 mod lock;
 mod lock_waiters;

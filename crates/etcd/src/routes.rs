@@ -17,6 +17,7 @@ use crate::backend::Backend;
 use crate::call::Call;
 use crate::front::Front;
 use crate::grpc::{EarlyHead, Head, Reply, shortened};
+use crate::leaderless::DirectWrite;
 use crate::metrics::Kind::{self, Health, Other, Write};
 use crate::{
     admin, election, health, kv, lease, lock, peers, refill, renewals, rights, slices,
@@ -146,6 +147,8 @@ impl<B: Backend> Front<B> {
             };
             // Tidemark's own processes take no reset for proof that nothing has happened.
             let may_be_repeated = kind == Write && !request.headers().contains_key(HOPS);
+            let direct = (may_be_repeated && !shared.0.is_cache())
+                .then(|| DirectWrite::with(request.headers()));
             EarlyHead::offer_to(move |early_head| async move {
                 let (front, method, handler) = &*shared;
                 let reply = async {
@@ -154,10 +157,18 @@ impl<B: Backend> Front<B> {
                     if may_be_repeated && call.peer.connection.is_multiplexed() {
                         call.early_head = Some(early_head);
                     }
+                    let direct = direct.filter(|_| !call.route.needs_leader);
+                    if let Some(write) = direct {
+                        write.await_leader(&call).await;
+                    }
                     call.check_position().await?;
                     call.learn_rules().await?;
                     let mut reply = pin!(handler(call));
-                    poll_fn(|cx| tally.meter().timed(|| reply.as_mut().poll(cx))).await
+                    let reply = poll_fn(|cx| tally.meter().timed(|| reply.as_mut().poll(cx))).await;
+                    match direct {
+                        Some(write) => reply.map_err(|refusal| write.reword(refusal)),
+                        None => reply,
+                    }
                 };
                 reply.await.map_err(|status| {
                     method.refusals.inc();

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures::future::join_all;
+use tidemark_proto::etcdserverpb::PutRequest;
 
 use super::{revisions, watch_of};
 use crate::harness::{Cluster, Etcd, Link, Node, until};
@@ -135,4 +136,33 @@ async fn a_passed_on_watch_neither_starts_in_the_past_nor_stays_on_a_cut_off_mem
     let after = healthy.put("/other/second", "after").await;
     let mut resumed = cache.etcd().watch("/other/second", before + 1).await;
     assert_eq!(revisions(&resumed.events(1).await), [after]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_at_a_member_without_a_leader_waits_for_one_or_is_referred() {
+    let cluster = Cluster::start(3, 0).await;
+    let (survivor, others) = cluster.stores.split_first().unwrap();
+    others.iter().for_each(Node::kill);
+    let etcd = survivor.patient_etcd();
+    let put = || PutRequest {
+        key: "/key".into(),
+        ..Default::default()
+    };
+    until("a referral of etcd's Go client", async || {
+        let mut request = tonic::Request::new(put());
+        (request.metadata_mut()).insert("client-api-version", "3.6".parse().unwrap());
+        let refusal = etcd.kv().put(request).await.unwrap_err();
+        tidemark_net::is_referral(&refusal)
+    })
+    .await;
+
+    let puts = async || (survivor.metric("tidemark_etcd_requests_total{method=\"Put\"}")).await;
+    let before = puts().await;
+    let restarting = async {
+        until("the write to arrive", async || puts().await > before).await;
+        others.iter().for_each(Node::start);
+    };
+    let mut kv = etcd.kv();
+    let (written, ()) = tokio::join!(kv.put(put()), restarting);
+    written.unwrap();
 }
