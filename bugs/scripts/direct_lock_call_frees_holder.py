@@ -2,7 +2,7 @@
 
 A holds a lock, and B's call waits at a member of etcd, which is then paused. A unlocks. B calls again at a cache, gets the lock, and cancels
 its first call. The member wakes. C must not get the lock. Then the same, with B's call at the cache as its first.
-CONTROL=1 puts Tidemark's store in etcd's place.
+CONTROL=1 puts Tidemark's store in etcd's place. NO_CACHE=1 starts no cache, and sends its calls to another member.
 """
 
 import os
@@ -12,10 +12,11 @@ import time
 from etcdrig import *
 
 LOCK = "/v3lockpb.Lock/Lock"
+NO_CACHE = os.environ.get("NO_CACHE") == "1"
 
 
-def attempt(member, port, is_cache_first):
-    kv, cached, direct, name = Kv(SIDE), Kv(SIDE), Kv(port), f"lock-{is_cache_first}"
+def attempt(member, port, front, is_cache_first):
+    kv, cached, direct, name = Kv(front), Kv(front), Kv(port), f"lock-{is_cache_first}"
     a, b, c = (kv.call("Lease/LeaseGrant", f1=300)[2] for _ in range(3))
 
     def begin(server):
@@ -38,18 +39,20 @@ def attempt(member, port, is_cache_first):
     time.sleep(0.3)
     member.send_signal(signal.SIGCONT)
     try:
-        need(Kv(SIDE, 8).call(LOCK, f1=name, f2=c), "C's call failed")
+        need(Kv(front, 8).call(LOCK, f1=name, f2=c), "C's call failed")
     except TimeoutError:
         return []
-    return [f"C got the lock that B holds, by a key that {'the cache' if is_cache_first else 'etcd'} created"]
+    return [f"C got the lock that B holds, by a key that {'its other call' if is_cache_first else 'the cancelled call'} created"]
 
 
 def check(rig):
     members = rig.three_stores() if os.environ.get("CONTROL") == "1" else etcd(rig, 3)
     status = [Kv(port).call("Maintenance/Status") for port in rig.stores]
     at = next(at for at, it in enumerate(status) if it[4] != it[1, 2])
-    rig.spawn(FULL, "cache", "--upstream", url(rig.stores[at - 1]), "--etcd-listen", f"127.0.0.1:{SIDE}"), rig.ready(FULL)
-    return [fault for is_cache_first in (False, True) for fault in attempt(members[at], rig.stores[at], is_cache_first)]
+    front = rig.stores[at - 1] if NO_CACHE else SIDE
+    if not NO_CACHE:
+        rig.spawn(FULL, "cache", "--upstream", url(rig.stores[at - 1]), "--etcd-listen", f"127.0.0.1:{SIDE}"), rig.ready(FULL)
+    return [fault for is_cache_first in (False, True) for fault in attempt(members[at], rig.stores[at], front, is_cache_first)]
 
 
 main(check)

@@ -847,6 +847,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A burst of writes makes idle watches of namespaces "too old"](burst_expires_idle_namespace_watch.md)
 - [A member that catches up from the log cancels a quiet watch whose prefix ends in no slash](catching_up_cancels_quiet_prefix_watch.md)
 - [While a member reads a snapshot, it calls the revision of a large read that has waited compacted](queued_read_called_compacted.md)
+- [A member that caught up by a snapshot made an edge answer 410](catching_up_member_expires_slices.md)
 - [After a deletion elsewhere, a member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](deletion_elsewhere_cancels_quiet_watch.md) (**open**)
 - [After a restore of etcd, a cache that notices it late calls revisions of the new history too old](late_cache_expires_restored_revisions.md) (**open**)
 - [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
@@ -1018,7 +1019,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With an inherited socket, a stopping cache in front of kube-apiserver gives new clients 429](stopping_cache_refuses_despite_socket.md) (**open**)
 - [Given a member of etcd and then a cache's etcd port, status misses a dead member and exits with 0](status_with_cache_port_hides_dead_member.md)
 - [`collections move` refuses a prefix that declares pods with just their default settings](move_refuses_same_default_kind.md)
-- [After the upgrade, an idle store refuses part of one client's burst of puts](burst_of_puts_is_refused.md) (**open**)
+- [After the upgrade, an idle store refuses part of one client's burst of puts](burst_of_puts_is_refused.md)
 - [After the upgrade, `delete --prefix` fails while its objects are being written](busy_prefix_is_never_deleted.md) (**open**)
 - [A cache wrote a deleted note of etcd's history twice](deleted_note_is_written_twice.md)
 - [After the upgrade, a member that returns with 0.6.0 aborts, and writers can revoke no lease](emptied_old_member_aborts.md)
@@ -1031,7 +1032,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a list that follows an idle etcd's last write waits 5 s and is forwarded](last_write_delays_list.md)
 - [`backup --overwrite` replaces a link, and reports a backup that is not where it was sent](backup_replaces_link_or_pipe.md)
 - [A standalone cache's lists do not have a CRD's unusual `listKind`](crd_list_kind_is_not_served.md) (**open**)
-- [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md) (**open**)
+- [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md)
 - [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md)
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
 - [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md)

@@ -5,7 +5,7 @@ Status: open.
 **Found by** a model that read the manual's caveats. It is what the fix of [cancelled_lock_at_etcd_frees_holder](cancelled_lock_at_etcd_frees_holder.md) leaves.
 
 **How it showed.** B's call waited at a member of etcd, which was then paused. B called again at a cache, on the same lease, got the lock, and cancelled its first call. The member woke, and C got the lock as well.
-It shows with etcd alone too, and not on Tidemark's store.
+The fault is etcd's. It shows in both orders with no cache (`NO_CACHE=1`), and not on Tidemark's store.
 
 **Cause.** When a waiting Lock or Campaign is cancelled, etcd deletes the key `NAME/LEASE`, whoever else relies on it.
 
