@@ -128,6 +128,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [A cache served one tenant's objects under another's path](record_forgets_its_tenant.md)
+- [A cache with `--tenant` and no `--prefix` served the first tenant's objects](tenant_flag_serves_first_tenants_objects.md)
 - [A permitted user got 403 while kube-apiserver started](starting_apiserver_forbids_reads.md)
 - [With only the API, a cache listed a custom resource by its old definition](cut_off_watches_hide_changed_crd.md)
 - [The old history is served while the founder's disk is missing](founders_disk_is_missing.md)
@@ -745,6 +747,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [A watch that left during a backlog ended at a large revision](leaving_watch_ends_at_large_revision.md)
 - [One failed read of a gap in etcd's past made later resumes "too old"](failed_gap_expires_later_resumes.md)
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
 - [After a restore, watches of other passed-on kinds that lie in another etcd get 410](restore_expires_other_kinds_of_other_etcd.md)

@@ -28,7 +28,7 @@ Status: fixed.
 
 - Another tenant's request gets 421, not 404. A get or a delete would take a 404 to mean that the object is gone.
 - An edge passes a read on without the path. It already sends a hash of the keys that it means, which the full cache checks. So edges and full caches can be upgraded in any order.
-- The path alone left two ways in which two tenants shared one. A cache could leave out `--tenant` for a prefix that had been declared as a tenant, so the record now names its tenant, and such a cache is refused. And a prefix whose clients had moved away could be declared for new clients, which `collections apply` now refuses. A record that 0.7.0 wrote names no tenant, so there the flag alone decides.
+- The path alone left two ways in which two tenants shared one. A cache could leave out `--tenant` for a prefix that had been declared as a tenant, so the record now names its tenant, and such a cache is refused. And a prefix whose clients had moved away could be declared for new clients, which `collections apply` now refuses. A record that 0.7.0 wrote names no tenant, which took [another rule](record_forgets_its_tenant.md).
 
 OpenAPI's links have no path. client-go puts its server's path before a link that starts with `/openapi/v3`.
 

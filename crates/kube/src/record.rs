@@ -29,8 +29,8 @@ pub struct CollectionsRecord {
     /// Where the clients of this prefix have gone. It is served no longer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moved_to: Option<String>,
-    /// Whose clients it serves, unless they are the first tenant's. 0.7.0 leaves this out, and the
-    /// caches' flags alone then say.
+    /// Whose clients it serves, unless they are the first tenant's. 0.7.0 leaves this out, and
+    /// so does a repair without `--tenant`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
     /// What it has beside the default collections.

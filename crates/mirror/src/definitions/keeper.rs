@@ -220,10 +220,18 @@ impl Keeper {
     pub(crate) async fn read(&self, mirror: &Mirror, identity: HistoryId) -> bool {
         let (store, Own { prefix, tenant, .. }) = (Probed { mirror, identity }, &self.own);
         let mut attempts = FuturesUnordered::new();
-        let stored = loop {
-            attempts.push(Stored::read(&store, prefix, tenant));
+        let attempt = || async {
+            let stored = Stored::read(&store, prefix, tenant).await?;
+            let other = match self.own.borrows_path() {
+                true => stored.other_prefix_of_tenant(&store).await?,
+                false => None,
+            };
+            Ok::<_, Status>((stored, other))
+        };
+        let (stored, other_prefix) = loop {
+            attempts.push(attempt());
             match timeout(READ_AGAIN_AFTER, attempts.next()).await {
-                Ok(Some(Ok(stored))) => break stored,
+                Ok(Some(Ok(found))) => break found,
                 Ok(Some(Err(why))) => {
                     mirror.request_probe();
                     if why.code() == Code::PermissionDenied {
@@ -238,7 +246,10 @@ impl Keeper {
         };
         self.obstacle.store(None);
         let earlier = self.current();
-        let next = earlier.after_reading(&self.own, &stored);
+        let mut next = earlier.after_reading(&self.own, &stored);
+        if let Some(other) = other_prefix {
+            next = next.of_other_tenant(&self.own, &other);
+        }
         let is_same = Arc::ptr_eq(&next.catalog, &earlier.catalog);
         self.adopt(next);
         is_same
@@ -254,6 +265,8 @@ impl Keeper {
                 // The read of the record may have been ahead of the feed.
                 _ if revision <= earlier.revision => continue,
                 true => earlier.after_deletion(),
+                // Only a new read can show whether the tenant has moved here.
+                false if self.own.borrows_path() && !earlier.serves_record() => return false,
                 false => {
                     let record = CollectionsRecord::decode(&version.value.read(), revision);
                     earlier.after_write(&self.own, record, revision)

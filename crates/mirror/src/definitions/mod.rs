@@ -8,6 +8,7 @@
 //! This file is the decision alone. [`keeper`] reads and creates the record.
 
 mod keeper;
+mod moves;
 mod stored;
 
 use std::sync::Arc;
@@ -90,6 +91,10 @@ impl Definitions {
     /// Whether the mirror has read the record, or found that there is none.
     pub fn are_known(&self) -> bool {
         self.standing != Standing::Unread
+    }
+
+    fn serves_record(&self) -> bool {
+        matches!(self.standing, Standing::Recorded | Standing::Deleted)
     }
 
     /// Why no read by collection is served, and what ends that.
@@ -192,15 +197,7 @@ impl Definitions {
         });
         let (catalog, record) = match served {
             Ok(served) => served,
-            Err(why) => {
-                return Self {
-                    revision,
-                    differs_from_file: false,
-                    standing: Standing::Refused(why.into()),
-                    of_all: Admission::Never,
-                    ..self.clone()
-                };
-            }
+            Err(why) => return self.refused(why, revision),
         };
         let limits = catalog.meanings(prefix).into_iter().map(|it| {
             let since = record.since_of(&it);
@@ -215,6 +212,29 @@ impl Definitions {
             catalog,
             revision,
             record,
+        }
+    }
+
+    /// The definitions that serve nothing under the record of `revision`.
+    fn refused(&self, why: String, revision: Revision) -> Self {
+        Self {
+            revision,
+            differs_from_file: false,
+            standing: Standing::Refused(why.into()),
+            of_all: Admission::Never,
+            ..self.clone()
+        }
+    }
+
+    /// The same definitions, for a cache whose tenant has turned out to belong to the prefix `other`.
+    fn of_other_tenant(self, own: &Own, other: &str) -> Self {
+        let prefix = &own.prefix;
+        let why = format!(
+            "this cache would show {prefix} to the clients of {other}: give it --prefix {other}; or, if {prefix} has clients of its own, their --tenant; or, if those of {other} are to move there, run `tidemark collections move --from {other} --to {prefix}`"
+        );
+        match self.refusal() {
+            Some(_) => self,
+            None => self.refused(why, self.revision),
         }
     }
 
@@ -255,10 +275,15 @@ impl Definitions {
 }
 
 impl Own {
-    /// Whether it would serve the objects of `tenant` under the path of another prefix's clients. In
-    /// front of kube-apiserver there are no such paths, since each cluster has its own CA.
+    /// Whether it serves its prefix under the path of another. In front of kube-apiserver there are no
+    /// such paths, since each cluster has its own CA.
+    fn borrows_path(&self) -> bool {
+        self.catalog.declaration().is_some() && self.tenant != self.prefix
+    }
+
+    /// Whether it would serve the objects of `tenant` to another's clients.
     fn would_misroute(&self, tenant: &str) -> bool {
-        self.catalog.declaration().is_some() && self.tenant != tenant && self.tenant != self.prefix
+        self.borrows_path() && self.tenant != tenant
     }
 
     /// The collections of its file, if that declares any.

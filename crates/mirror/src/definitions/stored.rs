@@ -174,19 +174,28 @@ impl Stored {
         if defaults.collection_of(own_key.as_bytes()).is_some() {
             return Ok(true);
         }
-        let firsts = defaults.collections().iter().map(|collection| {
-            let (key, range_end) = KeyRange::prefix(collection.prefix.as_bytes()).to_etcd();
-            store.range(RangeRequest {
-                key,
-                range_end,
-                limit: 1,
-                keys_only: true,
-                ..RangeRequest::default()
-            })
-        });
-        let firsts = futures::future::try_join_all(firsts).await?;
-        Ok(firsts.iter().any(|it| !it.kvs.is_empty()))
+        has_default_objects(store, &self.tenant).await
     }
+}
+
+/// Whether one of the default collections under `prefix` has a key.
+pub(super) async fn has_default_objects(
+    store: &impl ReadKeys,
+    prefix: &str,
+) -> Result<bool, Status> {
+    let defaults = Catalog::new(prefix, "").expect("they are valid under any prefix");
+    let firsts = defaults.collections().iter().map(|collection| {
+        let (key, range_end) = KeyRange::prefix(collection.prefix.as_bytes()).to_etcd();
+        store.range(RangeRequest {
+            key,
+            range_end,
+            limit: 1,
+            keys_only: true,
+            ..RangeRequest::default()
+        })
+    });
+    let firsts = futures::future::try_join_all(firsts).await?;
+    Ok(firsts.iter().any(|it| !it.kvs.is_empty()))
 }
 
 /// Whether `implied` says that a collection lies where `catalog` has it, which is not under `tenant`.

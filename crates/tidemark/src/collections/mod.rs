@@ -255,6 +255,13 @@ impl Store {
             "--from and --to are the same prefix"
         );
         let left = live_record(&from)?;
+        // Its former clients have kept its path, so no others may come to be served under that.
+        let home = to.clone().after_moves(self).await.map_err(explain)?.prefix;
+        ensure!(
+            [&to.prefix, &from.prefix].contains(&&home),
+            "the clients of {} have moved to {home}, and only they can return: choose another --to",
+            to.prefix
+        );
         // A prefix that is served already keeps its own collections.
         let served = to.record().and_then(Result::ok);
         let served = served.filter(|it| it.moved_to.is_none());

@@ -106,3 +106,46 @@ async fn a_cache_that_lacks_its_tenants_flag_is_refused_also_after_a_move() {
     let path = format!("/tenants/blue{PODS}");
     assert_eq!(bare(moved).names(&path).await, ["b"]);
 }
+
+/// Starts a cache with `arguments`, and returns why it refuses its tenant's clients.
+async fn refusal_of(cluster: &mut Cluster, arguments: &[&str]) -> String {
+    let url = cluster.stores[0].url.clone();
+    let cache = cluster.add_cache(&url, arguments);
+    cache.start();
+    cache.listening().await;
+    expect_status(&cache.http().get(PODS).await, 429)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_names_no_tenant_is_not_served_to_a_tenant_that_lives_elsewhere() {
+    let mut cluster = start().await;
+    cluster.cli(&["collections", "apply"]).await.success();
+    let advice = refusal_of(&mut cluster, &[BLUE[1]]).await;
+    assert!(advice.contains("--prefix /blue/"), "{advice}");
+
+    // 0.7.0 writes such a record, and so does a repair without --tenant.
+    let (store, key) = (cluster.stores[0].etcd(), "/blue/tidemark%collections");
+    let record = store.get(key).await.unwrap();
+    let mut record: serde_json::Value = serde_json::from_str(&record).unwrap();
+    record.as_object_mut().unwrap().remove("tenant").unwrap();
+    store.put(key, record.to_string()).await;
+    let advice = refusal_of(&mut cluster, &[BLUE[0]]).await;
+    assert!(advice.contains("--prefix /registry/"), "{advice}");
+    store.put(key, record.to_string()).await;
+    expect_status(&cluster.caches[3].http().get(PODS).await, 429);
+    assert_eq!(cluster.caches[1].http().names(PODS).await, ["b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_its_own_clients_move_to_a_retired_prefix() {
+    let cluster = start().await;
+    let shift = async |from: &str, to: &str| {
+        let words = ["collections", "move", "--from", from, "--to", to];
+        (cluster.cli(&[&words[..], &["--allow-differences"]].concat())).await
+    };
+    shift("/registry/", "/a/").await.success();
+    shift("/a/", "/b/").await.success();
+    let refusal = shift("/blue/", "/registry/").await.failure();
+    assert!(refusal.contains("have moved to /b/"), "{refusal}");
+    shift("/b/", "/registry/").await.success();
+}

@@ -231,7 +231,7 @@ impl Lifecycle {
                     Position::Split(revision) if can_advance && self.plan.takes_bookmarks => {
                         Action::Search(revision).into()
                     }
-                    _ => self.finish(now, reason, read.goal),
+                    _ => self.finish(now, reason, self.progress.goal),
                 }
             }
             (State::Leaving(reason), Input::Searched(Some(point))) => {

@@ -240,3 +240,19 @@ fn a_watch_that_must_leave_during_a_backlog_reads_on_past_a_split_revision() {
         assert_eq!((step.bookmark, step.action), (takes_bookmarks, end));
     }
 }
+
+#[test]
+fn a_watch_that_leaves_inside_a_revision_of_several_chunks_reads_on_past_it() {
+    let mut watch = Story::new(true);
+    watch.step(100, Input::Due(Some(Reason::CutOff)));
+    watch.step(100, progress(Position::InsideRevision));
+    // The read of a revision's last chunk aims no further than that revision.
+    let last_chunk = Input::Read(Progress {
+        has_written: true,
+        is_caught_up: false,
+        goal: Revision(7),
+        position: SPLIT,
+    });
+    let through = HEAD;
+    assert_eq!(watch.step(100, last_chunk), Action::Read { through }.into());
+}
