@@ -12,7 +12,7 @@ Status: fixed.
 
 - A process never starts twice, so each connection is asked until it has passed once. 200 real refusals cost one more request. A connection that fails takes no more, so a balancer's next choice gets a chance.
 - The question goes as an administrator through the front proxy, and otherwise with the cache's token. A cache that has only a certificate borrows the caller's token, which then needs Kubernetes' default right to `/readyz`. Without it, that caller may get 429 in place of 403.
-- If that token is bad, or there is none, kube-apiserver closes the connection after one request. The cache then checks the address after the refusal, once for all who wait, and believes it if the same process is ready. Behind a balancer that leads to starting kube-apiservers, such a cache can still pass on a 401, or an anonymous caller's 403. A bad token costs a second dial.
+- If that token is bad, or there is none, kube-apiserver closes the connection after one request. The cache then checks the address after the refusal, once for all who wait, and believes it if the same process is ready. Behind a balancer that leads to starting kube-apiservers, such a cache can still pass on a 401, or an anonymous caller's 403. The manual has no such set-up: with etcd, `--apiservers` names the kube-apiservers themselves, and with only the API the cache has a token. A bad token costs a second dial.
 - The cache never repeats a refused request. kube-apiserver refuses before it acts, so the client may. A pod or node behind its `proxy` path may refuse after acting, so such a write is not sent to an unready kube-apiserver at all, and its answer is never replaced.
 
 **Options that were dropped.** Distrusting every unready kube-apiserver was built first. It turned real refusals into 429 while etcd had no quorum, and `TestGatewayRefusesAReadAsSoonAsKubeAPIServerDoes` failed. Asking only after a refusal would believe one that was made just before the process got ready. Sending nothing to an unready kube-apiserver would stop the reads that it serves without etcd, and the administrator who wants to mend it. Checking only the address misses a balancer that checks only the port.
