@@ -747,6 +747,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [Beside a cache of 0.7.0, a restore without the bump makes resources wait for a second acceptance](old_cache_makes_resource_wait_after_restore.md)
 - [A watch that left during a backlog ended at a large revision](leaving_watch_ends_at_large_revision.md)
 - [One failed read of a gap in etcd's past made later resumes "too old"](failed_gap_expires_later_resumes.md)
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
