@@ -107,7 +107,7 @@ Even under a good verdict, such a chance leaves single revisions in doubt:
 | In the note | Which revisions | Who obeys it | What it does |
 | --- | --- | --- | --- |
 | The **unwitnessed** spans | Those after the note's own write, and after the last that the finding cache had applied, up to etcd's present one | Every cache, but for what it has seen itself | Reads from them are "too old". A version that has one [gets a new revision](bugs/revision_below_floor_passes_precondition.md) before a precondition that the cache applies can match it |
-| The **floor** | All below etcd's present one, if the finding cache is starting. It cannot rule out a history that had branched off before the note | Caches that start later | Reads from them are "too old" |
+| The **floor** | All below etcd's present one, if the finding cache is starting, or [has been away for a minute](bugs/paused_cache_resumes_across_two_rollbacks.md). It cannot rule out a history that had branched off before the note | Caches that start later | Reads from them are "too old" |
 
 A starting cache also sets the floor after a proper restore, since the backup knows nothing of later restores. Accepting a restored etcd that has no note sets the floor too. An acceptance clears the spans.
 The note keeps eight, and joins the oldest. A cache behind another sees no processes, and only obeys the note.

@@ -44,7 +44,7 @@ A starting cache waits one second for the file, and judges a later one when it c
 
 ## What it does not catch
 
-- Lost writes that never reached a cache, or whose caches never return.
+- Lost writes that never reached a cache, or [whose caches never return](bugs/paused_cache_resumes_across_two_rollbacks.md).
 - Lost writes after the note and outside the prefix, once etcd has passed them.
 - A loss whose evidence etcd has compacted.
 - A rollback of the cache's own disk together with etcd's.

@@ -2,6 +2,7 @@
 
 A client reads a pod. etcd starts from a copy of its disk that lacks that version. A confirmed update gets its number, and then a cache starts in front of
 kube-apiserver. The client evicts the pod there, with the lost version as a precondition. The pod must stay. CONTROL=1 loses nothing.
+NO_CACHE=1 starts no cache, and sends that request to kube-apiserver.
 """
 
 import json
@@ -10,7 +11,8 @@ import shutil
 
 from rig import API, CACHE, DEFAULT, main, need, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
+CONTROL, NO_CACHE = os.environ.get("CONTROL") == "1", os.environ.get("NO_CACHE") == "1"
+FRONT = API if NO_CACHE else CACHE
 PODS = f"{DEFAULT}/pods"
 WEB = f"{PODS}/web"
 
@@ -20,12 +22,16 @@ def check(rig):
         until(lambda: json.loads(rig.etcdctl("put", "/other", "v", "-w", "json"))["header"]["revision"] >= revision, 60, 0)
 
     def stop():
-        rig.kill(rig.cache, rig.api)
+        rig.kill(*([] if NO_CACHE else [rig.cache]), rig.api)
         rig.etcd.terminate()
         rig.etcd.wait()
 
     version = lambda it: int(it["metadata"]["resourceVersion"])
-    rig.start()
+    if NO_CACHE:
+        rig.start_etcd()
+        rig.start_api()
+    else:
+        rig.start()
     first = rig.write(PODS, {"metadata": {"name": "web"}, "spec": {"containers": [{"name": "c", "image": "i"}]}})
     stop()
     shutil.copytree(rig.dir / "etcd", rig.dir / "copy")
@@ -45,10 +51,11 @@ def check(rig):
         "the revision was not reused",
     )
     advance_to(version(held) + 2)
-    rig.start_cache()
+    if not NO_CACHE:
+        rig.start_cache()
     options = {"preconditions": {"resourceVersion": str(version(held))}}
     eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "web"}, "deleteOptions": options}
-    status = rig.call(CACHE, f"{WEB}/eviction", "POST", eviction).status
+    status = rig.call(FRONT, f"{WEB}/eviction", "POST", eviction).status
     return [f"the request got {status}, and deleted a version that its client had never seen"] * (rig.call(API, WEB).status == 404)
 
 

@@ -2,6 +2,7 @@
 
 A writer reads an autoscaler as autoscaling/v1, which is not the preferred version. etcd starts from a copy of its disk that lacks what it read. Another
 writer's update gets the lost version's number, and then a cache starts. The first writer's update there must be refused. CONTROL=1 loses nothing.
+NO_CACHE=1 starts no cache, and sends that request to kube-apiserver.
 """
 
 import json
@@ -10,7 +11,8 @@ import shutil
 
 from rig import API, CACHE, main, need, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
+CONTROL, NO_CACHE = os.environ.get("CONTROL") == "1", os.environ.get("NO_CACHE") == "1"
+FRONT = API if NO_CACHE else CACHE
 SCALERS = "/apis/autoscaling/v1/namespaces/default/horizontalpodautoscalers"
 WEB = f"{SCALERS}/web"
 
@@ -20,12 +22,16 @@ def check(rig):
         until(lambda: json.loads(rig.etcdctl("put", "/other", "v", "-w", "json"))["header"]["revision"] >= revision, 60, 0)
 
     def stop():
-        rig.kill(rig.cache, rig.api)
+        rig.kill(*([] if NO_CACHE else [rig.cache]), rig.api)
         rig.etcd.terminate()
         rig.etcd.wait()
 
     version = lambda it: int(it["metadata"]["resourceVersion"])
-    rig.start()
+    if NO_CACHE:
+        rig.start_etcd()
+        rig.start_api()
+    else:
+        rig.start()
     target = {"apiVersion": "apps/v1", "kind": "Deployment", "name": "web"}
     first = rig.write(SCALERS, {"metadata": {"name": "web"}, "spec": {"maxReplicas": 1, "scaleTargetRef": target}})
     stop()
@@ -43,9 +49,10 @@ def check(rig):
     advance_to(version(held) - 1)
     need(version(rig.write(WEB, {"spec": {"maxReplicas": 50}}, "PATCH")) == version(held) or CONTROL, "the revision was not reused")
     advance_to(version(held) + 2)
-    rig.start_cache()
+    if not NO_CACHE:
+        rig.start_cache()
     held["metadata"]["labels"] = {"late": "1"}
-    status = rig.call(CACHE, WEB, "PUT", held).status
+    status = rig.call(FRONT, WEB, "PUT", held).status
     now = rig.call(API, WEB).json()["spec"]["maxReplicas"]
     return [f"the update from the lost version got {status}: the confirmed maxReplicas of 50 is now {now}"] * (now != 50)
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -243,4 +244,39 @@ func TestARollbackIsNoticedWhereEtcdServesItsMetricsAtAnotherPort(t *testing.T) 
 	last := newCache()
 	assertResumeGets(t, last, lost, `"code":410`)
 	awaitResume(t, last, store, `"next"`)
+}
+
+// etcd may have run from an older disk meanwhile, and then got the cache's own history back.
+func TestACacheThatWasAwayForAMinuteDuringARestartOfEtcdVouchesForNoEarlierRevision(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	store, sleeper := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.StartCache(t, etcd.Endpoint)
+	earlier := store.put("default/earlier", "node-1", "one")
+	store.put("default/last", "node-1", "one")
+	requireFresh(t, sleeper, store)
+	sleeper.Signal(syscall.SIGSTOP)
+	copyDisks(t, etcd)()
+	time.Sleep(time.Minute)
+	sleeper.Signal(syscall.SIGCONT)
+	requireFresh(t, sleeper, store)
+	assertResumeGets(t, sleeper, earlier, `"code":410`)
+	awaitResume(t, sleeper, store, `"next"`)
+}
+
+func TestACacheThatNoticesAProperRestoreLateResumesFromItsRevisions(t *testing.T) {
+	t.Parallel()
+	etcd := harness.StartEtcd(t, 1)[0]
+	store, late := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.StartCache(t, etcd.Endpoint)
+	old := store.put("default/old", "node-1", "one")
+	requireFresh(t, late, store)
+	late.Signal(syscall.SIGSTOP)
+	restoreEtcd(t, etcd, backUp(t, etcd), properRestore...)
+	awaitResume(t, harness.StartCache(t, etcd.Endpoint), store, `"next"`)
+	restored := store.put("default/restored", "node-1", "one")
+	store.put("default/between", "node-1", "one")
+	store.put("default/last", "node-1", "one")
+	late.Signal(syscall.SIGCONT)
+	requireFresh(t, late, store)
+	assertResumeGets(t, late, restored, `"last"`)
+	assertResumeGets(t, late, old, `"code":410`)
 }

@@ -335,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a rollback of etcd, a watch of the etcd API that resumes at once waits, and then skips changes](watch_ahead_waits_after_rollback.md)
 - [A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed](rollback_to_before_upgrade_is_missed.md)
 - [A rollback goes unnoticed where etcd serves its metrics at another port](split_ports_hide_rollback.md)
+- [A cache that slept through two rollbacks of etcd resumes a watch from the history in between](paused_cache_resumes_across_two_rollbacks.md) (**open**)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)
 - [An informer keeps the objects of a busy other etcd whose revision was a little ahead](resume_from_unnoted_revision_of_other_etcd.md) (**open**)
@@ -853,7 +854,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [While a member reads a snapshot, it calls the revision of a large read that has waited compacted](queued_read_called_compacted.md)
 - [A member that caught up by a snapshot made an edge answer 410](catching_up_member_expires_slices.md)
 - [After a deletion elsewhere, a member that catches up by a snapshot cancels a quiet watch whose prefix ends in no slash](deletion_elsewhere_cancels_quiet_watch.md) (**open**)
-- [After a restore of etcd, a cache that notices it late calls revisions of the new history too old](late_cache_expires_restored_revisions.md) (**open**)
+- [After a restore of etcd, a cache that notices it late calls revisions of the new history too old](late_cache_expires_restored_revisions.md)
 - [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
 - [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
 - [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)

@@ -1,6 +1,6 @@
 # After a restore of etcd, a cache that notices it late calls revisions of the new history too old
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the core.
 
@@ -12,4 +12,7 @@ It got 410, in 3 runs of 3, so it lists twice. The second cache serves that resu
 **Cause.** `Course::oldest` (`crates/mirror/src/phase.rs:130`) lets a cache reach back below its new copy only on Tidemark's store. On etcd it stays at the copy's revision, even where the restore
 was judged proper, and etcd itself refuses all revisions of the lost history.
 
-**Test.** `bugs/scripts/late_cache_expires_restored_revisions.py`, which is expected to fail.
+**Fix.** If etcd's new Raft log begins above all that the cache has followed, the cache reaches back as a restarted one does. etcd has compacted the lost history then, or else the verdict refuses every revision.
+Such a cache also checks whether all of etcd has restarted since the note, which the old limit had made needless.
+
+**Test.** `TestACacheThatNoticesAProperRestoreLateResumesFromItsRevisions`, and `bugs/scripts/late_cache_expires_restored_revisions.py`.

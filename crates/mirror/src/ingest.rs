@@ -269,7 +269,9 @@ impl<'a> Ingest<'a> {
 
     /// Publishes a history that does not continue the last one.
     fn serve(&mut self, mut history: History<Index>, course: &Course) {
-        let oldest = course.oldest(self.upstream.proof.store_kind());
+        let oldest = course.oldest(self.upstream.proof.store_kind(), |it| {
+            self.upstream.restores.has_log_above(it)
+        });
         let floor = history.draft().floor;
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =

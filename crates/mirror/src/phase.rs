@@ -126,12 +126,14 @@ impl Course {
     }
 
     /// No watch is resumed from before this, since its client may have the revision from a replaced
-    /// history.
-    pub fn oldest(&self, store: StoreKind) -> Revision {
+    /// history. `has_log_above` says whether etcd was restored with a bump that leads above a revision.
+    pub fn oldest(&self, store: StoreKind, has_log_above: impl Fn(Revision) -> bool) -> Revision {
         let first = self.first_served.expect("it is asked only while serving");
         match self.highest_end() {
             // Such a store has compacted all that lies before its new history, and refuses it itself.
             Some(last) if last < first && !store.is_etcd() && self.is_renamed() => last + 1,
+            // So has etcd, or else the verdict on that restore refuses every revision.
+            Some(last) if last < first - 1 && store.is_etcd() && has_log_above(last) => last + 1,
             // etcd's clients watch from the revision of a read, and expect that revision's events.
             Some(last) if last < first - 1 => first - 1,
             _ => first,
@@ -247,7 +249,7 @@ mod tests {
             let phase = format!("{:?}", course.phase);
             let mut outcome = format!("{step}, {}", phase.split([' ', '(']).next().unwrap());
             if course.phase.is_serving() {
-                outcome += &format!(", {}", course.oldest(StoreKind::Etcd));
+                outcome += &format!(", {}", course.oldest(StoreKind::Etcd, |_| false));
             }
             assert_eq!(outcome, expected, "{line}");
         }
@@ -297,7 +299,7 @@ mod tests {
             course.step(probed(2, identity, revision));
             course.note_followed(HistoryId(7), Revision(20));
             course.step(probed(2, identity, revision));
-            course.oldest(store).0
+            course.oldest(store, |_| false).0
         };
         assert_eq!(
             [15, 21, 90].map(|at| oldest(8, at, StoreKind::Tidemark)),

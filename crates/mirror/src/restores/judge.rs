@@ -103,7 +103,7 @@ pub struct Note {
     pub is_renewed: bool,
     /// How often the operator has said that no client holds a lost revision.
     pub acceptances: u64,
-    /// Where etcd stood when a starting cache last found that it had had the chance to go back. An
+    /// Where etcd stood when a starting or returning cache last found that it had had the chance to go back. An
     /// earlier revision may be one of a lost history, even of one that had branched off before this note.
     #[serde(default)]
     pub floor: i64,
@@ -139,6 +139,8 @@ pub struct Reading {
     pub is_from_known_server: bool,
     /// Whether it ran at the same time as one that has.
     pub has_run_beside_known_server: bool,
+    /// Whether no such server has answered for a long time.
+    pub was_away: bool,
     /// Whether that server is a cache, behind which etcd's restarts do not show.
     pub is_from_cache: bool,
     /// What an earlier run of the cache knew of this etcd, compared with it already.
@@ -369,12 +371,20 @@ impl Judge {
             0 => (self.processes, self.term),
             term => (noted.processes, term),
         };
-        let may_have_gone_back = !(is_restored || is_own_witness || reading.is_from_cache)
+        // Once another cache has found a restore proper, this one is like any that comes later.
+        let finds_restore = is_restored && (sound.is_none() || self.verdict != Verdict::Trusted);
+        let may_have_gone_back = !(finds_restore || is_own_witness || reading.is_from_cache)
             && term != 0
             && !reading.has_run_since(processes, term);
         let Doubts { floor, unwitnessed } = &mut self.doubts;
         if is_starting || is_restored {
             *floor = noted.floor.max(reading.oldest_readable);
+        }
+        // Neither has seen what ran at etcd's addresses meanwhile.
+        let is_newcomer =
+            is_starting || (reading.was_away && !is_own_witness && !reading.is_from_known_server);
+        if is_newcomer {
+            *floor = noted.floor.max(*floor);
         }
         if !reading.is_from_known_server {
             self.witnessed_on_connecting = self.witnessed;
@@ -392,7 +402,7 @@ impl Judge {
             self.processes = Processes::default();
         }
         // A backup knows nothing of the restores after it, so even a proper bump may repeat one of theirs.
-        if is_starting && (is_restored || may_have_gone_back) {
+        if is_newcomer && (finds_restore || may_have_gone_back) {
             *floor = reading.revision;
         }
         (self.processes, self.term) = (self.processes.updated(reading.processes), reading.term);

@@ -42,6 +42,9 @@ const UNCHECKED_PAUSE: Duration = Duration::from_millis(50);
 const REFUSED_WRITE_PAUSE: Duration = Duration::from_secs(30);
 /// etcd's processes are read this often, and after each election. All cannot be replaced without one.
 const PROCESSES_INTERVAL: Duration = Duration::from_secs(30);
+/// A cache that has not heard from etcd for longer knows as little as a new one, since an operator may have
+/// swapped etcd's disks twice. A plain restart of etcd takes less, and should make no client list again.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(60);
 /// More than etcd has members. A connection that is forgotten is only read once more.
 const REMEMBERED_SERVERS: usize = 16;
 
@@ -65,6 +68,8 @@ struct State {
     judged: VecDeque<ServerId>,
     /// The connections up to this serial number were made before one of those answered a probe.
     outlasted: u64,
+    /// When one of them last answered.
+    last_answer: Option<Instant>,
     /// The server that answers probes, for as long as it is none of those.
     unchecked: Option<ServerId>,
     /// Watches that began before revisions were found to be reused have yet to be ended.
@@ -203,11 +208,18 @@ impl Restores {
             state.unchecked = Some(server.id).filter(|id| !state.judged.contains(id));
             if state.unchecked.is_none() {
                 state.outlasted = connections;
+                state.last_answer = Some(Instant::now());
             }
             if std::mem::take(&mut state.must_start_over) {
                 members.start_over(&server, probe, answer);
             }
         });
+    }
+
+    /// Whether the Raft log that etcd had at the last reading began above `revision`, as after a bump.
+    pub fn has_log_above(&self, revision: Revision) -> bool {
+        let memory = self.state.lock().judge.memory();
+        memory.is_some_and(|it| it.mark.revision - it.mark.raft_index > revision.0)
     }
 
     /// Whether [`Restores::add_events`] has to be told of every batch of the feed.
@@ -308,6 +320,7 @@ impl Restores {
                     processes,
                     is_from_known_server: state.judged.contains(&server.id),
                     has_run_beside_known_server: server.has_run_since(state.outlasted),
+                    was_away: (state.last_answer).is_some_and(|it| it.elapsed() > LONGEST_ABSENCE),
                     is_from_cache: server.is_cache(),
                     ..reading
                 },

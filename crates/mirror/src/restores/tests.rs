@@ -362,6 +362,28 @@ fn a_running_cache_vouches_for_just_what_it_has_seen_whoever_finds_the_restart()
 }
 
 #[test]
+fn a_cache_that_was_away_during_a_restart_has_the_floor_of_a_new_one() {
+    for (first, has_floor) in [("it", true), ("new", true), ("running", false)] {
+        let (mut etcd, mut running) = (Etcd::new(), Judge::default());
+        etcd.judged_by(&mut running);
+        let mut returning = running.clone();
+        (etcd.processes, etcd.term) = ([4, 5, 6], 3);
+        let found_at = etcd.revision;
+        match first {
+            "new" => _ = etcd.judged_by_new_cache(),
+            "running" => _ = etcd.judged_by(&mut running),
+            _ => {}
+        }
+        returning.judge(&Reading {
+            was_away: true,
+            ..etcd.reading()
+        });
+        let expected = if has_floor { found_at } else { 0 };
+        assert_eq!(returning.doubts().floor, expected, "{first}");
+    }
+}
+
+#[test]
 fn a_restore_that_no_cache_has_seen_sets_a_floor_even_if_it_is_proper_or_accepted() {
     let mut bumped = backup_and_cache().0.restored(BUMP);
     let found_at = bumped.revision;
