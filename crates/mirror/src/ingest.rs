@@ -133,7 +133,7 @@ impl<'a> Ingest<'a> {
         start: Probed,
     ) -> Self {
         let (upstream, slices) = (&mirror.upstream, &mirror.slices);
-        (upstream.members.witness.lock()).begin(start.era, start.revision);
+        (upstream.members.recent.lock()).begin(start.era, start.revision);
         *mirror.trimmed.lock() = Trimmed::default();
         let refills = !matches!(course.phase, Phase::Edge(_));
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
@@ -256,14 +256,14 @@ impl<'a> Ingest<'a> {
     /// The copy, if it is whole now. One that may have parts of another history is begun again.
     fn finish_refill(&mut self) -> Option<Copy> {
         let refill = self.refill.as_mut()?;
-        let mut witness = self.upstream.members.witness.lock();
-        if std::mem::take(&mut witness.is_doubted) {
+        let mut recent = self.upstream.members.recent.lock();
+        if std::mem::take(&mut recent.is_doubted) {
             let mut start = self.start;
             start.revision = self.through;
             *refill = Refill::begin(self.upstream, start);
         }
         let copy = refill.finish(self.through)?;
-        witness.copied_at = Some(self.through);
+        recent.copied_at = Some(self.through);
         Some(copy)
     }
 
@@ -335,7 +335,7 @@ impl<'a> Ingest<'a> {
             events += batch.changes.len();
             match self.phase {
                 Phase::Edge(_) => self.end_watches_of_dropped_slices(),
-                Phase::Whole(_) if self.upstream.members.witness.lock().is_doubted => {
+                Phase::Whole(_) if self.upstream.members.recent.lock().is_doubted => {
                     return Err(Compacted);
                 }
                 _ => {}

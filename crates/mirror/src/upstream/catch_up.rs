@@ -28,7 +28,7 @@ pub fn is_too_far_behind(upstream: &Upstream, after: Revision, head: Revision) -
     if head - least <= after {
         return false;
     }
-    let event_bytes = upstream.members.witness.lock().mean_event_bytes();
+    let event_bytes = upstream.members.recent.lock().mean_event_bytes();
     let fitting = (MAX_PASS_BYTES / event_bytes.max(1)) as i64;
     head - fitting.clamp(least, most) > after
 }

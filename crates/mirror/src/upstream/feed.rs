@@ -101,7 +101,7 @@ struct Feed<'a> {
     channel: Option<Channel>,
     /// For opening a link, which on an edge includes all that its slices have missed.
     opening: Patience,
-    /// The witness's count when `channel` was opened.
+    /// The count of fences when `channel` was opened.
     fences: u64,
     link: Option<Link>,
     /// The store's revision in the latest response of a watch. A hopeless watch can keep etcd too busy
@@ -196,7 +196,7 @@ impl Feed<'_> {
         };
         let mut outcome = self.wait(&mut link).await?;
         if let Ok(batch) = &mut outcome {
-            (self.upstream.members.witness.lock()).extend(batch, self.fences)?;
+            (self.upstream.members.recent.lock()).extend(batch, self.fences)?;
             if let Some(events) = batch.for_witness.take() {
                 let (restores, after) = (&self.upstream.restores, self.lag.position);
                 (restores.add_events(self.start.era, after, events, batch.through)).await;
@@ -227,10 +227,10 @@ impl Feed<'_> {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
                 None => loop {
-                    self.fences = upstream.members.witness.lock().fences;
+                    self.fences = upstream.members.recent.lock().fences;
                     let connecting = upstream.connect(self.member, start.era, patience);
                     let channel = connecting.await?;
-                    if upstream.members.witness.lock().fences == self.fences {
+                    if upstream.members.recent.lock().fences == self.fences {
                         break channel;
                     }
                 },

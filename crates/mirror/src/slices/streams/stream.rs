@@ -53,7 +53,7 @@ pub struct SliceStream {
     start: Probed,
     /// The position of its member.
     member: usize,
-    /// The witness's count when it was opened.
+    /// The count of fences when it was opened.
     fences: u64,
     /// What its slices' histories start from.
     blank: View,
@@ -89,7 +89,7 @@ impl SliceStream {
         after: Revision,
         route: Route,
     ) -> anyhow::Result<Self> {
-        let fences = upstream.members.witness.lock().fences;
+        let fences = upstream.members.recent.lock().fences;
         let (requests, outgoing) = mpsc::unbounded();
         if route == Route::Feed {
             // It leaves with the call, so that its answer takes no further round trip.
@@ -426,7 +426,7 @@ impl SliceStream {
             Update::More(piece) => piece,
         };
         if let Some(answered) = self.joins.add(piece, &mut self.leaves)? {
-            if let Err(failure) = (self.upstream.members.witness.lock()).check_fences(self.fences) {
+            if let Err(failure) = (self.upstream.members.recent.lock()).check_fences(self.fences) {
                 self.slices.with(|table| table.put_back(&answered.ask));
                 return Err(failure);
             }

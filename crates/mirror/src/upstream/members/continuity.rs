@@ -15,7 +15,7 @@ use tonic::transport::Channel;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::connection::Connection;
-use super::witness::Witness;
+use super::recent::RecentEvents;
 use crate::index::{Record, Snapshot};
 use crate::upstream::watch::{Update, Watch, WatchOptions};
 use crate::upstream::{is_compacted, own_request};
@@ -79,10 +79,10 @@ impl Connection {
 pub async fn compare_events(
     channel: &Channel,
     options: WatchOptions,
-    witness: &Witness,
+    recent: &RecentEvents,
     reached: Revision,
 ) -> anyhow::Result<Verdict> {
-    let mut own = Vec::from_iter(witness.events.iter().map(Digest::of));
+    let mut own = Vec::from_iter(recent.events.iter().map(Digest::of));
     if options.is_etcd {
         own.retain(|event| event.revision >= reached - MAX_ETCD_REPLAY_REVISIONS);
     }
@@ -99,8 +99,8 @@ pub async fn compare_events(
                 Update::Fragment => {}
                 Update::Events { events, through } => {
                     let digests = (events.iter()).map(|it| Digest::from(Entry::from(&it.version)));
-                    replayed.extend(digests.filter(|event| event.revision <= witness.through));
-                    if through >= witness.through {
+                    replayed.extend(digests.filter(|event| event.revision <= recent.through));
+                    if through >= recent.through {
                         return Ok(judge(&own, &replayed));
                     }
                 }

@@ -8,13 +8,13 @@ mod learning;
 mod member;
 mod origin;
 mod probing;
+mod recent;
 mod roster;
 mod sentinel;
 mod spread;
 mod trust;
 mod version;
 mod vote;
-mod witness;
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock, Weak};
@@ -36,8 +36,8 @@ pub use self::followed::Followed;
 pub use self::member::{Answer, Member};
 pub use self::origin::EtcdGuard;
 use self::probing::Believed;
+use self::recent::RecentEvents;
 use self::trust::{Candidate, Vouched};
-use self::witness::Witness;
 use super::Patience;
 use crate::barrier::Probed;
 use crate::slices::{Slices, Sources};
@@ -70,7 +70,7 @@ pub struct Members {
     /// With the next two, what an unknown server is compared with.
     history: Reader<Index>,
     slices: Arc<Slices>,
-    pub witness: Mutex<Witness>,
+    pub recent: Mutex<RecentEvents>,
     is_edge: bool,
     /// Held during such a comparison.
     comparing: tokio::sync::Mutex<()>,
@@ -118,7 +118,7 @@ impl Members {
             being_compared: Mutex::default(),
             doubts: 0.into(),
             round_trips: Mutex::default(),
-            witness: Mutex::default(),
+            recent: Mutex::default(),
             sources: Mutex::new(Sources::new(urls.len())),
             keys: settings.keys(),
         })

@@ -376,18 +376,18 @@ impl Members {
         answer: Answer,
         trusted: Trusted,
     ) -> anyhow::Result<(Verdict, bool)> {
-        let mut witness = {
-            let mut witness = self.witness.lock();
-            ensure!(witness.era == probe.era, "this cache is starting over");
-            witness.fences += u64::from(trusted != Trusted::Vouch);
-            witness.clone()
+        let mut recent = {
+            let mut recent = self.recent.lock();
+            ensure!(recent.era == probe.era, "this cache is starting over");
+            recent.fences += u64::from(trusted != Trusted::Vouch);
+            recent.clone()
         };
-        let is_whole = witness.copied_at.is_some();
+        let is_whole = recent.copied_at.is_some();
         // The ingest takes a moment to apply what the feed has passed on. It takes for good if it
         // waits for a check of the prefix, and the replay then covers the rest.
         let began = Instant::now();
         while is_whole
-            && self.history.view().revision() < witness.through
+            && self.history.view().revision() < recent.through
             && began.elapsed() < VOUCH_TIMEOUT
         {
             sleep(RETRY_PAUSE).await;
@@ -395,17 +395,17 @@ impl Members {
         let view = self.history.view();
         if view.indexes.era == probe.era {
             // Probes carry the mirror past revisions that change none of its keys.
-            witness.through = witness.through.max(view.revision());
+            recent.through = recent.through.max(view.revision());
         }
         // The feed may have gone beyond the answer, so only a later one can be too low.
         let later = timeout(PROBE_TIMEOUT, connection.probe(probe.applied)).await??;
         let reached = self.followed().revision_in(later.header.as_ref())?;
         ensure!(Run::of(&later) == answer.run, "it has been restarted");
-        if reached < witness.through {
+        if reached < recent.through {
             return Ok((Verdict::Differs, is_whole));
         }
         let is_published = view.indexes.era == probe.era
-            && (witness.copied_at).is_none_or(|at| view.has_state && view.revision() >= at);
+            && (recent.copied_at).is_none_or(|at| view.has_state && view.revision() >= at);
         ensure!(is_published || !is_whole, "this cache is starting over");
         let options = WatchOptions {
             keys: self.keys.clone(),
@@ -413,7 +413,7 @@ impl Members {
             with_previous: false,
             is_etcd: answer.store.is_etcd() && !answer.is_cache,
         };
-        let replay = compare_events(&connection.channel, options, &witness, reached);
+        let replay = compare_events(&connection.channel, options, &recent, reached);
         let verdict = match connection.step(replay).await? {
             Verdict::Differs => Verdict::Differs,
             _ if is_whole => {
@@ -431,13 +431,13 @@ impl Members {
     /// Drops all that was copied from a history which may be gone, so that the mirror can go on as
     /// one that has just started.
     fn doubt(&self) -> anyhow::Result<()> {
-        let mut witness = self.witness.lock();
+        let mut recent = self.recent.lock();
         ensure!(
-            witness.copied_at.is_none(),
+            recent.copied_at.is_none(),
             "this cache's copy has changed meanwhile"
         );
-        witness.is_doubted = true;
-        drop(witness);
+        recent.is_doubted = true;
+        drop(recent);
         self.slices.with(|table| table.drop_contents());
         self.doubts.fetch_add(1, SeqCst);
         Ok(())

@@ -15,7 +15,7 @@ const MAX_EVENTS: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Default)]
-pub struct Witness {
+pub struct RecentEvents {
     pub era: Era,
     /// The latest events, oldest first. Only the first revision may lack some of its events.
     pub(super) events: VecDeque<Arc<Record>>,
@@ -31,7 +31,7 @@ pub struct Witness {
     pub fences: u64,
 }
 
-impl Witness {
+impl RecentEvents {
     /// Forgets everything, for a feed that begins after `through`.
     pub fn begin(&mut self, era: Era, through: Revision) {
         *self = Self {
