@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     });
 
     let base = Base::new(bytes);
-    if let Some(value) = portable::read(bytes, |_| Some(&base)) {
+    if let Some(value) = portable::read_inherited(bytes, |_| Some(&base)) {
         assert_eq!(value.read().len(), value.len());
     }
 

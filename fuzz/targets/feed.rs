@@ -2,7 +2,6 @@
 #![no_main]
 
 use tidemark_history::portable;
-use tidemark_kv::revealed::ReceivedBases;
 
 #[derive(Debug, arbitrary::Arbitrary)]
 enum Piece<'a> {
@@ -12,7 +11,7 @@ enum Piece<'a> {
 
 libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<Piece>)| {
     let (common, pieces) = input;
-    let (received, mut bytes) = (ReceivedBases::default(), Vec::new());
+    let mut bytes = Vec::new();
     for piece in pieces {
         match piece {
             Piece::Repeated { start, length } => {
@@ -21,12 +20,12 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<Piece>)| {
             Piece::New(new) => bytes.extend(new),
         }
     }
-    _ = received.read(&bytes).map(|it| it.to_bytes());
+    _ = portable::read(&bytes).map(|it| it.to_bytes());
     // Shorter values are not packed.
     bytes.resize(bytes.len().max(1024), b' ');
 
-    let value = portable::read(&portable::make(&bytes, b"outline"), |_| None);
+    let value = portable::read(&portable::make(&bytes, b"outline"));
     let mut on_the_wire = Vec::new();
     portable::write(&value.unwrap(), &mut on_the_wire);
-    assert_eq!(*received.read(&on_the_wire).unwrap().read(), *bytes);
+    assert_eq!(*portable::read(&on_the_wire).unwrap().read(), *bytes);
 });

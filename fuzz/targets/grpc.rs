@@ -118,6 +118,7 @@ async fn answers(calls: &[Call<'_>], frame_bytes: usize) -> Vec<Answer> {
     let (routes, run) = assemble(
         Config::new("a", members, 1),
         limits,
+        tidemark_store::FirstRevision::default(),
         Arc::new(MemoryDisk::default()),
         Dialer::from_fn(|url| panic!("a lone member dialled {url}")),
         CancellationToken::new(),

@@ -49,7 +49,7 @@ fn check(value: &[u8], rest: &[u8]) {
     ));
 
     served(pods, value, &decode_stored(pods, KEY, value, Some(rest)));
-    let old: Value = portable::read(&portable::make(rest, &outline), |_| None).unwrap();
+    let old: Value = portable::read(&portable::make(rest, &outline)).unwrap();
     assert_eq!(*old.read(), *rest);
     judge_overwrite(pods, KEY, value, (&old, 2));
 
