@@ -13,7 +13,6 @@ use tidemark_history::{HistoryId, KeyRange, Reader, Revision};
 use tidemark_kube::Collection;
 use tidemark_kv::{StoreKind, Timelines};
 use tidemark_load::Board;
-use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::source::{EarlierOutcome, Slice};
 use tidemark_mirror::{Index, Need};
 use tidemark_net::Policy;
@@ -137,15 +136,15 @@ impl Backend for EtcdSide {
     }
 
     fn check_restores(&self, revision: Revision) -> Result<(), Error> {
-        match self.mirror.verdict_on(revision) {
-            Verdict::Trusted => Ok(()),
-            Verdict::Reused | Verdict::MayBeLost => Err(Error::Compacted),
-            Verdict::Unexplained | Verdict::Unchecked => Err(Error::Unhealthy),
+        match self.mirror.validity().check(revision) {
+            Ok(_) => Ok(()),
+            Err(why) if why.is_temporary() => Err(Error::Unhealthy),
+            Err(_) => Err(Error::Compacted),
         }
     }
 
     fn may_have_gone_back(&self) -> bool {
-        self.mirror.doubts().are_any()
+        self.mirror.validity().doubts.are_any()
     }
 
     /// An outage that a compaction has overtaken begins an era too.
@@ -154,7 +153,7 @@ impl Backend for EtcdSide {
     }
 
     async fn wait_for_restore_check(&self) {
-        self.mirror.checked_restore_verdict().await;
+        self.mirror.wait_for_restore_check().await;
     }
 
     /// Calls reach a restored etcd as soon as the cache has noticed. The verdict comes a moment later,

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use futures::{FutureExt, TryFutureExt};
 use tidemark_history::Revision;
 use tidemark_kube::{Expiry, Read};
+use tidemark_replica::{Validity, Verdict};
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
 use crate::proof::Prefix;
-use crate::restores::{Doubts, Verdict};
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::source::Age;
@@ -108,25 +108,23 @@ impl Mirror {
         self.reach.extent().first
     }
 
-    /// Whether a revision that a client names may be one of a history that a restore of etcd has
-    /// replaced. Ask after getting the view that is to be served.
+    /// The verdict in [`Mirror::validity`].
     pub fn restore_verdict(&self) -> Verdict {
         self.upstream.restores.verdict()
     }
 
-    /// The same for one `revision`. Every read that goes on from a client's revision has to pass this.
-    pub fn verdict_on(&self, revision: Revision) -> Verdict {
-        let (restores, followed) = (&self.upstream.restores, self.upstream.members.followed());
-        match restores.verdict() {
-            Verdict::Trusted if restores.doubts().may_be_lost(revision.0) => Verdict::MayBeLost,
-            Verdict::Trusted if followed.reissues(revision) => Verdict::MayBeLost,
-            verdict => verdict,
+    /// What restores of the store have left of its revisions. Ask after getting the view that is to be
+    /// served, and add the floors that concern the read.
+    pub fn validity(&self) -> Validity {
+        let reissued = self.upstream.members.followed().reissued;
+        // The doubts are set before their verdict, so they are read after it.
+        let verdict = self.restore_verdict();
+        Validity {
+            verdict,
+            doubts: self.upstream.restores.doubts(),
+            reissued,
+            ..Validity::default()
         }
-    }
-
-    /// The revisions that etcd may have issued twice even under a good verdict. Ask after the verdict.
-    pub fn doubts(&self) -> Doubts {
-        self.upstream.restores.doubts()
     }
 
     /// Whether this process has found etcd restored.
@@ -134,9 +132,9 @@ impl Mirror {
         self.upstream.restores.has_seen_restore()
     }
 
-    /// The verdict, but it first waits for the check of a new connection, as long as a read waits for proof.
-    pub async fn checked_restore_verdict(&self) -> Verdict {
-        self.upstream.restores.checked_verdict().await
+    /// Waits while the verdict is [`Verdict::Unchecked`], as long as a read waits for proof.
+    pub async fn wait_for_restore_check(&self) {
+        self.upstream.restores.checked_verdict().await;
     }
 
     /// Whether that verdict covers the server that calls are passed on to. The next probe's does.

@@ -316,7 +316,8 @@ impl Memory for GatewayMemory {
     }
 
     async fn doubt_about_revisions(&self) -> Option<Doubt> {
-        let verdict = self.mirror.checked_restore_verdict().await;
+        self.mirror.wait_for_restore_check().await;
+        let verdict = self.mirror.restore_verdict();
         verdict.explanation().map(|why| Doubt {
             why,
             are_reused: verdict == Verdict::Reused,
@@ -324,7 +325,7 @@ impl Memory for GatewayMemory {
     }
 
     fn may_be_lost(&self, revision: i64) -> bool {
-        self.mirror.verdict_on(Revision(revision)) != Verdict::Trusted
+        self.mirror.validity().check(Revision(revision)).is_err()
     }
 
     fn is_store_unchecked(&self) -> bool {

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use http::request::Parts;
-use tidemark_history::Revision;
 use tidemark_kube::Status;
 use tidemark_mirror::source::{Age, Refusal};
 use tidemark_mirror::{Admission, BACKFILL_TIMEOUT, Definitions};
@@ -140,23 +139,5 @@ impl Call {
             true => Ok(()),
             false => Err(self.retry_later("the collections have just been redefined")),
         }
-    }
-
-    /// Fails if the client may have been served `revision` under another definition.
-    pub fn require_same_definition(&self, revision: Revision) -> Result<(), Status> {
-        match self.definitions.admit(&self.read) <= Admission::Since(revision) {
-            true => Ok(()),
-            false => Err(self.redefined_since(revision)),
-        }
-    }
-
-    pub fn redefined_since(&self, revision: Revision) -> Status {
-        Status::expired(
-            tidemark_kube::Expiry::Redefined,
-            format!(
-                "too old resource version: {revision} may have been served under another definition of {}",
-                self.read.collection().resource()
-            ),
-        )
     }
 }

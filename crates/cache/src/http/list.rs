@@ -66,21 +66,10 @@ pub async fn list(
     limit: Option<u64>,
     continued: Option<HistoryId>,
 ) -> Result<Response<Body>, Status> {
-    // Also for a first page, since a cache that is cut off would let its client go on from there.
-    if let Freshness::Exact(revision) = freshness {
-        call.require_trusted_revision(revision).await?;
-        call.require_same_definition(revision)?;
-        call.hear_of_restores().await?;
-    }
-    let State { view, snapshot, .. } = match (continued, freshness) {
-        (Some(identity), Freshness::Exact(revision)) => {
-            call.continued_state(identity, revision).await?
-        }
+    let State { view, snapshot, .. } = match freshness {
+        Freshness::Exact(revision) => call.exact_state(revision, continued).await?,
         _ => call.state(freshness).await?,
     };
-    if let Freshness::Exact(revision) = freshness {
-        call.require_trusted_revision(revision).await?;
-    }
     let (identity, revision) = (view.identity, snapshot.revision);
     let bad =
         Unreadable::find(&view, &snapshot, &call.read).map_err(|bad| call.unreadable(&bad))?;

@@ -6,13 +6,9 @@
 //! the cache does not know. Lists and bookmarks in turn avoid naming such a revision, and watches
 //! avoid resting at one.
 
-use std::convert::Infallible;
-
-use futures::FutureExt;
 use tidemark_history::Revision;
 use tidemark_kube::{Expiry, Status};
 use tidemark_mirror::View;
-use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Age, State};
 use tokio::time::{sleep, timeout};
@@ -72,48 +68,6 @@ impl HoldBack {
 }
 
 impl Call {
-    /// Call before fetching a view of any age. etcd may have been restored, and only a later probe shows
-    /// so. Until then, a revision that a client names or is given may mean another state at other caches.
-    pub async fn hear_of_restores(&self) -> Result<(), Status> {
-        if !self.api.store.names_histories() {
-            // The mirror's own, which need not wait for kube-apiserver. Boxed, because all reads
-            // would pay for its size.
-            Box::pin(self.ask(self.api.source.position(Age::Fresh))).await?;
-        }
-        Ok(())
-    }
-
-    /// Fails while a restore of etcd leaves in doubt which state a client's revision names. Ask after
-    /// getting the view that is to be served.
-    pub async fn require_trusted_revision(&self, revision: Revision) -> Result<(), Status> {
-        let verdict = self.restore_verdict(revision).await?;
-        self.distrust(verdict).map_or(Ok(()), Err)
-    }
-
-    /// A mere election of etcd can delay the check of a new connection, so this waits for that.
-    pub async fn restore_verdict(&self, revision: Revision) -> Result<Verdict, Status> {
-        let verdict = match self.api.store.restore_verdict() {
-            Verdict::Unchecked => {
-                let checking = self.api.store.checked_restore_verdict();
-                self.hold(checking.map(Ok::<_, Infallible>)).await?
-            }
-            verdict => verdict,
-        };
-        let mirror = self.api.store.mirror();
-        Ok(mirror.map_or(verdict, |it| it.verdict_on(revision)))
-    }
-
-    /// The refusal that `verdict` calls for, if any.
-    pub fn distrust(&self, verdict: Verdict) -> Option<Status> {
-        verdict.explanation().map(|why| match verdict {
-            Verdict::Reused | Verdict::MayBeLost => Status::expired(
-                Expiry::OtherHistory,
-                format!("too old resource version: {why}"),
-            ),
-            _ => self.retry_later(why),
-        })
-    }
-
     /// Whether `revision`, which `view` has reached, is known to hold at most one event for this read.
     pub fn is_resume_point(&self, view: &View, revision: Revision) -> bool {
         let read = &self.read;

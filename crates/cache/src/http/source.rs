@@ -9,6 +9,7 @@ use tidemark_history::Revision;
 use tidemark_kube::{Freshness, Status, Verb};
 use tidemark_mirror::source::{Age, Past, Refusal, State};
 use tidemark_mirror::{Unproven, View, Watch};
+use tidemark_replica::CheckedRevision;
 use tokio::time::{Instant, timeout};
 
 use super::Call;
@@ -105,11 +106,8 @@ impl Call {
             Freshness::Consistent => self.latest_state(Age::Fresh).await?,
             Freshness::Any => self.latest_state(Age::Any).await?,
             Freshness::NotOlderThan(revision) => self.state_from(Age::Any, revision).await?,
-            Freshness::Exact(revision) => {
-                self.state_from(Age::Any, revision).await?;
-                let past = self.source.past_state(&self.read, self.past(revision));
-                return self.ask(past).await;
-            }
+            // Boxed, because no get comes here and all would pay for its size.
+            Freshness::Exact(revision) => return Box::pin(self.exact_state(revision, None)).await,
         };
         Ok(match self.read.verb {
             Verb::List { .. } => self.resumable_state(state).await,
@@ -118,21 +116,19 @@ impl Call {
     }
 
     /// How this caller may reach back to `revision`.
-    pub fn past(&self, revision: Revision) -> Past {
+    pub fn past(&self, revision: CheckedRevision) -> Past {
         let selector = &self.read.selector;
         // A node may ask for its own name in all namespaces, whose slice is the whole collection. Some
         // of those objects are not its to read, so only the past of all keys may decide.
         let is_own = || selector.owner().is_some() || selector.keys().single_key().is_some();
         let is_shared = matches!(self.rights, Rights::Selection) && !is_own();
-        Past {
-            revision,
-            may_use_slice: !is_shared || self.source.history().view().floor <= revision,
-        }
+        let is_in_window = || self.source.history().view().floor <= revision.get();
+        Past::new(revision, !is_shared || is_in_window())
     }
 
     /// Follows the changes after `after` that the read may select.
-    pub fn cursor(&self, view: &View, after: Revision) -> Result<Watch, Status> {
-        let cursor = self.source.follow(view, &self.read, after);
+    pub fn cursor(&self, view: &View, after: CheckedRevision) -> Result<Watch, Status> {
+        let cursor = self.source.follow(view, &self.read, after.get());
         self.require_current_definitions().map(|()| cursor)
     }
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use tidemark_kube::Collection;
-use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::source::Source;
 use tidemark_mirror::{Keeper, Metrics, Mirror, Report};
 
@@ -32,19 +30,13 @@ pub trait Store: Send + Sync {
     /// How well the cache is following it.
     fn report(&self) -> Report;
 
-    /// What writes go through, if the cache takes any.
+    /// What follows it, judges its restores and takes writes, unless the cache has only the Kubernetes API.
     fn mirror(&self) -> Option<&Mirror> {
         None
     }
 
     /// Which collections it has, and since when.
     fn definitions(&self) -> &Keeper;
-
-    /// Whether a client's revision may be one of a replaced history. Ask after getting a view.
-    fn restore_verdict(&self) -> Verdict;
-
-    /// See [`Mirror::checked_restore_verdict`].
-    fn checked_restore_verdict(&self) -> BoxFuture<'_, Verdict>;
 
     /// Whether it takes a new identity for every new history, and so tells their revisions apart.
     fn names_histories(&self) -> bool;
@@ -90,14 +82,6 @@ impl Store for Mirror {
 
     fn definitions(&self) -> &Keeper {
         Mirror::definitions(self)
-    }
-
-    fn restore_verdict(&self) -> Verdict {
-        Mirror::restore_verdict(self)
-    }
-
-    fn checked_restore_verdict(&self) -> BoxFuture<'_, Verdict> {
-        Box::pin(Mirror::checked_restore_verdict(self))
     }
 
     fn names_histories(&self) -> bool {

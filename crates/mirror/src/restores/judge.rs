@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::processes::Processes;
-use super::unwitnessed::Unwitnessed;
+use super::{Doubts, Unwitnessed, Verdict};
 
 /// The manual asks for a bump of 1,000,000,000. The rest is for the new log's entries that make no revision.
 const PROPER_BUMP: i64 = 900_000_000;
@@ -17,67 +17,6 @@ const PROPER_BUMP: i64 = 900_000_000;
 const RENEWAL_REVISIONS: i64 = 100_000;
 /// A log makes no revision with its first entries: its first member, its first leader, and that member's address.
 const OPENING_ENTRIES: i64 = 3;
-
-/// Whether a revision that a client names can be taken for one of the present history.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Verdict {
-    /// It can.
-    #[default]
-    Trusted,
-    /// etcd was restored without a proper bump. Clients have to list again.
-    Reused,
-    /// etcd was restored before any cache kept a note, so only the operator knows how.
-    Unexplained,
-    /// etcd has not answered a reading since the cache connected to it.
-    Unchecked,
-    /// Only this revision cannot. See [`Doubts::may_be_lost`].
-    MayBeLost,
-}
-
-impl Verdict {
-    /// What has happened and what ends it, unless revisions are trusted.
-    pub fn explanation(self) -> Option<&'static str> {
-        match self {
-            Self::Trusted => None,
-            Self::Reused => Some(
-                "etcd has gone back to an earlier state and may use revisions twice, so every watch or page from a revision is refused; \
-                 restore it again with --bump-revision, or restart its clients and run `tidemark accept-restore`",
-            ),
-            Self::Unexplained => Some(
-                "etcd was restored at some time, and holds no note that says how, so every watch or page from a revision has to wait; \
-                 run `tidemark accept-restore` once no client has been running since before that restore",
-            ),
-            Self::MayBeLost => {
-                Some("the store may have been restored since then, and may have issued it again")
-            }
-            Self::Unchecked => Some("the cache has yet to check whether etcd was restored"),
-        }
-    }
-}
-
-/// The single revisions that are in doubt even under a good verdict.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Doubts {
-    /// As in [`Note::floor`].
-    pub floor: i64,
-    /// As in [`Note::unwitnessed`], but for those that this cache has witnessed.
-    pub unwitnessed: Unwitnessed,
-}
-
-impl Doubts {
-    /// Whether any revision is in doubt.
-    pub fn are_any(&self) -> bool {
-        self.floor > 0 || self.unwitnessed != Unwitnessed::default()
-    }
-
-    /// Whether a client's state at `revision` may be that of a lost history.
-    pub fn may_be_lost(&self, revision: i64) -> bool {
-        // The last of a span may be the head, and a new list must lead to a revision that is served.
-        revision < self.floor
-            || (self.unwitnessed.contains(revision) && self.unwitnessed.contains(revision + 1))
-    }
-}
 
 /// A point in one Raft log. No later point of that log has a higher lead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,6 @@ mod note;
 mod processes;
 #[cfg(test)]
 mod tests;
-mod unwitnessed;
 mod witness;
 
 use std::collections::VecDeque;
@@ -18,14 +17,14 @@ use parking_lot::{Mutex, RwLock};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::Revision;
+pub use tidemark_replica::{Doubts, Spans as Unwitnessed, Verdict};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::judge::{Doubts, Judge, Mark, Memory, Note, Reading, Verdict};
+pub use self::judge::{Judge, Mark, Memory, Note, Reading};
 pub use self::note::{NOTE_KEY, accept_restore};
 use self::note::{Stamp, StoredNote};
 pub use self::processes::Processes;
-pub use self::unwitnessed::Unwitnessed;
 pub(crate) use self::witness::Events;
 pub use self::witness::Location as WitnessLocation;
 use self::witness::{Evidence, Keeper, Witness};

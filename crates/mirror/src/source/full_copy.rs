@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Expiry, Read};
+use tidemark_replica::CheckedRevision;
 use tokio::time::{Instant, timeout};
 
 use super::{Abilities, Age, Past, Refusal, Source, State};
@@ -143,10 +144,14 @@ impl Source for FullCopy {
         self.0.state_at(view, at.revision)
     }
 
-    async fn forgotten_state(&self, read: &Read, at: Revision) -> Result<Option<State>, Refusal> {
+    async fn forgotten_state(
+        &self,
+        read: &Read,
+        at: CheckedRevision,
+    ) -> Result<Option<State>, Refusal> {
         self.copy(Wants::State, Age::Any).await?;
         let why = "the cache is still fetching the state that this list began with";
-        let fetched = timeout(BACKFILL_TIMEOUT, self.0.old_state(&read.keys, at)).await;
+        let fetched = timeout(BACKFILL_TIMEOUT, self.0.old_state(&read.keys, at.get())).await;
         let view = fetched.or(Err(Refusal::NotYet(why)))?;
         view.map(State::latest).transpose()
     }

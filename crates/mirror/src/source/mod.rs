@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Expiry, Read};
+use tidemark_replica::CheckedRevision;
 pub use tidemark_slices::Slice;
 
 pub use self::earlier_past::EarlierOutcome;
@@ -32,7 +33,11 @@ pub trait Source: Send + Sync {
     async fn past_state(&self, read: &Read, at: Past) -> Result<State, Refusal>;
 
     /// The same for a later page, once [`Source::past_state`] has failed as too old.
-    async fn forgotten_state(&self, read: &Read, at: Revision) -> Result<Option<State>, Refusal>;
+    async fn forgotten_state(
+        &self,
+        read: &Read,
+        at: CheckedRevision,
+    ) -> Result<Option<State>, Refusal>;
 
     /// Waits for a view from which to follow the changes that `read` may select: those `after` a
     /// revision, or else from now on. If the older ones cannot be had, the view's floor says so.
@@ -88,14 +93,25 @@ pub enum Age {
     Any,
 }
 
-/// A revision that may have left the window.
+/// A revision that may have left the window. A reader can make one only of a revision that it has checked.
 #[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
 pub struct Past {
     /// The window has to reach back to this.
     pub revision: Revision,
     /// Whether the read's slice may supply what the window lacks. How far back that reaches depends on
     /// when its objects changed, which not every reader may find out.
     pub may_use_slice: bool,
+}
+
+impl Past {
+    /// See the fields.
+    pub fn new(revision: CheckedRevision, may_use_slice: bool) -> Self {
+        Self {
+            revision: revision.get(),
+            may_use_slice,
+        }
+    }
 }
 
 /// Why a source has no answer, and so what its reader should do.

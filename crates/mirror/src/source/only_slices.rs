@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_history::{Reader, Revision};
 use tidemark_kube::{Expiry, Read};
+use tidemark_replica::CheckedRevision;
 
 use super::{Abilities, Age, Past, Refusal, Source, State};
 use crate::barrier::Wants;
@@ -55,7 +56,11 @@ impl Source for OnlySlices {
         self.0.state_at(view, at.revision)
     }
 
-    async fn forgotten_state(&self, _: &Read, _: Revision) -> Result<Option<State>, Refusal> {
+    async fn forgotten_state(
+        &self,
+        _: &Read,
+        _: CheckedRevision,
+    ) -> Result<Option<State>, Refusal> {
         Err(Unproven::TooWide.into())
     }
 

@@ -11,6 +11,7 @@ use tidemark_kube::{Catalog, Expiry, Read};
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
 use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Metrics, Trimmed, View, Watch};
+use tidemark_replica::CheckedRevision;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -180,7 +181,11 @@ impl Source for Reflected {
         State::at(self.view(Age::Any).await?, at.revision)
     }
 
-    async fn forgotten_state(&self, _: &Read, _: Revision) -> Result<Option<State>, Refusal> {
+    async fn forgotten_state(
+        &self,
+        _: &Read,
+        _: CheckedRevision,
+    ) -> Result<Option<State>, Refusal> {
         Ok(None)
     }
 

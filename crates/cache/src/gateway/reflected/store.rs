@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tidemark_gateway::KindName;
 use tidemark_history::Revision;
 use tidemark_kube::Catalog;
-use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::source::Source;
 use tidemark_mirror::{Keeper, Metrics, Report, Settings};
 
@@ -104,15 +102,6 @@ impl Store for ReflectedKinds {
 
     fn definitions(&self) -> &Keeper {
         &self.definitions
-    }
-
-    /// A kind whose revisions go back starts over by itself.
-    fn restore_verdict(&self) -> Verdict {
-        Verdict::Trusted
-    }
-
-    fn checked_restore_verdict(&self) -> BoxFuture<'_, Verdict> {
-        Box::pin(std::future::ready(self.restore_verdict()))
     }
 
     /// Kubernetes asks that a restore never reuses a revision, and no probe would show that it has.

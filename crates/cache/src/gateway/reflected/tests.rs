@@ -11,6 +11,7 @@ use tidemark_gateway::{
 use tidemark_history::Revision;
 use tidemark_kube::{Definition, Read, Request};
 use tidemark_mirror::source::{Age, Past, Refusal, Source};
+use tidemark_replica::Validity;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -148,10 +149,7 @@ impl Followed {
 
     /// The revision of each event after `from`, and of the version that it replaced.
     async fn resume(&self, from: i64) -> Option<Vec<(i64, i64)>> {
-        let past = Past {
-            revision: Revision(from - 1),
-            may_use_slice: false,
-        };
+        let past = past_of_resume(from);
         let view = self.kind.changes(&self.read, Some(past)).await.unwrap();
         let events = view.events(Revision(from), view.revision());
         let events = events.map(|it| (it.revision.0, it.previous.as_ref().unwrap().mod_revision.0));
@@ -165,6 +163,11 @@ fn all_after(from: i64) -> Option<Vec<(i64, i64)>> {
             .map(|nth| (nth * 10, nth * 10 - 30))
             .collect(),
     )
+}
+
+fn past_of_resume(from: i64) -> Past {
+    let from = Validity::default().check(Revision(from)).unwrap();
+    Past::new(from.before_its_events(), false)
 }
 
 #[tokio::test]
@@ -226,10 +229,7 @@ async fn a_resume_that_waits_in_vain_for_a_bookmark_is_left_to_kube_apiserver() 
     };
     let followed = Followed::new(model, 900);
     let refusal = async |from: i64| {
-        let past = Past {
-            revision: Revision(from - 1),
-            may_use_slice: false,
-        };
+        let past = past_of_resume(from);
         followed
             .kind
             .changes(&followed.read, Some(past))

@@ -32,6 +32,7 @@ use tidemark_kube::{Catalog, Expiry, Read, Verb};
 use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
 use tidemark_mirror::{Hold, Holds, Index, Mirror, Need, Trimmed, View, Watch};
+use tidemark_replica::CheckedRevision;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -321,7 +322,11 @@ impl Source for Shown {
     }
 
     /// The store has only its own bytes.
-    async fn forgotten_state(&self, _: &Read, _: Revision) -> Result<Option<State>, Refusal> {
+    async fn forgotten_state(
+        &self,
+        _: &Read,
+        _: CheckedRevision,
+    ) -> Result<Option<State>, Refusal> {
         Ok(None)
     }
 

@@ -19,6 +19,7 @@ use tidemark_kube::{EventType, Renderer, Status};
 use tidemark_mirror::selection::{Selection, Unreadable, watch_topic};
 use tidemark_mirror::source::{Age, State};
 use tidemark_mirror::{Record, View};
+use tidemark_replica::CheckedRevision;
 
 use self::change::Change;
 pub use self::change::concerns;
@@ -74,7 +75,7 @@ async fn with_state(
         return Err(call.unreadable(&record));
     }
     let start = start_at(call, &view, revision);
-    let cursor = call.cursor(&view, revision)?;
+    let cursor = call.cursor(&view, CheckedRevision::of_own(&snapshot))?;
     let selection = Selection::new(&view, snapshot, &call.read);
     drop(view);
 
@@ -146,21 +147,27 @@ async fn large_state(
 async fn from_now(call: &Arc<Call>, bookmarks: bool) -> Result<Response<Body>, Status> {
     let view = call.ask(call.source.changes(&call.read, None)).await?;
     let start = start_at(call, &view, view.revision());
-    changes_after(call, &view, view.revision(), start, bookmarks)
+    changes_after(
+        call,
+        &view,
+        CheckedRevision::of_own(&view.head),
+        start,
+        bookmarks,
+    )
 }
 
 fn changes_after(
     call: &Arc<Call>,
     view: &View,
-    revision: Revision,
+    after: CheckedRevision,
     start: Start,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
     let cursor = match start {
-        Start::Unverified => call.cursor(view, revision - 1),
-        Start::Resumable | Start::Split => call.cursor(view, revision),
+        Start::Unverified => call.cursor(view, after.before_its_events()),
+        Start::Resumable | Start::Split => call.cursor(view, after),
     }?;
-    let transfer = open_transfer(call)?;
+    let (transfer, revision) = (open_transfer(call)?, after.get());
     // A slice's past may come without a state, although the mirror has one.
     let latest = (!view.has_state).then(|| call.source.history().view());
     let state = latest.as_deref().filter(|it| it.has_state).unwrap_or(view);

@@ -68,12 +68,9 @@ pub async fn run(
 ) -> Result<Response<Vec<u8>>, Status> {
     // A version that the client has from a lost history could match a write that it has never seen.
     if write.verb != WriteVerb::Create
-        && let Some(why) = call
-            .restore_verdict(Revision(i64::MAX))
-            .await?
-            .explanation()
+        && let Err(why) = call.validity().await?.check_verdict()
     {
-        return Err(call.retry_later(why));
+        return Err(call.retry_later(why.explanation()));
     }
     let rights = Arc::new(rights);
     let budget_above = |least| BUDGETS.into_iter().find(|it| *it > least);
@@ -224,7 +221,7 @@ impl Swap<'_> {
 
     /// The version, if etcd may have given its revision to a lost one too.
     fn doubted_version(&self) -> Option<Version> {
-        let is_doubted = |it: &&Version| self.store.doubts().unwitnessed.contains(it.revision.0);
+        let is_doubted = |it: &&Version| self.store.validity().is_version_in_doubt(it.revision);
         self.version.as_ref().filter(is_doubted).cloned()
     }
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_history::{Cursor, History, KeyRange, Reader, Revision};
 use tidemark_kube::{Catalog, Collection, Expiry, Read, Verb};
+use tidemark_replica::CheckedRevision;
 use tokio::time::sleep;
 
 use self::derive::{Transition, names_in, namespace};
@@ -202,7 +203,11 @@ impl Source for ImpliedNamespaces {
     }
 
     /// It would take the old state of every collection.
-    async fn forgotten_state(&self, _: &Read, _: Revision) -> Result<Option<State>, Refusal> {
+    async fn forgotten_state(
+        &self,
+        _: &Read,
+        _: CheckedRevision,
+    ) -> Result<Option<State>, Refusal> {
         Ok(None)
     }
 

@@ -15,6 +15,7 @@ use tidemark_etcd::{Expected, Guard};
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kv::{Mismatch, Position, Timeline, Timelines};
 use tidemark_proto::etcdserverpb::ResponseHeader;
+use tidemark_replica::Spans;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tonic::Status;
@@ -39,8 +40,9 @@ pub struct Followed {
     pub identity: HistoryId,
     /// The newest ends at the highest revision of any answer. Only a change of the list wakes anybody.
     timelines: Option<watch::Sender<Timelines>>,
-    /// Its revision when the cache took it on. [`crate::phase::Course::oldest`] guards the earlier ones.
-    since: Revision,
+    /// The revisions that the cache has seen another history issue too, from where it took this one on.
+    /// [`crate::phase::Course::oldest`] guards the earlier ones.
+    pub reissued: Spans,
     /// The revision below the one to which it jumped as it began, or zero if the store had forgotten that.
     skipped: Revision,
     /// The histories before it, latest first.
@@ -72,23 +74,19 @@ impl Followed {
             revisions: Revision(oldest.first).max(self.skipped + 1)..=position.revision,
         });
         let replaced = seen.iter().chain(&self.replaced).take(REPLACED_KEPT);
+        let of_others = (replaced.clone().filter(|it| it.identity != identity))
+            .map(|it| Spans::between(it.revisions.start().0 - 1, it.revisions.end().0));
         let newest = timelines.as_ref().and_then(Timelines::newest);
         Self {
             era,
             identity,
-            since: Revision(newest.map_or(0, |it| it.last)),
+            reissued: (of_others.fold(Spans::default(), Spans::union))
+                .above(newest.map_or(0, |it| it.last) - 1),
             skipped,
             replaced: replaced.cloned().collect(),
             timelines: timelines.map(watch::Sender::new),
             probe_wanted: self.probe_wanted.clone(),
         }
-    }
-
-    /// Whether the cache has seen another history issue `revision` too, as after a restore by a wrong clock.
-    pub fn reissues(&self, revision: Revision) -> bool {
-        let has_issued =
-            |it: &Seen| it.identity != self.identity && it.revisions.contains(&revision);
-        revision >= self.since && self.replaced.iter().any(has_issued)
     }
 
     pub fn has_timelines(&self) -> bool {

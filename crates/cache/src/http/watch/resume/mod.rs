@@ -25,18 +25,17 @@ pub async fn resume(
     from: Revision,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
-    let (hand_off, admission) = (&call.api.hand_off, call.definitions.admit(&call.read));
+    let hand_off = &call.api.hand_off;
     let (mut found, mut has_passed_barrier) = (Found::Nothing, false);
     let counts_forgotten_events = call.source.abilities().counts_forgotten_events;
     let mut has_heard_of_restores = call.api.store.names_histories();
     let mut view: Option<Arc<View>> = None;
     loop {
-        let verdict = call.restore_verdict(from).await?;
+        let checked = call.validity().await?.check(from);
         let next = plan(&Facts {
             from,
-            admission,
             hand_off: hand_off.resume(from),
-            verdict,
+            checked,
             found,
             has_heard_of_restores,
             has_passed_barrier,
@@ -53,21 +52,26 @@ pub async fn resume(
             }
             Plan::Fetch(after) => {
                 let is_first_try = !matches!(found, Found::Gap { .. });
+                let may_learn_more = checked
+                    .ok()
+                    .filter(|_| is_first_try && counts_forgotten_events);
                 drop(view.take());
                 let fetching = call.source.changes(&call.read, Some(call.past(after)));
                 match call.try_ask(fetching).await {
-                    Ok(Ok(fetched)) if is_first_try && fetched.floor <= after => Found::Window {
-                        head: view.insert(fetched).revision(),
-                    },
+                    Ok(Ok(fetched)) if is_first_try && fetched.floor <= after.get() => {
+                        Found::Window {
+                            head: view.insert(fetched).revision(),
+                        }
+                    }
                     Ok(Ok(fetched)) => Found::Gap {
                         floor: fetched.floor,
                         quiet_until: call.same_point_in_window(view.insert(fetched), from),
-                        may_learn_more: is_first_try && counts_forgotten_events,
+                        may_learn_more,
                     },
                     Ok(Err(Refusal::TooOld { floor, .. })) => Found::Gap {
                         floor,
                         quiet_until: None,
-                        may_learn_more: is_first_try && counts_forgotten_events,
+                        may_learn_more,
                     },
                     Ok(Err(refusal)) => return Err(call.refused(refusal)),
                     Err(_) if !is_first_try && hand_off.resume(from) != Resume::Serve => {
@@ -83,7 +87,7 @@ pub async fn resume(
             }
             Plan::SendOn => return Ok(Box::pin(send_on(call, from)).await),
             Plan::Wait(longest) => return wait_for_proof(call, from, longest),
-            Plan::Distrust => return Err(call.distrust(verdict).expect("it is not trusted")),
+            Plan::Refuse(why) => return Err(call.invalid(from, why)),
             Plan::TooOld(cause) => return Err(too_old(call, from, cause)),
         };
     }
@@ -109,6 +113,5 @@ fn too_old(call: &Call, from: Revision, cause: Cause) -> Status {
                 "too old resource version: the store has not reached {from}, so it is from another history"
             ),
         ),
-        Cause::Redefined => call.redefined_since(from),
     }
 }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use tidemark_history::Revision;
-use tidemark_mirror::Admission;
-use tidemark_mirror::restores::Verdict;
+use tidemark_replica::{CheckedRevision, InvalidRevision};
 
 use super::super::follower::Start;
 use crate::handoff::Resume;
@@ -15,13 +14,11 @@ use crate::http::resume_point::FIRST_REVISION;
 pub struct Facts {
     /// The revision that the client named.
     pub from: Revision,
-    /// Since when the collection has had its definition.
-    pub admission: Admission,
     /// Read these two after each wait, which may have changed them.
     pub hand_off: Resume,
-    pub verdict: Verdict,
+    pub checked: Result<CheckedRevision, InvalidRevision>,
     pub found: Found,
-    /// Whether `verdict` covers every restore from before the client asked.
+    /// Whether `checked` covers every restore from before the client asked.
     pub has_heard_of_restores: bool,
     pub has_passed_barrier: bool,
 }
@@ -39,8 +36,8 @@ pub enum Found {
     Gap {
         floor: Revision,
         quiet_until: Option<Revision>,
-        /// Whether a fetch that leaves out the client's own revision could still show that.
-        may_learn_more: bool,
+        /// The client's revision, if a fetch that leaves out its events could still show that.
+        may_learn_more: Option<CheckedRevision>,
     },
     /// The barrier has shown the store to be at `revision`.
     Store {
@@ -54,19 +51,19 @@ pub enum Found {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plan {
     /// Send the changes after this revision, from the window that was fetched last.
-    Serve(Revision, Start),
+    Serve(CheckedRevision, Start),
     /// Wait for a probe, since the revision may come from a restored etcd that this cache has not met.
     HearOfRestores,
     /// Get the changes after this revision.
-    Fetch(Revision),
+    Fetch(CheckedRevision),
     /// Find out how far the store is.
     AwaitBarrier,
     /// End the watch cleanly, so that the client tries another cache at once.
     SendOn,
     /// This cache has no news for the client. Let it wait for some, for at most this long.
     Wait(Duration),
-    /// Refuse as the verdict on restores says: as too old, or for now.
-    Distrust,
+    /// The revision may mean something else to the client. Refuse it as too old, or for now.
+    Refuse(InvalidRevision),
     /// The client has to list again.
     TooOld(Cause),
 }
@@ -78,21 +75,24 @@ pub enum Cause {
     Forgotten(Revision),
     /// The store has not reached it, so it is from another history.
     Unreached,
-    /// The collection has had another definition since.
-    Redefined,
 }
 
 pub fn plan(facts: &Facts) -> Plan {
-    let Facts { from, found, .. } = *facts;
+    let Facts {
+        from,
+        checked,
+        found,
+        ..
+    } = *facts;
     // The events of the client's own revision are counted, to tell whether it may lack some of them.
     let (start, oldest_needed) = match from <= FIRST_REVISION {
-        true => (Start::Resumable, from),
-        false => (Start::Unverified, from - 1),
+        true => (Start::Resumable, checked),
+        false => (
+            Start::Unverified,
+            checked.map(CheckedRevision::before_its_events),
+        ),
     };
-    let if_trusted = |plan| match facts.verdict {
-        Verdict::Trusted => plan,
-        _ => Plan::Distrust,
-    };
+    let serve = checked.map_or_else(Plan::Refuse, |from| Plan::Serve(from, start));
     // The cache may have lost its window, and others may still have theirs.
     let unless_handed_off = |plan| match facts.hand_off {
         Resume::Serve => plan,
@@ -100,9 +100,7 @@ pub fn plan(facts: &Facts) -> Plan {
         Resume::Wait(longest) => Plan::Wait(longest),
     };
     match found {
-        Found::Window { head } if head >= from || facts.has_passed_barrier => {
-            if_trusted(Plan::Serve(from, start))
-        }
+        Found::Window { head } if head >= from || facts.has_passed_barrier => serve,
         // Either this cache lags, or the revision is from another history, and waiting for it would
         // skip every change until then. Only a 410 makes all clients list again.
         Found::Window { .. } => Plan::AwaitBarrier,
@@ -110,23 +108,23 @@ pub fn plan(facts: &Facts) -> Plan {
         // The watch then ends as too old, with all the others of the replaced history.
         Found::Store {
             is_replaced: true, ..
-        } => if_trusted(Plan::Serve(from, start)),
+        } => serve,
         // The window may have been replaced during the barrier, so the resume is judged again.
         // A refusal should not first fetch older events.
-        Found::Nothing | Found::Store { .. } => unless_handed_off(if_trusted(
-            match facts.admission <= Admission::Since(from) {
-                true if facts.has_heard_of_restores => Plan::Fetch(oldest_needed),
-                true => Plan::HearOfRestores,
-                false => Plan::TooOld(Cause::Redefined),
-            },
-        )),
+        Found::Nothing | Found::Store { .. } => unless_handed_off(match oldest_needed {
+            Ok(after) if facts.has_heard_of_restores => Plan::Fetch(after),
+            Ok(_) => Plan::HearOfRestores,
+            Err(why) => Plan::Refuse(why),
+        }),
         Found::Gap {
             quiet_until: Some(point),
             ..
-        } => if_trusted(Plan::Serve(point, Start::Resumable)),
+        } => checked.map_or_else(Plan::Refuse, |from| {
+            Plan::Serve(from.skip_to(point), Start::Resumable)
+        }),
         // A slice's source may have forgotten that revision's events, but not how many there were.
         Found::Gap {
-            may_learn_more: true,
+            may_learn_more: Some(from),
             ..
         } => Plan::Fetch(from),
         Found::Gap { floor, .. } => unless_handed_off(Plan::TooOld(Cause::Forgotten(floor))),

@@ -3,18 +3,25 @@
 use std::time::Duration;
 
 use tidemark_history::Revision;
-use tidemark_mirror::Admission;
-use tidemark_mirror::restores::Verdict;
+use tidemark_replica::InvalidRevision::{Distrusted, Redefined};
+use tidemark_replica::{CheckedRevision, Validity, Verdict};
 
 use super::super::follower::Start::{Resumable, Unverified};
-use super::plan::Cause::{Forgotten, Redefined, Unreached};
-use super::plan::Plan::{self, AwaitBarrier, Distrust, Fetch, SendOn, Serve, TooOld};
+use super::plan::Cause::{Forgotten, Unreached};
+use super::plan::Plan::{self, AwaitBarrier, Fetch, Refuse, SendOn, Serve, TooOld};
 use super::plan::{Facts, Found, plan};
 use crate::handoff::Resume;
 
 const FROM: Revision = Revision(10);
-const SERVE: Plan = Serve(FROM, Unverified);
 const FORGOTTEN: Plan = TooOld(Forgotten(Revision(20)));
+
+fn checked(revision: i64) -> CheckedRevision {
+    Validity::default().check(Revision(revision)).unwrap()
+}
+
+fn serve() -> Plan {
+    Serve(checked(FROM.0), Unverified)
+}
 
 fn window(head: i64) -> Found {
     let head = Revision(head);
@@ -25,7 +32,7 @@ fn gap(quiet_until: Option<i64>, may_learn_more: bool) -> Found {
     Found::Gap {
         floor: Revision(20),
         quiet_until: quiet_until.map(Revision),
-        may_learn_more,
+        may_learn_more: may_learn_more.then(|| checked(FROM.0)),
     }
 }
 
@@ -42,9 +49,8 @@ fn check(change: impl Fn(&mut Facts), rows: &[(Found, Plan)]) {
     for &(found, expected) in rows {
         let mut facts = Facts {
             from: FROM,
-            admission: Admission::Since(FROM),
             hand_off: Resume::Serve,
-            verdict: Verdict::Trusted,
+            checked: Ok(checked(FROM.0)),
             found,
             has_heard_of_restores: true,
             has_passed_barrier: matches!(found, Found::Store { .. }),
@@ -57,11 +63,11 @@ fn check(change: impl Fn(&mut Facts), rows: &[(Found, Plan)]) {
 #[test]
 fn a_resume_is_served_only_from_a_window_that_leads_on_from_its_revision() {
     let rows = [
-        (Found::Nothing, Fetch(Revision(9))),
-        (window(10), SERVE),
-        (window(11), SERVE),
-        (gap(Some(25), true), Serve(Revision(25), Resumable)),
-        (gap(None, true), Fetch(FROM)),
+        (Found::Nothing, Fetch(checked(9))),
+        (window(10), serve()),
+        (window(11), serve()),
+        (gap(Some(25), true), Serve(checked(25), Resumable)),
+        (gap(None, true), Fetch(checked(FROM.0))),
         (gap(None, false), FORGOTTEN),
     ];
     check(|_| {}, &rows);
@@ -73,21 +79,21 @@ fn the_barrier_tells_a_cache_that_lags_from_a_revision_of_another_history() {
         (window(9), AwaitBarrier),
         (store(9, false), TooOld(Unreached)),
         (store(9, true), TooOld(Unreached)),
-        (store(10, false), Fetch(Revision(9))),
-        (store(10, true), SERVE),
+        (store(10, false), Fetch(checked(9))),
+        (store(10, true), serve()),
     ];
     check(|_| {}, &rows);
-    check(|it| it.has_passed_barrier = true, &[(window(9), SERVE)]);
+    check(|it| it.has_passed_barrier = true, &[(window(9), serve())]);
 }
 
 #[test]
 fn the_first_revision_has_no_events_to_count() {
-    let first = Revision(1);
+    let first = checked(1);
     let rows = [
         (Found::Nothing, Fetch(first)),
         (window(1), Serve(first, Resumable)),
     ];
-    let change = |it: &mut Facts| (it.from, it.admission) = (first, Admission::Since(first));
+    let change = |it: &mut Facts| (it.from, it.checked) = (first.get(), Ok(first));
     check(change, &rows);
 }
 
@@ -102,10 +108,12 @@ fn a_client_is_handed_off_before_a_fetch_and_rather_than_told_to_list_again() {
             (Found::Nothing, handed_off),
             (store(10, false), handed_off),
             (gap(None, false), handed_off),
-            (window(10), SERVE),
+            (window(10), serve()),
         ];
         check(|it| it.hand_off = hand_off, &rows);
-        let change = |it: &mut Facts| (it.hand_off, it.verdict) = (hand_off, Verdict::Reused);
+        let change = |it: &mut Facts| {
+            (it.hand_off, it.checked) = (hand_off, Err(Distrusted(Verdict::Reused)))
+        };
         check(change, &[(Found::Nothing, handed_off)]);
     }
 }
@@ -113,14 +121,15 @@ fn a_client_is_handed_off_before_a_fetch_and_rather_than_told_to_list_again() {
 #[test]
 fn nothing_is_served_or_first_fetched_while_a_restore_leaves_revisions_in_doubt() {
     for verdict in [Verdict::Reused, Verdict::Unexplained, Verdict::Unchecked] {
+        let why = Distrusted(verdict);
         let rows = [
-            (Found::Nothing, Distrust),
-            (window(10), Distrust),
-            (gap(Some(25), false), Distrust),
-            (store(10, false), Distrust),
-            (store(10, true), Distrust),
+            (Found::Nothing, Refuse(why)),
+            (window(10), Refuse(why)),
+            (gap(Some(25), false), Refuse(why)),
+            (store(10, false), Refuse(why)),
+            (store(10, true), Refuse(why)),
         ];
-        check(|it| it.verdict = verdict, &rows);
+        check(|it| it.checked = Err(why), &rows);
     }
 }
 
@@ -136,9 +145,6 @@ fn a_cache_hears_of_restores_before_it_fetches_but_not_before_it_hands_off() {
 
 #[test]
 fn a_revision_from_before_the_definition_is_too_old() {
-    let later = Admission::Since(FROM + 1);
-    for admission in [later, Admission::OnceRecorded, Admission::Never] {
-        let rows = [(Found::Nothing, TooOld(Redefined))];
-        check(|it| it.admission = admission, &rows);
-    }
+    let rows = [(Found::Nothing, Refuse(Redefined))];
+    check(|it| it.checked = Err(Redefined), &rows);
 }

@@ -1,4 +1,4 @@
-//! The revisions that etcd may have issued twice, because it could have gone back while no cache saw it.
+//! A set of revisions of fixed size, which may hold more than was put in but never less.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,9 +6,9 @@ const MAX_SPANS: usize = 8;
 
 /// Spans of revisions, the latest first. Each holds those above its first number, up to its second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unwitnessed([(i64, i64); MAX_SPANS]);
+pub struct Spans([(i64, i64); MAX_SPANS]);
 
-impl Unwitnessed {
+impl Spans {
     /// The revisions above `after`, up to `through`.
     pub fn between(after: i64, through: i64) -> Self {
         Self::of([(after, through)])
@@ -52,9 +52,9 @@ impl Unwitnessed {
 
 #[test]
 fn no_revision_is_forgotten_and_recent_spans_stay_apart() {
-    let spans = (1..=20).map(|nth| Unwitnessed::between(100 * nth, 100 * nth + 5));
-    let all = spans.reduce(Unwitnessed::union).unwrap();
+    let spans = (1..=20).map(|nth| Spans::between(100 * nth, 100 * nth + 5));
+    let all = spans.reduce(Spans::union).unwrap();
     assert!((1..=20).all(|nth| all.contains(100 * nth + 1) && all.contains(100 * nth + 5)));
     assert!(![100, 1906, 2000, 2006].iter().any(|it| all.contains(*it)));
-    assert_eq!(all.above(2002), Unwitnessed::between(2002, 2005));
+    assert_eq!(all.above(2002), Spans::between(2002, 2005));
 }
