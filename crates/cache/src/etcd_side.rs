@@ -16,6 +16,7 @@ use tidemark_load::Board;
 use tidemark_mirror::source::{EarlierOutcome, Slice};
 use tidemark_mirror::{Index, Need};
 use tidemark_net::Policy;
+use tidemark_replica::Validity;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -131,20 +132,12 @@ impl Backend for EtcdSide {
         self.mirror.skipped_revision(view)
     }
 
-    fn first_revision(&self) -> Revision {
-        self.mirror.first_revision()
-    }
-
-    fn check_restores(&self, revision: Revision) -> Result<(), Error> {
-        match self.mirror.validity().check(revision) {
-            Ok(_) => Ok(()),
-            Err(why) if why.is_temporary() => Err(Error::Unhealthy),
-            Err(_) => Err(Error::Compacted),
+    fn validity(&self) -> Validity {
+        let of_store = self.mirror.validity();
+        Validity {
+            history_since: self.mirror.first_revision(),
+            ..of_store
         }
-    }
-
-    fn may_have_gone_back(&self) -> bool {
-        self.mirror.validity().doubts.are_any()
     }
 
     /// An outage that a compaction has overtaken begins an era too.

@@ -9,10 +9,11 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
 use tidemark_kube::Collection;
-use tidemark_kv::{Error, Protection, StoreKind, Timelines, TxnOutcome};
+use tidemark_kv::{Protection, StoreKind, Timelines, TxnOutcome};
 use tidemark_load::Board;
 use tidemark_net::{FlowId, Policy};
 use tidemark_proto::etcdserverpb as pb;
+use tidemark_replica::Validity;
 use tidemark_slices::source::{Cataloged, EarlierPast};
 use tidemark_slices::{Refusal, Slice};
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -105,19 +106,9 @@ pub trait Backend: Send + Sync + 'static {
         begins_history.then_some(view.floor)
     }
 
-    /// Nothing from before this revision may be served, since it may be of a replaced history.
-    fn first_revision(&self) -> Revision {
-        Revision(1)
-    }
-
-    /// Fails if a client's `revision` cannot be served, because etcd may have used it twice.
-    fn check_restores(&self, _revision: Revision) -> Result<(), Error> {
-        Ok(())
-    }
-
-    /// Whether etcd has had the chance to go back unseen, so that clients may hold revisions above its own.
-    fn may_have_gone_back(&self) -> bool {
-        false
+    /// Which revisions its clients may go on from. Ask after getting the view that is to be served.
+    fn validity(&self) -> Validity {
+        Validity::default()
     }
 
     /// Whether this process has held a history that a restore has replaced.
@@ -125,10 +116,10 @@ pub trait Backend: Send + Sync + 'static {
         self.era() > 1
     }
 
-    /// Waits for a short time, if [`Backend::check_restores`] would fail only because it has yet to be made.
+    /// Waits for a short time, if [`Backend::validity`] has yet to be checked for restores.
     async fn wait_for_restore_check(&self) {}
 
-    /// Waits until that check and [`Backend::first_revision`] cover the server that calls go to.
+    /// Waits until [`Backend::validity`] covers the server that calls go to.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
         Ok(())
     }

@@ -188,9 +188,8 @@ impl<B: Backend> Front<B> {
         let Authority::Upstream(upstream) = &self.authority else {
             return None;
         };
-        let floor = self.view().floor;
-        let is_past = (self.backend.first_revision()..floor).contains(&revision);
-        (is_past && self.backend.check_restores(revision).is_ok()).then(|| upstream.clone())
+        let is_past = revision < self.view().floor;
+        (is_past && self.backend.validity().check(revision).is_ok()).then(|| upstream.clone())
     }
 
     /// The oldest revision that may still be asked for, whatever the window holds.

@@ -25,11 +25,7 @@ pub async fn awaits_holder<B: Backend>(
     request: &WatchCreateRequest,
     after: Revision,
 ) -> Result<bool, Error> {
-    let is_trusted = call
-        .front
-        .backend
-        .check_restores(Revision(i64::MAX))
-        .is_ok();
+    let is_trusted = call.front.backend.validity().check_verdict().is_ok();
     let etcd = call.front.upstream_if_etcd();
     let Some(etcd) = etcd.filter(|_| is_trusted && request.range_end.is_empty()) else {
         return Ok(false);

@@ -7,6 +7,7 @@ use tidemark_net::not_taken;
 use tidemark_proto::etcdserverpb::compare::TargetUnion::{CreateRevision, ModRevision};
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, TxnRequest};
+use tidemark_replica::{CheckedRevision, Validity};
 use tonic::Status;
 
 use crate::access::Footprint;
@@ -47,7 +48,7 @@ impl<B: Backend> Call<B> {
         }
         let (origin, backend) = (Origin::of(self), &*self.front.backend);
         origin.wait_for_verdict(backend, i64::MAX).await;
-        (origin.check(backend, i64::MAX)).map_err(|_| not_taken(Status::unavailable(IN_DOUBT)))
+        (backend.validity().check_verdict()).map_err(|_| not_taken(Status::unavailable(IN_DOUBT)))
     }
 }
 
@@ -78,14 +79,20 @@ impl Origin {
     }
 
     /// Checks a read at `revision`, once it has its view. Zero or less names no revision.
-    pub fn check(self, backend: &impl Backend, revision: i64) -> Result<(), Error> {
-        if self.is_cache || revision <= 0 {
-            return Ok(());
-        }
-        backend.check_restores(Revision(revision))?;
-        match backend.era() > 1 && Revision(revision) < backend.first_revision() {
-            true => Err(Error::Compacted),
-            false => Ok(()),
+    pub fn check(
+        self,
+        backend: &impl Backend,
+        revision: i64,
+    ) -> Result<Option<CheckedRevision>, Error> {
+        let validity = match self.is_cache {
+            _ if revision <= 0 => return Ok(None),
+            true => Validity::default(),
+            false => backend.validity(),
+        };
+        match validity.check(Revision(revision)) {
+            Ok(checked) => Ok(Some(checked)),
+            Err(why) if why.is_temporary() => Err(Error::Unhealthy),
+            Err(_) => Err(Error::Compacted),
         }
     }
 
@@ -99,6 +106,7 @@ impl Origin {
             backend.ready_to_pass_on_revisions().await?;
         }
         self.wait_for_verdict(backend, revision).await;
-        Ok(self.check(backend, revision)?)
+        self.check(backend, revision)?;
+        Ok(())
     }
 }

@@ -98,9 +98,9 @@ impl Mirror {
     /// This waits for as long as the store does not answer.
     pub(crate) async fn old_state(&self, keys: &KeyRange, revision: Revision) -> Option<Arc<View>> {
         // A new era's reach is set before its window is published, so it is read after the era.
-        let (era, reach) = (self.history().view().indexes.era, self.reach.extent());
+        let (era, first) = (self.history().view().indexes.era, self.reach.first());
         // The revision may be from a replaced history that had the same identity.
-        if revision < reach.first {
+        if revision < first {
             return None;
         }
         self.old_states.get(era, keys, revision).await

@@ -9,19 +9,23 @@
 //! | The window has no room for it | `is_extensible` | The same |
 //! | The attempts to fetch it failed | `failures` | Only those who were waiting for them, who may ask again |
 
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+
 use tidemark_history::Revision;
 use tokio::sync::watch;
 
 /// Readers say what they want, and the ingest what the backfill has brought.
 #[derive(Default)]
-pub struct Reach(watch::Sender<Extent>);
+pub struct Reach {
+    /// Every resume over etcd's API asks for it, so it is kept apart from the extent's lock.
+    first: AtomicI64,
+    extent: watch::Sender<Extent>,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Extent {
     /// The lowest revision that a reader has waited to resume from.
     pub wanted: Option<Revision>,
-    /// Nothing from before this is served, since it may be of a replaced history.
-    pub first: Revision,
     /// The window's floor when it was first published.
     pub began: Revision,
     /// The window is not extended to before this.
@@ -35,18 +39,23 @@ pub struct Extent {
 }
 
 impl Reach {
+    /// Nothing from before this is served, since it may be of a replaced history.
+    pub fn first(&self) -> Revision {
+        Revision(self.first.load(SeqCst))
+    }
+
     pub fn extent(&self) -> Extent {
-        *self.0.borrow()
+        *self.extent.borrow()
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Extent> {
-        self.0.subscribe()
+        self.extent.subscribe()
     }
 
     /// Waits until the window's `floor` is at or below `revision`, or never will be, or until the
     /// attempts to get there have failed.
     pub async fn extend_to(&self, revision: Revision, floor: impl Fn() -> Revision) {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.extent.subscribe();
         let failures = self.extent().failures;
         loop {
             let extent = *changes.borrow_and_update();
@@ -54,7 +63,7 @@ impl Reach {
             if is_out_of_reach || extent.failures > failures || floor() <= revision {
                 return;
             }
-            self.0.send_if_modified(|extent| {
+            self.extent.send_if_modified(|extent| {
                 let is_lower = extent.wanted.is_none_or(|wanted| revision < wanted);
                 let is_news = is_lower && extent.oldest <= revision;
                 is_news.then(|| extent.wanted = Some(revision)).is_some()
@@ -65,9 +74,9 @@ impl Reach {
 
     /// Call before publishing a window that does not continue the last.
     pub fn open(&self, first: Revision, floor: Revision, is_extensible: bool) {
-        self.0.send_replace(Extent {
+        self.first.store(first.0, SeqCst);
+        self.extent.send_replace(Extent {
             wanted: None,
-            first,
             began: floor,
             oldest: first,
             is_extensible,
@@ -78,7 +87,7 @@ impl Reach {
 
     /// Those who are waiting give up. Whoever comes next has it tried again.
     pub fn note_failure(&self) {
-        self.0.send_modify(|extent| {
+        self.extent.send_modify(|extent| {
             extent.wanted = None;
             extent.failures += 1;
             extent.failures_in_a_row += 1;
@@ -87,18 +96,20 @@ impl Reach {
 
     /// Wakes the readers, to see whether the window has reached them.
     pub fn note_extended(&self) {
-        self.0.send_modify(|extent| extent.failures_in_a_row = 0);
+        self.extent
+            .send_modify(|extent| extent.failures_in_a_row = 0);
     }
 
     /// Those who want more give up, and the others say again what they want.
     pub fn raise_oldest(&self, oldest: Revision) {
-        self.0.send_if_modified(|extent| {
+        self.extent.send_if_modified(|extent| {
             extent.wanted.take_if(|wanted| *wanted < oldest);
             std::mem::replace(&mut extent.oldest, oldest) != oldest
         });
     }
 
     pub fn close(&self) {
-        self.0.send_modify(|extent| extent.is_extensible = false);
+        self.extent
+            .send_modify(|extent| extent.is_extensible = false);
     }
 }

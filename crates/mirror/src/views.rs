@@ -62,7 +62,7 @@ impl Mirror {
     pub fn why_too_old(&self, revision: Revision) -> Expiry {
         let reach = self.reach.extent();
         let is_on_etcd = self.upstream.proof.store_kind().is_etcd();
-        if revision < reach.first {
+        if revision < self.reach.first() {
             Expiry::OtherHistory
         } else if revision < *self.upstream.compacted.lock() {
             Expiry::Compacted
@@ -105,7 +105,7 @@ impl Mirror {
 
     /// Nothing from before this revision may be served, since it may be of a replaced history.
     pub fn first_revision(&self) -> Revision {
-        self.reach.extent().first
+        self.reach.first()
     }
 
     /// The verdict in [`Mirror::validity`].

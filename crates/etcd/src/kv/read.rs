@@ -12,6 +12,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
     RangeRequest, RequestOp, ResponseHeader, TxnRequest, TxnResponse,
 };
+use tidemark_replica::CheckedRevision;
 use tokio::time::Instant;
 use tonic::Status;
 
@@ -72,9 +73,9 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     let visits = Cost::of_range(&view, &request).visits();
     let past = (request.revision > 0).then(|| request.clone());
     let reply = respond(&call, &keys, view, visits, move |front, view| {
-        origin.check(&*front.backend, request.revision)?;
         range_answer(
             front,
+            origin,
             view,
             &request,
             front.header(view.identity, view.revision()),
@@ -213,6 +214,7 @@ pub async fn txn<B: Backend>(
         Cost::of_txn(view, &request)?;
         txn_answer(
             front,
+            origin,
             view,
             &request,
             front.header(view.identity, view.revision()),
@@ -408,32 +410,35 @@ pub async fn in_turn<B: Backend, T: Send + 'static>(
     done
 }
 
+/// Every read of a history's keys goes through here, so none can leave its revision unchecked.
 pub fn select<B: Backend>(
     front: &Front<B>,
+    origin: Origin,
     view: &View<B::Indexes>,
     request: &RangeRequest,
 ) -> Result<Selection<Note<B>>, Error> {
-    if request.revision > 0 && Revision(request.revision) < front.compacted(view) {
-        return Err(Error::Compacted);
-    }
-    Ok(Selection::new(
-        query::snapshot_at(view, request.revision)?,
-        request,
-    ))
+    let past = origin.check(&*front.backend, request.revision)?;
+    let snapshot = match past.map(CheckedRevision::get) {
+        Some(past) if past < front.compacted(view) => return Err(Error::Compacted),
+        past => query::snapshot_at(view, past.map_or(0, |it| it.0))?,
+    };
+    Ok(Selection::new(snapshot, request))
 }
 
 fn range_answer<B: Backend>(
     front: &Front<B>,
+    origin: Origin,
     view: &View<B::Indexes>,
     request: &RangeRequest,
     header: Option<ResponseHeader>,
 ) -> Result<Answer<Note<B>>, Error> {
-    let selection = select(front, view, request)?;
+    let selection = select(front, origin, view, request)?;
     Ok(Answer::range(&selection.summary(header), selection))
 }
 
 fn txn_answer<B: Backend>(
     front: &Front<B>,
+    origin: Origin,
     view: &View<B::Indexes>,
     request: &TxnRequest,
     header: Option<ResponseHeader>,
@@ -461,11 +466,17 @@ fn txn_answer<B: Backend>(
                     return Err(Error::Compacted);
                 }
                 let header = query::header(view.revision());
-                (Operation::Range, range_answer(front, view, range, header)?)
+                (
+                    Operation::Range,
+                    range_answer(front, origin, view, range, header)?,
+                )
             }
             Some(Request::RequestTxn(nested)) => {
                 let header = query::header(Revision(0));
-                (Operation::Txn, txn_answer(front, view, nested, header)?)
+                (
+                    Operation::Txn,
+                    txn_answer(front, origin, view, nested, header)?,
+                )
             }
             _ => unreachable!("the transaction is valid and does not write"),
         };

@@ -9,6 +9,7 @@ use tidemark_kv::Error;
 use tidemark_net::Descriptor;
 use tidemark_proto::etcdserverpb::watch_create_request::FilterType;
 use tidemark_proto::etcdserverpb::{WatchCreateRequest, WatchResponse};
+use tidemark_replica::InvalidRevision;
 use tokio::time::{Instant, timeout};
 use tonic::Status;
 
@@ -81,18 +82,21 @@ impl<B: Backend> WatchStream<B> {
         if request.start_revision == 0 || call.route.from_cache {
             return Ok(false);
         }
+        let validity = front.backend.validity();
         // A restarted etcd cannot know that it has never issued the revisions above its own.
-        if after > head && front.backend.may_have_gone_back() {
+        if after > head && validity.doubts.are_any() {
             return Ok(true);
         }
-        match front.backend.check_restores(after) {
-            Err(Error::Compacted) if Box::pin(awaits_holder(call, request, after)).await? => {}
-            Err(Error::Compacted) => return Ok(true),
-            outcome => outcome?,
+        match validity.check(after) {
+            Ok(_) => return Ok(false),
+            Err(why) if why.is_temporary() => return Err(Error::Unhealthy),
+            Err(InvalidRevision::EarlierHistory) => {}
+            Err(_) if Box::pin(awaits_holder(call, request, after)).await? => {}
+            Err(_) => return Ok(true),
         }
         // The window refuses this for the keys that it holds.
         let keys = KeyRange::from_etcd(&request.key, &request.range_end);
-        Ok(front.upstream_for(&keys).is_some() && after < front.backend.first_revision())
+        Ok(front.upstream_for(&keys).is_some() && after < front.backend.validity().history_since)
     }
 
     pub(super) async fn create(&mut self, mut request: WatchCreateRequest) -> Result<(), Status> {

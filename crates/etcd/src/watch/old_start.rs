@@ -76,7 +76,7 @@ impl<B: Backend> OldStarts<B> {
         match threads::run_pooled(judging).await {
             Verdict::Quiet(cursor) => Some(cursor),
             Verdict::QuietIfOfThisHistory(cursor) => {
-                let is_served = after >= self.front.backend.first_revision()
+                let is_served = after >= self.front.backend.validity().history_since
                     && self.upstream_serves(history, keys, after + 1).await;
                 is_served.then_some(cursor)
             }

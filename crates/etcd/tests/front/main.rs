@@ -19,6 +19,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use prost::Message;
 use tidemark_etcd::{Authority, Backend, Error, Responder, Upstream};
@@ -29,6 +30,7 @@ use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
 use tidemark_proto::etcdserverpb::*;
+use tidemark_replica::{Validity, Verdict};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -44,7 +46,7 @@ struct Scripted {
     era: AtomicU64,
     /// etcd replaces its history under the same identity.
     follows_etcd: AtomicBool,
-    reuses_revisions: AtomicBool,
+    validity: Mutex<Validity>,
     evacuated: CancellationToken,
     reached_back: CancellationToken,
     /// Ends a reach-back at its next poll, without a wake.
@@ -92,11 +94,8 @@ impl Backend for Scripted {
             false => StoreKind::Tidemark,
         }
     }
-    fn check_restores(&self, _: tidemark_history::Revision) -> Result<(), tidemark_etcd::Error> {
-        match self.reuses_revisions.load(SeqCst) {
-            true => Err(tidemark_etcd::Error::Compacted),
-            false => Ok(()),
-        }
+    fn validity(&self) -> Validity {
+        *self.validity.lock()
     }
     fn era(&self) -> u64 {
         self.era.load(SeqCst)
@@ -156,7 +155,7 @@ impl Server {
             store_revision: AtomicI64::default(),
             era: 1.into(),
             follows_etcd: AtomicBool::default(),
-            reuses_revisions: false.into(),
+            validity: Mutex::default(),
             evacuated: CancellationToken::new(),
             reached_back: CancellationToken::new(),
             reached_back_silently: AtomicBool::default(),

@@ -268,7 +268,9 @@ async fn after_a_replacement_a_watch_from_beyond_the_store_is_too_old_and_any_if
         let backend = server.backend.clone();
         backend.era.store(2, SeqCst);
         backend.follows_etcd.store(true, SeqCst);
-        backend.reuses_revisions.store(reuses_revisions, SeqCst);
+        if reuses_revisions {
+            backend.validity.lock().verdict = Verdict::Reused;
+        }
         backend.store_revision.store(11, SeqCst);
         let (requests, mut responses) = server.watch(&[]).await;
         for start in [12, 13, 1000] {

@@ -85,8 +85,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let is_large = Cost::of_range(&view, &request).visits() > SMALL_KEYS;
     let past = (request.revision > 0).then(|| request.clone());
     let choose = move |front: &Front<B>, view: &View<B::Indexes>| {
-        origin.check(&*front.backend, request.revision)?;
-        let selection = select(front, view, &request)?;
+        let selection = select(front, origin, view, &request)?;
         let summary = selection.summary(front.header(view.identity, view.revision()));
         Ok((selection, summary))
     };
