@@ -19,6 +19,7 @@ name, an `@` and the time. The cache makes that handshake on a connection of its
 | Shows that certificate | The cache dials as usual, and checks again each second |
 | Shows another, or ends with a TLS alert | Every dial fails with the reason, and so does `/readyz`. The long watches are closed, and no request uses a pooled connection again. That lasts until 20 checks in a row have passed, since an address can lead to several balancers |
 | Gets no answer | Each dial first makes the check itself, until one is answered |
+| Is closed | The same. After [20 in a row](bugs/balancer_that_drops_other_names_stays_in_use.md), no request uses a pooled connection again |
 
 A balancer that passes TCP on but routes by server name fails the check too. `--balancer-passes-tcp` turns the check off for it.
 
@@ -31,4 +32,5 @@ A balancer that passes TCP on but routes by server name fails the check too. `--
 | Stop serving from memory, and go on forwarding | Not built. An unready cache gets no clients anyway, and one refusal at the dial covers every path |
 | End the handshake as soon as the certificate has come | kube-apiserver would log an error each second |
 
-**What is left.** If a balancer is switched to end TLS with no interruption, the cache notices at its next check, about a second later.
+**What is left.** If a balancer is switched to end TLS with no interruption, the cache notices at its next check, about a second later. It does not notice one that
+[ends TLS only for the cluster's name](bugs/balancer_ends_tls_only_for_clusters_name.md). At an address where one connection in three ended at a balancer, a new cache served for 4 s before a check met that.

@@ -355,6 +355,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a watcher misses a version if the cache's watch moves inside a transaction](moved_watch_skips_rewritten_version.md)
 - [With only the API, a consistent list can show part of a transaction if two watches stop at the same change](short_watch_passes_part_of_revision.md)
 - [With only the API, an exact list is taken for whole while kube-apiserver's watch cache is stuck inside its revision](list_from_stuck_watch_cache.md)
+- [With only the API, a change is lost if kube-apiserver has forgotten half of its transaction](watch_cache_forgets_half_a_revision.md)
+- [With only the API and Kubernetes 1.29, a resume at a new cache misses a version](replay_opens_inside_revision.md)
 - [After a documented restore of etcd that undoes a move, running caches list no objects](restored_etcd_before_move_lists_nothing.md)
 - [A write that mends one stored null could put another into a new item](mended_null_lets_another_in.md)
 
@@ -453,6 +455,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A put that overlaps a grant of etcd's permission passes a collection's `writers`](grant_lets_one_write_through.md)
 - [While etcd is slow to list a lease's keys, any writer can renew that lease](slow_list_lets_any_writer_renew.md)
 - [With only the API and a balancer that ends TLS, a revoked user is shown newer objects](http_balancer_hides_revocation.md)
+- [With only the API, a cache goes on using a balancer that begins to end TLS, if that closes connections for other names](balancer_that_drops_other_names_stays_in_use.md)
+- [With only the API, a cache accepts a balancer that ends TLS only for the cluster's name](balancer_ends_tls_only_for_clusters_name.md) (**open**)
 
 ## Outage or memory
 
@@ -953,6 +957,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The audit log omitted the object of some paths](audit_omits_object_of_some_paths.md)
 - [Older apiserver is answered otherwise](older_apiserver_is_answered_otherwise.md)
 - [Older apiserver leaves cache idle](older_apiserver_leaves_cache_idle.md) (**open**)
+- [Lagging watch cache is never listed](lagging_watch_cache_is_never_listed.md) (**open**)
 - [First lists count as refills](first_lists_count_as_refills.md)
 - [Can i denies what is allowed](can_i_denies_what_is_allowed.md)
 - [Can i ignores anonymous writes](can_i_ignores_anonymous_writes.md)

@@ -13,7 +13,7 @@ revisions in question, and the next write had made that list equal.
 **Fix.** A change at such a revision is passed on only when nothing else of that revision can be missing (`reflector/recount.rs`).
 
 1. The revisions in question lie between two readings: the watch cache's revision just before the watch opens, on the same connection, and the first probe after it. So a
-   backlog needs no check, and neither does a kind that did not change just then.
+   backlog needs no check but for [its first revision](watch_cache_forgets_half_a_revision.md), and a kind that did not change just then needs none.
 2. A second watch counts each one's changes. It opens only after its own watch cache has passed that revision, and counts until it shows a later one.
 3. With one change the long watch goes on. With several, watchers get 410, as they may for any such transaction.
 4. If there is no count within 4 s, or the watch cache does not pass the revision within 1 s, the change is passed on. Later ones wait until a list at exactly that revision has equalled the cache's objects.

@@ -4,7 +4,9 @@
 //! ends TLS can give each request to another. Every kube-apiserver makes a certificate for its own loopback
 //! client, and shows it to whoever asks for that server name. Such a balancer shows its own instead.
 
+use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -23,13 +25,33 @@ use super::{CHECK_INTERVAL, Lane, Server};
 const LOOPBACK_NAME: &str = "apiserver-loopback-client";
 /// An address may lead to several balancers, so a refusal stands until this many checks in a row have passed.
 const CHECKS_TO_RECOVER: usize = 20;
-const INTERVAL_WHILE_RECOVERING: Duration = Duration::from_millis(100);
+/// A balancer also closes connections for a server that has just died, but hardly this many in a row.
+const CLOSINGS_TO_REDIAL: usize = 20;
+const INTERVAL_WHILE_COUNTING: Duration = Duration::from_millis(100);
 const BY_NAME: &str =
     "If the balancer passes TCP on and only routes by server name, give --balancer-passes-tcp";
 
+/// The URL at which a check's connection was closed during its handshake.
+#[derive(Debug)]
+struct CutOff(String);
+
+impl fmt::Display for CutOff {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let url = &self.0;
+        write!(
+            out,
+            "the TLS handshake with {url} for {LOOPBACK_NAME} failed. {BY_NAME}"
+        )
+    }
+}
+
 /// What the checks have found at one address.
 #[derive(Default)]
-pub(super) struct TlsEnd(Mutex<Finding>);
+pub(super) struct TlsEnd {
+    finding: Mutex<Finding>,
+    /// How many checks have been cut off in their handshake in a row.
+    closings: AtomicUsize,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Finding {
@@ -65,10 +87,10 @@ impl Server {
         let Some(end) = &self.tls_end else {
             return Ok(());
         };
-        if *end.0.lock() == Finding::Unknown {
+        if *end.finding.lock() == Finding::Unknown {
             self.check_tls_end(end).await?;
         }
-        if let Finding::Elsewhere { .. } = *end.0.lock() {
+        if let Finding::Elsewhere { .. } = *end.finding.lock() {
             bail!(
                 "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
                 self.url
@@ -80,9 +102,13 @@ impl Server {
     pub(super) async fn keep_checking_tls_end(&self) {
         let Some(end) = &self.tls_end else { return };
         loop {
-            let is_recovering = matches!(*end.0.lock(), Finding::Elsewhere { passed_since: 1.. });
-            sleep(if is_recovering {
-                INTERVAL_WHILE_RECOVERING
+            let is_recovering = matches!(
+                *end.finding.lock(),
+                Finding::Elsewhere { passed_since: 1.. }
+            );
+            let is_closing = (1..CLOSINGS_TO_REDIAL).contains(&end.closings.load(Relaxed));
+            sleep(if is_recovering || is_closing {
+                INTERVAL_WHILE_COUNTING
             } else {
                 CHECK_INTERVAL
             })
@@ -94,12 +120,23 @@ impl Server {
     async fn check_tls_end(&self, end: &TlsEnd) -> anyhow::Result<()> {
         let outcome = timeout(CONNECT_TIMEOUT, Box::pin(self.shows_loopback_certificate())).await;
         let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)));
-        let mut finding = end.0.lock();
+        let closings = match &outcome {
+            Err(why) if why.is::<CutOff>() => end.closings.fetch_add(1, Relaxed) + 1,
+            _ => {
+                end.closings.store(0, Relaxed);
+                0
+            }
+        };
+        let mut finding = end.finding.lock();
         *finding = finding.after(outcome.as_ref().ok().copied());
         // A balancer can be replaced while the cache runs. The connections made since then must not stay in use.
-        if let Finding::Elsewhere { .. } = *finding {
+        // Some balancers close a connection for a name that they do not know, and each new dial then fails.
+        let is_elsewhere = matches!(*finding, Finding::Elsewhere { .. });
+        if is_elsewhere || closings >= CLOSINGS_TO_REDIAL {
             self.retire_own_connections();
             self.retire_callers_connections();
+        }
+        if is_elsewhere {
             self.close_unshared_connections();
         }
         outcome.map(drop)
@@ -123,12 +160,7 @@ impl Server {
             }
             Err(why) => match why.get_ref().and_then(|it| it.downcast_ref()) {
                 Some(Error::InvalidCertificate(_) | Error::AlertReceived(_)) => Ok(false),
-                _ => Err(why).with_context(|| {
-                    format!(
-                        "the TLS handshake with {} for {LOOPBACK_NAME} failed. {BY_NAME}",
-                        self.url
-                    )
-                }),
+                _ => Err(why).with_context(|| CutOff(self.url.clone())),
             },
         }
     }

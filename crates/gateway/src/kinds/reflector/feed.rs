@@ -68,7 +68,7 @@ enum End {
     Stalled,
     /// That process cannot go on from the position.
     TooOld,
-    /// It may have opened inside a revision that changed several objects.
+    /// It may lack a part of a revision that changed several objects.
     MayLackChanges,
 }
 
@@ -192,7 +192,8 @@ impl KindUpstream {
             };
             mark = mark.after(&news);
             let is_suspect = matches!(news, Replayed::Change(_))
-                && mark.revision >= reached.max(after + 1)
+                // The watch cache may have forgotten a part of the very first revision.
+                && (mark.revision == after + 1 || mark.revision >= reached.max(after + 1))
                 && (self.prover).with_barrier(|it| it.may_have_opened_in(mark.revision));
             let mut needs_list = false;
             if is_suspect {

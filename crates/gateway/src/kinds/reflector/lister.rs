@@ -14,7 +14,7 @@ use super::barrier::Barrier;
 use super::barrier::STANDSTILL;
 use super::requests::probe_path;
 use super::seams::Seam;
-use super::upstream::KindUpstream;
+use super::upstream::{KindUpstream, Read};
 use super::{CHECK_TIMEOUT, MAX_MISSES, PATIENCE, RETRY};
 use crate::apiservers::{Dedicated, JSON, Query};
 use crate::kinds::listing::list_on;
@@ -163,7 +163,9 @@ impl KindUpstream {
                 (Some(held.context("the cache has ended the run")?), silence)
             }
         };
-        let has_passed = self.passes(connection, revision, patience).await?;
+        let has_passed = self
+            .passes(connection, revision, Read::ExactList, patience)
+            .await?;
         let Some(list) = list_on(connection, kind, revision, silence).await? else {
             return Ok(Outcome::Compacted);
         };

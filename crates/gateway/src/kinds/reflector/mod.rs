@@ -11,6 +11,7 @@ mod lister;
 mod mark;
 mod prover;
 mod recount;
+mod replay;
 mod requests;
 mod seams;
 mod survey;

@@ -2,7 +2,8 @@
 //!
 //! kube-apiserver takes in the changes of one revision one at a time. A watch that opens between two of them
 //! is never sent the rest, and nothing on that watch shows it. A second watch has all of them if it opens
-//! after its process has passed the revision. Its objects are never used.
+//! after its process has passed the revision. They are forgotten one at a time too, and a watch from just
+//! before them is accepted while one is left, so the second watch starts a revision earlier. Its objects are never used.
 
 use hyper::body::Incoming;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +22,8 @@ use crate::showing::Replayed;
 pub enum Count {
     One,
     Several,
-    /// No second watch has come past the revision in time, as when etcd has had no later write.
+    /// No second watch has come past the revision in time, as when etcd has had no later write, or its
+    /// process does not remember the one before.
     Unknown,
 }
 
@@ -65,7 +67,7 @@ impl<'a> Recount<'a> {
                 };
                 match watch.count(revision).await {
                     Some(count) => {
-                        self.watch = Some(watch);
+                        self.watch = Some(watch).filter(|_| count == Count::One);
                         return count;
                     }
                     None => sleep(RETRY).await,
@@ -80,14 +82,14 @@ impl<'a> Recount<'a> {
         self.watch = None;
     }
 
-    /// A watch that begins with `revision`. `None` if its process does not pass that.
+    /// A watch that has all of `revision`. `None` if its process does not pass that.
     async fn open(&self, revision: i64) -> Result<Option<SecondWatch>, ()> {
         let (kind, began) = (&self.upstream.archive.kind, Instant::now());
         let mut connection = self.upstream.connect().await.ok().flatten().ok_or(())?;
         loop {
             let opened_after = (watch_cache_revision(&mut connection, kind).await).map_err(drop)?;
             if opened_after > revision {
-                let path = short_watch_path(kind, revision - 1);
+                let path = short_watch_path(kind, (revision - 2).max(1));
                 let response = connection.open(Query::get(&path, kind.accept())).await;
                 let response = response.ok().filter(|it| it.status().is_success());
                 return Ok(Some(SecondWatch {
@@ -117,7 +119,7 @@ impl SecondWatch {
             let reached = match &news {
                 Replayed::Change(change) => change.version.revision,
                 Replayed::Through(revision) => *revision,
-                Replayed::TooOld => return None,
+                Replayed::TooOld => return Some(Count::Unknown),
             };
             if reached > revision {
                 self.unread = Some(news);

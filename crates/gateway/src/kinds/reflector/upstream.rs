@@ -5,32 +5,33 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::anyhow;
-use futures::StreamExt;
-use futures::stream::BoxStream;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::RETRY;
-use super::barrier::STANDSTILL;
 use super::prover::{Prover, STANDSTILL_GAP};
-use super::requests::{
-    SHORT_WATCH_LIMIT, SHORT_WATCH_SECONDS, check_schema, dial_and_probe, probe, revision_of,
-    short_watch_path, watch_cache_revision,
-};
+use super::requests::{check_schema, dial_and_probe, probe, revision_of, watch_cache_revision};
 use super::seams::Seams;
-use crate::apiservers::{Dedicated, Pinned, Query, SPREAD};
+use crate::apiservers::{Dedicated, Pinned};
 use crate::kinds::archive::KindArchive;
 use crate::kinds::listing::list_on;
 use crate::kinds::location::Failure;
 use crate::kinds::schema::Shape;
-use crate::kinds::wire::Wire;
 use crate::reflection::{Held, News, Upstream};
-use crate::showing::{List, Replayed, Unfetched, WatchCache};
+use crate::showing::{List, Unfetched};
 
 /// Each may reach another process. One that has just started remembers less than the others.
-const ATTEMPTS: usize = 3;
+pub const ATTEMPTS: usize = 3;
 /// From Kubernetes 1.33 on, the watch cache can answer an exact list. Before that, etcd does.
 const FIRST_RELEASE_WITH_SNAPSHOTS: u32 = 33;
+
+/// What is about to be read from a process.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Read {
+    ExactList,
+    /// It comes from the watch cache in every release.
+    Watch,
+}
 
 #[derive(Clone)]
 pub struct KindUpstream {
@@ -76,11 +77,13 @@ impl KindUpstream {
     }
 
     /// Whether the process passes `revision` within `patience`. It has then taken in all of its changes.
-    /// It fails if only etcd does, since the watch cache may be stuck among them.
+    /// It fails if only etcd does, since the watch cache may be stuck among them. That of an old release
+    /// lags whenever its kind is quiet.
     pub async fn passes(
         &self,
         connection: &mut Dedicated<'_>,
         revision: i64,
+        read: Read,
         patience: Duration,
     ) -> Result<bool, Failure> {
         let (kind, began) = (&self.archive.kind, Instant::now());
@@ -89,12 +92,13 @@ impl KindUpstream {
         loop {
             let has_store_passed = revision_of(&probe(connection, kind).await?)? > revision;
             if has_store_passed
-                && (lists_from_etcd || watch_cache_revision(connection, kind).await? > revision)
+                && (lists_from_etcd && read == Read::ExactList
+                    || watch_cache_revision(connection, kind).await? > revision)
             {
                 return Ok(true);
             } else if began.elapsed() < patience {
                 sleep(STANDSTILL_GAP).await;
-            } else if has_store_passed {
+            } else if has_store_passed && !lists_from_etcd {
                 return Err(Failure::Refused(anyhow!(
                     "its watch cache lags behind etcd"
                 )));
@@ -154,77 +158,5 @@ impl Upstream for KindUpstream {
 
     fn list_if_stuck_in(&self, revision: i64) {
         self.prover.with_barrier(|it| it.list_if_stuck_in(revision));
-    }
-}
-
-impl WatchCache for KindUpstream {
-    /// Each revision has only one change. And a watch cache that began at this one would refuse an earlier.
-    fn start_for(&self, revision: i64) -> i64 {
-        revision
-    }
-
-    /// A replay goes on one revision later, which other sources need.
-    fn oldest_accepted(&self) -> Option<i64> {
-        Some(self.oldest_accepted.load(Relaxed) - 1)
-    }
-
-    fn apiservers(&self) -> usize {
-        SPREAD
-    }
-
-    /// The probe brings the watch cache up to the store.
-    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
-        let upstream = self.clone();
-        let replay = async_stream::stream! {
-            let kind = &upstream.archive.kind;
-            let (path, mut refusals) = (short_watch_path(kind, after), Vec::new());
-            for _ in 0..ATTEMPTS {
-                let Ok(Some(mut connection)) = upstream.connect().await else {
-                    continue;
-                };
-                // The watch must not open inside the last revision that is wanted.
-                let patience = STANDSTILL.saturating_sub(upstream.began.elapsed());
-                if let Some(reached) = reached
-                    && upstream.passes(&mut connection, reached - 1, patience).await.is_err()
-                {
-                    continue;
-                }
-                let began = Instant::now();
-                let deadline = began + SHORT_WATCH_LIMIT;
-                let mut wire = match timeout_at(deadline, connection.open(Query::get(&path, kind.accept()))).await {
-                    Ok(Ok(response)) if response.status().is_success() => Wire::new(response),
-                    _ => continue,
-                };
-                let mut next = timeout_at(deadline, wire.replayed()).await;
-                if let Ok(Some(Replayed::TooOld)) = next {
-                    refusals.push(wire.oldest_accepted);
-                    continue;
-                }
-                // Only a kind without a watch cache shows nothing until its watch times out.
-                if next.is_err() || matches!(next, Ok(None)) && began.elapsed().as_secs() < SHORT_WATCH_SECONDS {
-                    continue;
-                }
-                let mut has_bookmark = false;
-                while let Ok(Some(replayed)) = next {
-                    if let Replayed::Through(_) = replayed {
-                        has_bookmark = true;
-                        upstream.lacks_bookmarks.store(false, Relaxed);
-                    }
-                    yield replayed;
-                    next = timeout_at(deadline, wire.replayed()).await;
-                }
-                let has_timed_out = wire.has_ended_cleanly && began.elapsed().as_secs() >= SHORT_WATCH_SECONDS;
-                upstream.lacks_bookmarks.store(has_timed_out && !has_bookmark, Relaxed);
-                return;
-            }
-            if let Some(lowest) = refusals.into_iter().min() {
-                upstream.lacks_bookmarks.store(false, Relaxed);
-                upstream.oldest_accepted.store(lowest, Relaxed);
-                yield Replayed::TooOld;
-            } else {
-                upstream.unanswered_replays.fetch_add(1, Relaxed);
-            }
-        };
-        replay.boxed()
     }
 }
