@@ -281,27 +281,41 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			}
 		})
 
-		run("no list is taken from a watch cache that lags behind etcd", func(t *testing.T, reader managedReader, proxy *processProxy) {
-			path, _ := define(t, "toggle", "a")
-			var probes, lists atomic.Int64
-			proxy.answer(func(request *http.Request) bool {
-				if isExactList(request) {
-					lists.Add(1)
-				}
-				return request.URL.Path == path && strings.HasSuffix(request.URL.RawQuery, "tidemark.probe&resourceVersion=0")
-			}, func(w http.ResponseWriter, _ *http.Request) {
-				write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"generateName":"later"}}`)
-				probes.Add(1)
-				_, _ = io.WriteString(w, `{"metadata":{"resourceVersion":"1"}}`)
+		for kind, arrivesLate := range map[string]bool{"toggle": false, "brad": true} {
+			name := fmt.Sprint("no list is taken from a watch cache that is stuck in its revision, and arrives during the list: ", arrivesLate)
+			run(name, func(t *testing.T, reader managedReader, proxy *processProxy) {
+				path, _ := define(t, kind, "a")
+				var runs, lists atomic.Int64
+				var start atomic.Value
+				var listers sync.Map
+				start.Store("1")
+				proxy.answer(func(request *http.Request) bool {
+					if isLongWatch(request) {
+						start.Store(request.URL.Query().Get("resourceVersion"))
+						runs.Add(1)
+					} else if isExactList(request) {
+						listers.Store(request.RemoteAddr, true)
+						lists.Add(1)
+					}
+					return request.URL.Path == path && strings.HasSuffix(request.URL.RawQuery, "tidemark.probe&resourceVersion=0")
+				}, func(w http.ResponseWriter, request *http.Request) {
+					write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"generateName":"later"}}`)
+					reached := start.Load()
+					if _, hasListed := listers.Load(request.RemoteAddr); arrivesLate && !hasListed {
+						reached = "1"
+					}
+					_, _ = fmt.Fprintf(w, `{"metadata":{"resourceVersion":%q}}`, reached)
+				})
+				// A run that had taken its list would have no successor.
+				require.Eventually(t, func() bool {
+					go statusOf(client, reader.url+path+"?resourceVersion=0")
+					return runs.Load() > 2
+				}, harness.Patience, 200*time.Millisecond)
+				assert.Equal(t, arrivesLate, lists.Load() > 0)
+				proxy.intercept.Store(nil)
+				reader.fromMemory(path)
 			})
-			require.Eventually(t, func() bool {
-				go statusOf(client, reader.url+path+"?resourceVersion=0")
-				return lists.Load() > 0 || probes.Load() > 15
-			}, harness.Patience, 200*time.Millisecond)
-			assert.Zero(t, lists.Load())
-			proxy.intercept.Store(nil)
-			reader.fromMemory(path)
-		})
+		}
 
 		run("the changes during a move reach watchers", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "dent", "a")

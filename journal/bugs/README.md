@@ -957,7 +957,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The audit log omitted the object of some paths](audit_omits_object_of_some_paths.md)
 - [Older apiserver is answered otherwise](older_apiserver_is_answered_otherwise.md)
 - [Older apiserver leaves cache idle](older_apiserver_leaves_cache_idle.md) (**open**)
-- [Lagging watch cache is never listed](lagging_watch_cache_is_never_listed.md) (**open**)
+- [Lagging watch cache is never listed](lagging_watch_cache_is_never_listed.md)
 - [First lists count as refills](first_lists_count_as_refills.md)
 - [Can i denies what is allowed](can_i_denies_what_is_allowed.md)
 - [Can i ignores anonymous writes](can_i_ignores_anonymous_writes.md)

@@ -9,6 +9,6 @@ once its watch cache has lagged for 3 s, as it may behind a slow conversion webh
 a transaction's changes. A replay made the check only in its run's first second.
 
 **Fix.** From 1.33 on, a probe at revision 0 must have passed the revision too, since the watch cache answers that. If only etcd has passed it after 1 s, the list or replay
-fails, and is tried on another connection (`passes` in `reflector/upstream.rs`). Every replay makes the check.
+fails, and is tried on another connection (`passes` in `reflector/upstream.rs`). Every replay makes the check. That has since been [narrowed](lagging_watch_cache_is_never_listed.md) to a watch cache at that very revision.
 
-**Test.** `TestManagedClusterListsBesideItsWatch` ("no list is taken from a watch cache that lags behind etcd"), which fails without the fix.
+**Test.** `TestManagedClusterListsBesideItsWatch` ("no list is taken from a watch cache that is stuck in its revision"), which fails without the fix.

@@ -6,15 +6,15 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use http::StatusCode;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::barrier::Barrier;
 use super::barrier::STANDSTILL;
-use super::requests::probe_path;
+use super::requests::{probe_path, watch_cache_revision};
 use super::seams::Seam;
-use super::upstream::{KindUpstream, Read};
+use super::upstream::{KindUpstream, Passed, Read};
 use super::{CHECK_TIMEOUT, MAX_MISSES, PATIENCE, RETRY};
 use crate::apiservers::{Dedicated, JSON, Query};
 use crate::kinds::listing::list_on;
@@ -163,13 +163,21 @@ impl KindUpstream {
                 (Some(held.context("the cache has ended the run")?), silence)
             }
         };
-        let has_passed = self
+        let passed = self
             .passes(connection, revision, Read::ExactList, patience)
             .await?;
         let Some(list) = list_on(connection, kind, revision, silence).await? else {
             return Ok(Outcome::Compacted);
         };
-        let is_surely_whole = has_passed || self.has_no_change(connection, &list).await;
+        // A watch cache that has still not reached the revision has left the list to etcd.
+        if passed == Passed::OnlyStore && watch_cache_revision(connection, kind).await? >= revision
+        {
+            return Err(Failure::Refused(anyhow!(
+                "its watch cache may have listed a part of the revision"
+            )));
+        }
+        let is_surely_whole =
+            passed != Passed::Nothing || self.has_no_change(connection, &list).await;
         if let Some(equals_held) = equals_held {
             if !equals_held(list).await {
                 return Ok(Outcome::Differs);

@@ -31,6 +31,8 @@ enum Opening {
 struct OpenedIn {
     /// From the watch cache's revision just before the watch opened, to the end of those that are wanted.
     revisions: Range<i64>,
+    /// Changes up to this revision are not wanted.
+    after: i64,
     /// The one of those whose change has come.
     shown: Option<i64>,
 }
@@ -45,11 +47,13 @@ impl OpenedIn {
         };
         match (&news, self.shown) {
             (_, Some(shown)) if revision > shown => return None,
-            // At the last revision that is wanted, the watch has opened only after a standstill.
-            (Replayed::Through(_), Some(shown)) if shown + 1 < self.revisions.end => {
+            // A bookmark counts only if the watch cache has stood still at the last revision that is wanted.
+            (Replayed::Through(_), Some(shown)) if self.revisions != (shown..shown + 1) => {
                 return Some(Replayed::Through(shown - 1));
             }
-            (Replayed::Change(_), _) if self.revisions.contains(&revision) => {
+            (Replayed::Change(_), _)
+                if revision > self.after && self.revisions.contains(&revision) =>
+            {
                 self.shown = Some(revision);
             }
             _ => {}
@@ -124,7 +128,7 @@ impl WatchCache for KindUpstream {
                 let Ok(before) = watch_cache_revision(&mut connection, kind).await else {
                     continue;
                 };
-                let mut opened_in = OpenedIn { revisions: before.max(after + 1)..reached.unwrap_or(i64::MAX), shown: None };
+                let mut opened_in = OpenedIn { revisions: before..reached.unwrap_or(i64::MAX), after, shown: None };
                 let began = Instant::now();
                 let deadline = began + SHORT_WATCH_LIMIT;
                 let (mut wire, mut next) = match timeout_at(deadline, upstream.open_replay(&mut connection, after)).await {

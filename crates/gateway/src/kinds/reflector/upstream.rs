@@ -33,6 +33,16 @@ pub enum Read {
     Watch,
 }
 
+/// What has passed a revision.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Passed {
+    Nothing,
+    /// The watch cache lags, as that of a quiet kind does if kube-apiserver asks etcd for no progress.
+    OnlyStore,
+    /// It has taken in all of the revision's changes.
+    Process,
+}
+
 #[derive(Clone)]
 pub struct KindUpstream {
     pub archive: KindArchive,
@@ -76,35 +86,39 @@ impl KindUpstream {
         Ok(Some(connection))
     }
 
-    /// Whether the process passes `revision` within `patience`. It has then taken in all of its changes.
-    /// It fails if only etcd does, since the watch cache may be stuck among them. That of an old release
-    /// lags whenever its kind is quiet.
+    /// Waits at most `patience` for the process to pass `revision`. It fails if etcd has, while the watch
+    /// cache may be stuck among that revision's changes. That of an old release rests there whenever its
+    /// kind is quiet.
     pub async fn passes(
         &self,
         connection: &mut Dedicated<'_>,
         revision: i64,
         read: Read,
         patience: Duration,
-    ) -> Result<bool, Failure> {
+    ) -> Result<Passed, Failure> {
         let (kind, began) = (&self.archive.kind, Instant::now());
         let lists_from_etcd =
             (self.release.minor_release()).is_some_and(|it| it < FIRST_RELEASE_WITH_SNAPSHOTS);
         loop {
-            let has_store_passed = revision_of(&probe(connection, kind).await?)? > revision;
-            if has_store_passed
-                && (lists_from_etcd && read == Read::ExactList
-                    || watch_cache_revision(connection, kind).await? > revision)
-            {
-                return Ok(true);
-            } else if began.elapsed() < patience {
-                sleep(STANDSTILL_GAP).await;
-            } else if has_store_passed && !lists_from_etcd {
-                return Err(Failure::Refused(anyhow!(
-                    "its watch cache lags behind etcd"
-                )));
-            } else {
-                return Ok(false);
+            let mut passed = Passed::Nothing;
+            if revision_of(&probe(connection, kind).await?)? > revision {
+                if lists_from_etcd && read == Read::ExactList {
+                    return Ok(Passed::Process);
+                }
+                let reached = watch_cache_revision(connection, kind).await?;
+                if reached > revision {
+                    return Ok(Passed::Process);
+                } else if reached == revision && !lists_from_etcd && began.elapsed() >= patience {
+                    return Err(Failure::Refused(anyhow!(
+                        "its watch cache lags behind etcd"
+                    )));
+                }
+                passed = Passed::OnlyStore;
             }
+            if began.elapsed() >= patience {
+                return Ok(passed);
+            }
+            sleep(STANDSTILL_GAP).await;
         }
     }
 
