@@ -84,7 +84,7 @@ Another cache's sound note proves all but the first of these.
 | --- | --- |
 | Several caches | Each judges for itself. "Reused" wins over "trusted", in the note and in memory. Only a proper restore or an acceptance ends it |
 | A cache that is cut off until etcd has compacted what it holds | It copies again and ends its watches, as before. No mark is broken, so it raises no alarm |
-| A cache that sleeps through a restore and its acceptance | It sees more acceptances, and raises no new alarm. If the backup had fewer than it knew of, it does, and the operator accepts again |
+| A cache that sleeps through a restore and its acceptance | It sees more acceptances, and raises no new alarm. The number [is taken from the clock](bugs/returning_cache_undoes_acceptance.md), so it does not go back with a backup |
 | A cache that may not write, or a full etcd | Every cache derives the same verdict from the broken note, so none needs the record. An acceptance needs room, and a user who may write |
 | A note that only an operator wrote | Nobody may have renewed it, so it proves no bump. A cache that can write takes it over at once |
 | A cache that may not read the note | As if there were none |

@@ -15,11 +15,11 @@ With a pause in place of each kill, 0.7.0 passed all three scripts.
 | --- | --- | --- |
 | The judge's memory: its mark, highest revision, acceptances, and whether writes are known to be lost | A restore, and an etcd below what the cache saw | None |
 | The note's latest version. Each write of the note now has a random id | Any loss up to that write, also of other keys, and of writes from before the cache started | One read |
-| The last three events | Nearly every later loss, since real objects carry times. It often outlasts a compaction | Three reads |
+| The last three puts and two deletions | Nearly every later loss, since real objects carry times. It often outlasts a compaction | Five reads, beside that one |
 | A running sum of the digests of all events since that note, with up to 16 checkpoints | Every later loss under the cache's prefix, even of an object that came and went | A replay, if etcd is at most 30,000 revisions past a checkpoint that it has not compacted |
 
-A cache writes the note when it starts, unless the note is etcd's last write, and every 10,000 revisions. If the note is still there and etcd has kept running since it was written,
-the first read settles it. That is every plain restart of a cache. A finding counts as lost writes do for a running cache: the note says so, and all caches refuse revisions until the operator acts.
+A cache writes the note when it starts, unless the note is etcd's last write, and every 10,000 revisions. If the note is still there and etcd is still in the term in which it was written,
+the reads settle it. That is nearly every plain restart of a cache. At first a surviving process was enough, [which was wrong](bugs/stranded_member_hides_rollback.md). A finding counts as lost writes do for a running cache: the note says so, and all caches refuse revisions until the operator acts.
 An acceptance, or a proper restore that another cache has judged, settles an old witness. A cache behind another keeps none, since the first has seen all that it has.
 
 ## Which etcd it speaks of
@@ -45,8 +45,9 @@ A starting cache waits one second for the file, and judges a later one when it c
 ## What it does not catch
 
 - Lost writes that never reached a cache, or [whose caches never return](bugs/paused_cache_resumes_across_two_rollbacks.md).
-- Lost writes after the note and outside the prefix, once etcd has passed them.
+- Lost writes after the note and outside the prefix, once etcd has passed them. That goes for writes that the cache has passed on too, and for a running cache.
 - A loss whose evidence etcd has compacted.
+- A loss before last events that both histories share, once etcd is too far ahead for a replay.
 - A rollback of the cache's own disk together with etcd's.
 
 The floor and the unwitnessed revisions still guard most reads in those cases.

@@ -4,16 +4,20 @@ A client lists `kept` and `lost`. All members are started from copies of their d
 have passed the client's revision. The client's resume at a new cache must be refused, or end with what etcd has. CONTROL=1 gives caches all addresses.
 """
 
+import os
 import shutil
 
 from etcdrig import ETCDS, FULL, Kv, etcd, main, names, need, pod, until
 from plain_settings import CONTROL, listed, resumed
 
+# Each cache is a new one, with no witness of the one before.
+os.environ["TIDEMARK_STATELESS"] = "true"
+
 
 def check(rig):
     def start_cache():
         rig.stores = ETCDS if CONTROL else ETCDS[:1]
-        return rig.cache(FULL, "--stateless")
+        return rig.cache(FULL)
 
     put = lambda name: Kv(ETCDS[0]).put(f"/registry/pods/ns/{name}", pod(name))
     members = etcd(rig, 3)

@@ -10,6 +10,8 @@ from etcdrig import ETCDS, TOOLS, Kv, accept_restore, etcd, etcdctl, names
 from alone import *
 
 PORT, CONTROL = ETCDS[0], bool(os.environ.get("CONTROL"))
+# Each cache is a new one, with no witness of the one before.
+os.environ["TIDEMARK_STATELESS"] = "true"
 
 
 def put(name):
@@ -42,8 +44,7 @@ def run(rig, is_noted):
     [server] = etcd(rig)
     new = [f"new{number}" for number in range(5)]
     [put(name) for name in new]
-    # A new cache has no witness of the one before.
-    cache = rig.spawn(FULL, "cache", "--upstream", url(PORT), "--stateless")
+    cache = rig.spawn(FULL, "cache", "--upstream", url(PORT))
     need(until(lambda: names(FULL) == ["kept", *new], 30), "the new cache does not list what etcd has")
     answer, code = resume(seen), 410 if is_noted else 429
     if b'"code":%d' % code not in answer or not (CONTROL or b"tidemark accept-restore" in answer):

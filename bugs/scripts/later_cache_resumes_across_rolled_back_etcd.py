@@ -8,6 +8,8 @@ from etcdrig import ETCDS, Kv, etcd, names
 from alone import *
 
 PORT, CONTROL = ETCDS[0], bool(os.environ.get("CONTROL"))
+# Each cache is a new one, with no witness of the one before.
+os.environ["TIDEMARK_STATELESS"] = "true"
 
 
 def check(rig):
@@ -30,7 +32,7 @@ def check(rig):
     etcd(rig)
     [put(name) for name in ("new1", "new2", "new3")]
     if not CONTROL:
-        rig.cache(FULL, "--stateless")
+        rig.cache(FULL)
     need(until(lambda: "new3" in (names(FULL) or []), 30), "the cache does not list")
     status, body = get(FULL, f"/api/v1/pods?watch=1&timeoutSeconds=3&resourceVersion={seen}")
     events = [json.loads(line) for line in body.splitlines()] if status == 200 else []

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -279,4 +280,38 @@ func TestACacheThatNoticesAProperRestoreLateResumesFromItsRevisions(t *testing.T
 	requireFresh(t, late, store)
 	assertResumeGets(t, late, restored, `"last"`)
 	assertResumeGets(t, late, old, `"code":410`)
+}
+
+func TestAnElectionThatACacheSitsThroughExpiresNothingWhereEtcdsMetricsAreAtAnotherPort(t *testing.T) {
+	t.Parallel()
+	members := harness.NewEtcd(t, "etcd", 3)
+	endpoints := endpointsOf(members)
+	for _, member := range members {
+		member.Endpoint = harness.NewCache(t).HTTP
+		member.Argv = append(member.Argv, "--listen-client-http-urls", member.Endpoint)
+	}
+	harness.StartAll(members)
+	cache := harness.StartCache(t, endpoints...)
+	awaitResume(t, cache, podWriter{t, harness.PlainEtcdClient(t, endpoints...)}, `"next"`)
+
+	// The member that the cache follows takes the lead, and dies while the cache is paused.
+	_, status := fetch(t, http.DefaultClient, "GET", cache.HTTP+"/tidemark/status", "")
+	var report struct{ Upstream string }
+	require.NoError(t, json.Unmarshal([]byte(status), &report))
+	followed := slices.Index(endpoints, report.Upstream)
+	others := harness.PlainEtcdClient(t, slices.Delete(slices.Clone(endpoints), followed, followed+1)...)
+	cache.Signal(syscall.SIGSTOP)
+	id := sure(others.Status(harness.Context(t), report.Upstream)).Header.MemberId
+	for _, endpoint := range endpoints {
+		_, _ = harness.PlainEtcdClient(t, endpoint).MoveLeader(harness.Context(t), id)
+	}
+	members[followed].Crash()
+	harness.Eventually(t, func() error { _, err := others.Get(harness.Context(t), "any"); return err })
+	store := podWriter{t, others}
+	missed := store.put("default/missed", "node-1", "one")
+	store.put("default/between", "node-1", "one")
+	store.put("default/last", "node-1", "one")
+	cache.Signal(syscall.SIGCONT)
+	requireFresh(t, cache, store)
+	assertResumeGets(t, cache, missed, `"last"`)
 }

@@ -335,6 +335,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a rollback of etcd, a watch of the etcd API that resumes at once waits, and then skips changes](watch_ahead_waits_after_rollback.md)
 - [A rollback of etcd to disks that were copied before the caches' upgrade goes unnoticed](rollback_to_before_upgrade_is_missed.md)
 - [A rollback goes unnoticed where etcd serves its metrics at another port](split_ports_hide_rollback.md)
+- [A member of etcd that is cut off hides a rollback of the others from a restarted cache](stranded_member_hides_rollback.md)
+- [A cache that returns after an acceptance makes all caches refuse revisions again](returning_cache_undoes_acceptance.md)
+- [After an overlapping restart, a cache later reads a stale witness](overlapping_restart_strands_witness.md)
+- [A witness that ends in deletions misses a rollback](late_cache_misses_rollback_after_deletions.md)
+- [A key that is put and deleted in one revision makes a power cut look like a rollback](put_and_delete_raises_false_alarm.md)
+- [A restart in front of a full etcd empties the witness](full_etcd_empties_witness.md)
 - [A cache that slept through two rollbacks of etcd resumes a watch from the history in between](paused_cache_resumes_across_two_rollbacks.md) (**open**)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)

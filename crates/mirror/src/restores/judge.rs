@@ -40,7 +40,7 @@ pub struct Note {
     pub is_reused: bool,
     /// Whether a cache wrote it. Where only the operator may, it can be of any age.
     pub is_renewed: bool,
-    /// How often the operator has said that no client holds a lost revision.
+    /// It grows whenever the operator says that no client holds a lost revision.
     pub acceptances: u64,
     /// Where etcd stood when a starting or returning cache last found that it had had the chance to go back. An
     /// earlier revision may be one of a lost history, even of one that had branched off before this note.
@@ -118,13 +118,13 @@ impl Reading {
 
     /// Whether some of etcd has kept running since it ran as `processes`, in `term`. A restart of all of it
     /// takes an election. So where etcd's metrics cannot be read, every election may have been one.
-    pub(super) fn has_run_since(&self, processes: Processes, term: u64) -> bool {
+    fn has_run_since(&self, processes: Processes, term: u64) -> bool {
         processes.has_survivor_in(self.processes)
             || (term == self.term && !processes.shares_member_with(self.processes))
     }
 
-    /// The note by which the operator accepts etcd as it is.
-    pub fn acceptance(&self) -> Note {
+    /// The note by which the operator accepts etcd as it is, at `unix_micros`.
+    pub fn acceptance(&self, unix_micros: u64) -> Note {
         // With no note, no cache has told the operator to restart the clients.
         let floor = match self.note {
             None if self.shows_any_restore() => self.revision,
@@ -135,7 +135,8 @@ impl Reading {
             highest: self.mark.revision,
             is_reused: false,
             is_renewed: false,
-            acceptances: self.note.map_or(0, |it| it.acceptances) + 1,
+            // A mere count goes back with etcd's disk, and a cache that was away would raise a new alarm.
+            acceptances: unix_micros.max(self.note.map_or(0, |it| it.acceptances) + 1),
             floor,
             term: self.term,
             ..Note::default()
@@ -157,6 +158,15 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// What two earlier runs of a cache know between them.
+    pub(super) fn joined(self, other: Self) -> Self {
+        Self {
+            highest: self.highest.max(other.highest),
+            is_lost: self.is_lost || other.is_lost,
+            ..self
+        }
+    }
+
     /// Whether the operator has accepted etcd since, or another cache has found it restored above all this.
     pub(super) fn is_settled_by(&self, reading: &Reading) -> bool {
         let sound = reading.note.filter(|it| !reading.breaks(it.mark));

@@ -10,7 +10,6 @@ mod witness;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -81,8 +80,8 @@ struct State {
     /// It holds nothing of the eras before `evidence_era`, whose histories may be gone.
     evidence: Evidence,
     evidence_era: Era,
-    /// The witness of the cache's last run, until it has been judged. The file keeps it until then.
-    earlier_witness: Option<Arc<Witness>>,
+    /// Those of the cache's earlier runs, until they have been judged. The file stays as it is until then.
+    earlier_witnesses: Vec<Witness>,
     /// Whether the latest probe was answered by etcd itself, and the cache has a directory.
     keeps_witness: bool,
 }
@@ -109,19 +108,23 @@ impl Occasion {
 struct TakenReading {
     reading: Reading,
     stored: StoredNote,
-    /// The witness that had yet to be judged when it began.
-    earlier_witness: Option<Arc<Witness>>,
+    /// Those that had yet to be judged when it began.
+    earlier_witnesses: Vec<Witness>,
     /// The [`State::round`] in which it began.
     round: u64,
     has_asked_for_processes: bool,
 }
 
 impl TakenReading {
-    /// Compares the server with the witness of the cache's last run, if that has yet to be judged.
+    /// Compares the server with the witnesses of the cache's earlier runs, and drops those of another history.
     async fn recall(&mut self, upstream: &Upstream, server: &Server) -> anyhow::Result<()> {
-        if let Some(witness) = &self.earlier_witness {
+        for witness in std::mem::take(&mut self.earlier_witnesses) {
             let comparing = witness.compare(upstream, server, (&self.reading, &self.stored));
-            self.reading.recalled = comparing.await?;
+            if let Some(memory) = comparing.await? {
+                let known = self.reading.recalled.unwrap_or(memory);
+                self.reading.recalled = Some(known.joined(memory));
+                self.earlier_witnesses.push(witness);
+            }
         }
         Ok(())
     }
@@ -245,7 +248,10 @@ impl Restores {
 
     /// Ends only if the cache needs a witness, and its directory is set up wrongly.
     pub async fn keep_witness(&self, location: &WitnessLocation, prefix: &str) -> anyhow::Error {
-        let recall = |it: Option<_>| self.state.lock().earlier_witness = it.map(Arc::new);
+        let recall = |found| {
+            let mut state = self.state.lock();
+            (state.earlier_witnesses, state.round) = (found, state.round + 1);
+        };
         let current = || self.state.lock().witness(prefix);
         self.keeper.run(location, recall, current).await
     }
@@ -297,7 +303,7 @@ impl Restores {
     }
 
     async fn read(&self, members: &Members, server: &Server) -> Option<TakenReading> {
-        let (round, earlier_witness) = self.change(|it| (it.round, it.earlier_witness.clone()));
+        let (round, earlier_witnesses) = self.change(|it| (it.round, it.earlier_witnesses.clone()));
         let take = || note::read(server.channel(), absent_key(&members.keys), server.probe());
         let reading = async {
             let first = take().await?;
@@ -324,7 +330,7 @@ impl Restores {
                     ..reading
                 },
                 stored,
-                earlier_witness,
+                earlier_witnesses,
                 round,
                 has_asked_for_processes: asks,
             })
@@ -424,7 +430,7 @@ impl State {
 
     /// What the file should hold now, unless it has to stay as it is.
     fn witness(&self, prefix: &str) -> Option<Witness> {
-        (self.keeps_witness && self.earlier_witness.is_none()).then_some(Witness {
+        (self.keeps_witness && self.earlier_witnesses.is_empty()).then_some(Witness {
             root: self.root,
             prefix: prefix.to_owned(),
             memory: self.judge.memory()?,
@@ -447,9 +453,13 @@ impl State {
         if taken.has_asked_for_processes {
             self.processes_read = Some((Instant::now(), Occasion::of(server, &taken.reading)));
         }
-        if let Some(earlier) = &taken.earlier_witness {
-            self.earlier_witness = None;
-            self.root = self.root.or(taken.reading.recalled.and(earlier.root));
+        self.earlier_witnesses.clear();
+        for earlier in &taken.earlier_witnesses {
+            self.root = self.root.or(earlier.root);
+            // etcd may refuse the new note that would cover them, as when it is full.
+            if taken.reading.recalled.is_some_and(|it| !it.is_lost) {
+                self.evidence.add_versions(earlier.evidence.latest.clone());
+            }
         }
         self.take_note(&taken.stored);
         let is_note_too_old = self.evidence.needs_new_note(taken.reading.revision);

@@ -1,5 +1,7 @@
 //! The calls that take a reading of etcd, and that write the note.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -157,14 +159,23 @@ pub async fn write(
 
 /// Tells all caches of the etcd at `channel` that no client holds a revision of a lost history.
 /// Returns the revision that etcd was at.
-pub async fn accept_restore(channel: &Channel) -> anyhow::Result<i64> {
+pub async fn accept_restore(channel: &Channel, now: SystemTime) -> anyhow::Result<i64> {
+    let unix_micros = now
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_micros() as u64;
     // Each cache writes the note once after a change, so another try soon wins.
     loop {
         let last_read = async { Ok(get(channel, NOTE_KEY, 0).await?.header.unwrap_or_default()) };
         let reading = read(channel, NOTE_KEY, last_read).await;
         let (reading, stored) = reading.context("cannot read etcd's status and its note")?;
         let (root, id) = (stored.root(), None);
-        let writing = write(channel, (reading.acceptance(), Stamp { root, id }), &stored).await;
+        let writing = write(
+            channel,
+            (reading.acceptance(unix_micros), Stamp { root, id }),
+            &stored,
+        )
+        .await;
         let (is_written, _) =
             writing.with_context(|| format!("cannot write the key {}", NOTE_KEY.escape_ascii()))?;
         if is_written {

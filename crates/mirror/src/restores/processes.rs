@@ -79,6 +79,8 @@ impl Processes {
 fn digest_of(metrics: &[u8]) -> Option<u64> {
     let metrics = str::from_utf8(metrics).ok()?;
     let sample = |name| metrics.lines().find(|line| line.starts_with(name));
+    // One that is cut off may keep running while the others go back to older disks.
+    sample("etcd_server_has_leader 1")?;
     let (member, start) = (
         sample("etcd_server_id{")?,
         sample("process_start_time_seconds ")?,

@@ -85,7 +85,7 @@ impl Etcd {
     }
 
     fn accept(&mut self) {
-        self.note = Some(self.reading().acceptance());
+        self.note = Some(self.reading().acceptance(0));
         self.write(1);
     }
 }

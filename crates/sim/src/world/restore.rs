@@ -179,10 +179,9 @@ impl World {
         self.clients
             .spawn(clients::run(self.stage(), random.random()));
         let members = self.scenario.stores.clone();
-        self.insist(
-            members,
-            |channel| async move { accept_restore(&channel).await },
-        )?;
+        self.insist(members, |channel| async move {
+            accept_restore(&channel, std::time::UNIX_EPOCH).await
+        })?;
         self.log.lock().count(Count::Acceptances);
         Ok(())
     }

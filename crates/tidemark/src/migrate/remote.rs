@@ -120,7 +120,7 @@ impl Remote {
 
     /// Tells its caches that no client holds a revision of a lost history, and returns its revision.
     pub async fn accept_restore(&self) -> anyhow::Result<i64> {
-        tidemark_mirror::restores::accept_restore(&self.channel).await
+        tidemark_mirror::restores::accept_restore(&self.channel, std::time::SystemTime::now()).await
     }
 
     pub fn kv(&self) -> KvClient<Channel> {

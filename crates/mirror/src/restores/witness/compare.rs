@@ -1,5 +1,6 @@
 //! Asks etcd whether it still has the history that a witness has seen.
 
+use futures::future::try_join_all;
 use tidemark_history::Revision;
 use tidemark_proto::mvccpb::KeyValue;
 use tokio::time::timeout;
@@ -88,20 +89,17 @@ impl Witness {
         if reading.revision < evidence.end.revision.max(anchored) {
             return Ok(true);
         }
-        if let Some(anchor) = &evidence.anchor {
-            match check_version(server, &anchor.version).await? {
-                Finding::Differs => return Ok(true),
-                // This is a plain restart of the cache, and costs only that one read.
-                Finding::Same if reading.has_run_since(anchor.processes, anchor.term) => {
-                    return Ok(false);
-                }
-                _ => {}
-            }
+        let anchor = evidence.anchor.iter().map(|it| &it.version);
+        let versions = anchor.chain(&evidence.latest);
+        let findings = try_join_all(versions.map(|it| check_version(server, it))).await?;
+        if findings.contains(&Finding::Differs) {
+            return Ok(true);
         }
-        for version in &evidence.latest {
-            if check_version(server, version).await? == Finding::Differs {
-                return Ok(true);
-            }
+        // Members that start from a disk with that note hold an election, so this is a restart of the cache alone.
+        if (evidence.anchor.as_ref()).is_some_and(|it| it.term == reading.term)
+            && findings[0] == Finding::Same
+        {
+            return Ok(false);
         }
         let can_replay = |it: &&Checkpoint| {
             self.prefix == upstream.settings.prefix

@@ -9,11 +9,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::change::RawEvent;
 use crate::restores::note::StoredNote;
-use crate::restores::processes::Processes;
 
 /// The note is renewed this often, which bounds the events that etcd has to replay.
 pub const RENEWAL_REVISIONS: i64 = 10_000;
-const MAX_LATEST_VERSIONS: usize = 3;
+const MAX_LATEST_PUTS: usize = 3;
+/// They prove less, since another history may never have had the key.
+const MAX_LATEST_DELETIONS: usize = 2;
 const MAX_CHECKPOINTS: usize = 16;
 /// With the limits above, it keeps a witness within its slot of the file.
 const MAX_KEY_BYTES: usize = 512;
@@ -51,13 +52,12 @@ pub fn digest_of(version: &KeyValue) -> u64 {
     xxh3_64_with_seed(&version.value, xxh3_64_with_seed(&version.key, seed))
 }
 
-/// The note's latest version, and how etcd ran just before that was written.
+/// The note's latest version, and the Raft term just before that was written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Anchor {
     pub version: Version,
     /// A note of 0.7.0 or of the operator has none, so another history may hold the same.
     pub has_id: bool,
-    pub processes: Processes,
     pub term: u64,
 }
 
@@ -78,10 +78,23 @@ pub struct Events {
 impl Events {
     pub fn of(events: &[RawEvent]) -> Self {
         let digests = events.iter().map(|it| digest_of(&it.version));
-        let latest = &events[events.len().saturating_sub(MAX_LATEST_VERSIONS)..];
+        // Nested transactions can write one key twice in a revision, and a read shows only the second.
+        let is_readable = |at: &usize| {
+            let KeyValue {
+                key, mod_revision, ..
+            } = &events[*at].version;
+            let later = events[at + 1..].iter().map(|it| &it.version);
+            !(later.take_while(|it| it.mod_revision == *mod_revision)).any(|it| it.key == key)
+        };
+        let last = |are_puts: bool, count: usize| {
+            let is_such = move |at: &usize| (events[*at].version.version > 0) == are_puts;
+            let places = (0..events.len()).rev().filter(is_such).take(count);
+            (places.filter(is_readable)).filter_map(|at| Version::of(&events[at].version))
+        };
+        let latest = last(true, MAX_LATEST_PUTS).chain(last(false, MAX_LATEST_DELETIONS));
         Self {
             sum: digests.fold(0, u64::wrapping_add),
-            latest: Vec::from_iter(latest.iter().filter_map(|it| Version::of(&it.version))),
+            latest: latest.collect(),
         }
     }
 }
@@ -89,7 +102,7 @@ impl Events {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub anchor: Option<Anchor>,
-    /// The last events, oldest first. One read checks each, however far etcd has gone since.
+    /// The last puts and deletions, newest first. One read checks each, however far etcd has gone since.
     pub latest: Vec<Version>,
     /// Where a replay can begin, oldest first. The later ones outlast a compaction of the first.
     pub checkpoints: Vec<Checkpoint>,
@@ -119,9 +132,19 @@ impl Evidence {
             revision: through,
             sum: self.end.sum.wrapping_add(events.sum),
         };
-        self.latest.extend(events.latest);
-        let excess = self.latest.len().saturating_sub(MAX_LATEST_VERSIONS);
-        self.latest.drain(..excess);
+        self.add_versions(events.latest);
+    }
+
+    /// Keeps the latest of these and of its own.
+    pub fn add_versions(&mut self, versions: impl IntoIterator<Item = Version>) {
+        self.latest.extend(versions);
+        (self.latest).sort_by_key(|it| std::cmp::Reverse(it.revision));
+        self.latest.dedup();
+        let (mut puts, mut deletions) = (0..MAX_LATEST_PUTS, 0..MAX_LATEST_DELETIONS);
+        self.latest.retain(|it| match it.digest {
+            Some(_) => puts.next().is_some(),
+            None => deletions.next().is_some(),
+        });
     }
 
     /// Takes the note that etcd holds now.
@@ -131,7 +154,6 @@ impl Evidence {
         self.anchor = version.map(|version| Anchor {
             version,
             has_id: stored.stamp.id.is_some(),
-            processes: note.processes,
             term: note.term,
         });
         if self.checkpoints.last() != Some(&self.end) {
@@ -194,6 +216,29 @@ mod tests {
         assert!(evidence.needs_new_note(100 + RENEWAL_REVISIONS));
         add_event(&mut evidence, 103);
         assert!(evidence.needs_new_note(103));
+    }
+
+    #[test]
+    fn deletions_push_no_put_out_and_no_overwritten_event_is_kept() {
+        let event = |(key, mod_revision, version): (&'static str, i64, i64)| RawEvent {
+            version: KeyValue {
+                key: key.into(),
+                mod_revision,
+                version,
+                ..KeyValue::default()
+            },
+            previous: None,
+            held: None,
+        };
+        let mut evidence = Evidence::starting_at(1);
+        let events = [("put", 2, 1), ("brief", 3, 1), ("brief", 3, 0)].map(event);
+        evidence.add_events(1, Events::of(&events), 3);
+        for revision in 4..10 {
+            let events = Events::of(&[event(("gone", revision, 0))]);
+            evidence.add_events(revision - 1, events, revision);
+        }
+        let kept = evidence.latest.iter().map(|it| (&*it.key, it.revision));
+        assert_eq!(Vec::from_iter(kept), [("gone", 9), ("gone", 8), ("put", 2)]);
     }
 
     #[test]

@@ -53,37 +53,32 @@ pub struct Numbered {
 }
 
 impl WitnessFile {
-    /// Opens or creates the file, and returns its newest slot that is whole.
-    pub fn open(location: &Location) -> io::Result<(Self, Option<Numbered>)> {
+    /// Opens or creates a file, and returns the witnesses of all runs with this address that have ended.
+    pub fn open(location: &Location) -> io::Result<(Self, Vec<Numbered>)> {
         let directory = location.directory();
         (DirBuilder::new().recursive(true).mode(0o700)).create(&directory)?;
         if !location.is_chosen() && directory.symlink_metadata()?.uid() != own_user() {
             let why = "it belongs to another user";
             return Err(io::Error::new(ErrorKind::PermissionDenied, why));
         }
+        // Two processes have one address while a restart overlaps, or in two network namespaces.
         let mut name = format!("witness-{}", location.address.replace('/', "_"));
-        let file = loop {
+        let (mut own, mut found) = (None, Vec::new());
+        while own.is_none() || directory.join(&name).exists() {
             let mut options = File::options();
             options.read(true).write(true).create(true).mode(0o600);
             let file = options.open(directory.join(&name))?;
             match file.try_lock() {
-                Ok(()) => break file,
-                // A cache in another network namespace may have the same address.
-                Err(TryLockError::WouldBlock) => name.push('+'),
+                Ok(()) => {
+                    found.extend(read_newest(&file, &name)?);
+                    own.get_or_insert(file);
+                }
+                Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(failure)) => return Err(failure),
             }
-        };
-        let mut bytes = Vec::new();
-        ((&file).take((SLOTS * SLOT_BYTES) as u64)).read_to_end(&mut bytes)?;
-        let slots = bytes.chunks(SLOT_BYTES).filter_map(decode);
-        let newest = slots.max_by_key(|it| it.serial);
-        if newest.is_none() && !bytes.is_empty() {
-            tracing::warn!(
-                name,
-                "ignoring a witness that is damaged or of a later release"
-            );
+            name.push('+');
         }
-        Ok((Self(file), newest))
+        Ok((Self(own.expect("the loop has found one")), found))
     }
 
     /// Returns once the witness would outlast this process.
@@ -105,6 +100,20 @@ impl WitnessFile {
         }
         (self.0).write_all_at(line.as_bytes(), (slot * SLOT_BYTES) as u64)
     }
+}
+
+fn read_newest(file: &File, name: &str) -> io::Result<Option<Numbered>> {
+    let mut bytes = Vec::new();
+    (file.take((SLOTS * SLOT_BYTES) as u64)).read_to_end(&mut bytes)?;
+    let slots = bytes.chunks(SLOT_BYTES).filter_map(decode);
+    let newest = slots.max_by_key(|it| it.serial);
+    if newest.is_none() && !bytes.is_empty() {
+        tracing::warn!(
+            name,
+            "ignoring a witness that is damaged or of a later release"
+        );
+    }
+    Ok(newest)
 }
 
 fn decode(slot: &[u8]) -> Option<Numbered> {
@@ -144,29 +153,34 @@ mod tests {
     fn a_torn_slot_leaves_the_newest_of_the_others() {
         let (_temporary, location) = location();
         let (file, none) = WitnessFile::open(&location).unwrap();
-        assert_eq!(none, None);
+        assert_eq!(none, []);
         file.write_durably(&numbered(1), 0).unwrap();
         file.write_durably(&numbered(2), 1).unwrap();
         file.write(&numbered(3)).unwrap();
         drop(file);
         for (serial, slot) in [(3, 0), (2, 2), (1, 1)] {
             let (file, newest) = WitnessFile::open(&location).unwrap();
-            assert_eq!(newest, Some(numbered(serial)));
+            assert_eq!(newest, [numbered(serial)]);
             let at_root = slot * SLOT_BYTES + HEADER.len() + 17 + r#"1 {"root":"#.len();
             file.0.write_all_at(b"8", at_root as u64).unwrap();
         }
-        assert_eq!(WitnessFile::open(&location).unwrap().1, None);
+        assert_eq!(WitnessFile::open(&location).unwrap().1, []);
     }
 
     #[test]
-    fn two_caches_with_one_address_never_share_a_file() {
+    fn two_caches_with_one_address_never_share_a_file_and_the_next_reads_both() {
         let (_temporary, location) = location();
         let (first, _) = WitnessFile::open(&location).unwrap();
         first.write(&numbered(1)).unwrap();
         let (second, none) = WitnessFile::open(&location).unwrap();
-        assert_eq!(none, None);
+        assert_eq!(none, []);
         second.write(&numbered(2)).unwrap();
         drop(first);
-        assert_eq!(WitnessFile::open(&location).unwrap().1, Some(numbered(1)));
+        assert_eq!(WitnessFile::open(&location).unwrap().1, [numbered(1)]);
+        drop(second);
+        assert_eq!(
+            WitnessFile::open(&location).unwrap().1,
+            [1, 2].map(numbered)
+        );
     }
 }

@@ -75,12 +75,12 @@ impl Keeper {
         ))
     }
 
-    /// Gives the file's witness to `recall`, and then writes whatever `current` returns. It ends only if
+    /// Gives the witnesses of earlier runs to `recall`, and then writes whatever `current` returns. It ends only if
     /// the directory is set up wrongly.
     pub async fn run(
         &self,
         location: &Location,
-        recall: impl FnOnce(Option<Witness>),
+        recall: impl FnOnce(Vec<Witness>),
         current: impl Fn() -> Option<Witness>,
     ) -> anyhow::Error {
         let mut stage = self.stage.subscribe();
@@ -99,8 +99,8 @@ impl Keeper {
             };
             sleep(SYNC_PAUSE).await;
         };
-        let serial = found.as_ref().map_or(0, |it| it.serial);
-        recall(found.map(|it| it.witness));
+        let serial = found.iter().map(|it| it.serial).max().unwrap_or(0);
+        recall(Vec::from_iter(found.into_iter().map(|it| it.witness)));
         self.stage.send_replace(Stage::Keeping);
         let (file, (latest, to_sync)) = (Arc::new(file), watch::channel(None));
         tokio::select! {
