@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tidemark_history::Revision;
 use tidemark_kube::own_keys::{OWN_NAME, THIS_WRITE};
+use tidemark_replica::Validity;
 use tokio::time::sleep;
 
 use crate::{Memory, State};
@@ -72,6 +74,15 @@ impl FloorNote {
             is_elsewhere: false,
             ..self.raised()
         }
+    }
+}
+
+/// What the floors in `state` leave of a resource's revisions. Restores are judged apart, and first.
+pub fn validity_in(state: &dyn State, resource: &str) -> Validity {
+    Validity {
+        form_since: Revision(floor_in(state, resource)),
+        forms_recorded_since: Revision(first_floor_in(state)),
+        ..Validity::default()
     }
 }
 

@@ -46,8 +46,7 @@ pub use flow_control::Seat;
 pub use gateway::{Gateway, Report, Withdrawn};
 pub use kinds::{KindReport, LongPast, Way};
 pub use memory::{
-    Doubt, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, State,
-    early_prefixes,
+    HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, early_prefixes,
 };
 pub use options::{Authorizer, Options};
 pub use passed_watch::passed_on_in_each_framing;

@@ -10,6 +10,7 @@ use http::Response;
 use http::request::Parts;
 use tidemark_kube::Expiry;
 use tidemark_net::{Identity, Peer};
+use tidemark_replica::Validity;
 use tokio::sync::watch;
 
 use crate::apiservers::JSON;
@@ -160,13 +161,9 @@ pub trait Memory: Send + Sync + 'static {
     /// How often the cache has seen the store's history replaced.
     fn restores(&self) -> u64;
 
-    /// Why no revision that a client names can be served, as of the latest probe of the store.
-    async fn doubt_about_revisions(&self) -> Option<Doubt>;
-
-    /// Whether a client that names `revision` may hold the objects of a lost history all the same.
-    fn may_be_lost(&self, _revision: i64) -> bool {
-        false
-    }
+    /// What restores of the store have left of its revisions, as of the latest probe. It waits a little
+    /// for the check of a new connection.
+    async fn validity(&self) -> Validity;
 
     /// Whether only the next probe would show a restore, because the cache has yet to connect to etcd.
     fn is_store_unchecked(&self) -> bool {
@@ -212,15 +209,6 @@ pub trait Memory: Send + Sync + 'static {
 
     /// The event "too old", as it stands in a watch of this content type.
     fn expiry_event(&self, content_type: &str, message: String) -> Bytes;
-}
-
-/// etcd has been restored, or may have been, so that one revision may name two states.
-#[derive(Clone, Copy)]
-pub struct Doubt {
-    /// What has happened, and what ends it.
-    pub why: &'static str,
-    /// Whether that is certain, so that clients have to list again. Otherwise they should wait.
-    pub are_reused: bool,
 }
 
 /// In the extensions of a refusal by [`Memory::read`]: kube-apiserver fails to show the whole kind,

@@ -10,20 +10,20 @@ use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
-    Doubt, Ending, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position,
-    Recording, State, Supply, early_prefixes, is_long_running,
+    Ending, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording,
+    State, Supply, early_prefixes, is_long_running,
 };
 use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
 use tidemark_kube::{
     Catalog, CatalogError, Collection, Continue, Definition, Expiry, Request, Status,
 };
-use tidemark_mirror::restores::Verdict;
 use tidemark_mirror::selection::Selection;
 use tidemark_mirror::source::Age;
 use tidemark_mirror::{Excerpt, Excerpted, Mirror, Need, Settings, Snapshot, Unproven, View};
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
 use tidemark_proto::etcdserverpb::PutRequest;
+use tidemark_replica::Validity;
 use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
@@ -315,17 +315,9 @@ impl Memory for GatewayMemory {
             .saturating_sub(tidemark_mirror::Era::FIRST.0)
     }
 
-    async fn doubt_about_revisions(&self) -> Option<Doubt> {
+    async fn validity(&self) -> Validity {
         self.mirror.wait_for_restore_check().await;
-        let verdict = self.mirror.restore_verdict();
-        verdict.explanation().map(|why| Doubt {
-            why,
-            are_reused: verdict == Verdict::Reused,
-        })
-    }
-
-    fn may_be_lost(&self, revision: i64) -> bool {
-        self.mirror.validity().check(Revision(revision)).is_err()
+        self.mirror.validity()
     }
 
     fn is_store_unchecked(&self) -> bool {

@@ -4,6 +4,8 @@
 use http::Method;
 use http::request::Parts;
 use percent_encoding::percent_decode_str;
+use tidemark_history::Revision;
+use tidemark_replica::{InvalidRevision, Validity};
 
 use super::Gateway;
 use crate::Kind;
@@ -33,17 +35,17 @@ impl Gateway {
         // than kube-apiserver does, and keeps its last verdict.
         store_revision(memory).await;
         let since = memory.prefix_since().map_err(Refusal::RetryLater)?;
-        match memory.doubt_about_revisions().await {
-            Some(doubt) if doubt.are_reused => return Err(Refusal::Expired(doubt.why)),
-            Some(doubt) => return Err(Refusal::RetryLater(doubt.why.into())),
-            None => {}
-        }
-        let objection = |revision| match revision < since {
-            true => Some("it may have been served under another prefix"),
-            false => {
-                (memory.may_be_lost(revision)).then_some("etcd may have been restored since then")
-            }
+        let validity = Validity {
+            defined_since: Revision(since),
+            ..memory.validity().await
         };
+        validity
+            .check_verdict()
+            .map_err(|why| match why.is_temporary() {
+                true => Refusal::RetryLater(why.explanation().into()),
+                false => Refusal::Expired(why.explanation()),
+            })?;
+        let objection = |revision| validity.check(Revision(revision)).err();
         let (Some(revision), Some(read)) = (self.named_revision(request), kind_of(request)) else {
             return Ok(());
         };
@@ -69,7 +71,10 @@ impl Gateway {
             return Ok(());
         }
         self.resume_points.note_refusal(&read, revision).await;
-        Err(Refusal::Expired(why))
+        Err(Refusal::Expired(match why {
+            InvalidRevision::Redefined => "it may have been served under another prefix",
+            _ => "etcd may have been restored since then",
+        }))
     }
 
     /// A token without a positive one asks for the rest of a list from the latest state.
@@ -88,10 +93,8 @@ impl Gateway {
         if memory.is_store_unchecked() && !memory.has_lost_touch() {
             store_revision(memory).await;
         }
-        if let Some(doubt) = memory.doubt_about_revisions().await {
-            return Err(Refusal::RetryLater(doubt.why.into()));
-        }
-        Ok(())
+        let checked = memory.validity().await.check_verdict();
+        checked.map_err(|why| Refusal::RetryLater(why.explanation().into()))
     }
 }
 

@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use http::Method;
 use http::request::Parts;
+use tidemark_history::Revision;
+use tidemark_replica::{InvalidRevision, Validity};
 
 use super::Gateway;
 use super::named_revision::names_revision;
 use crate::attributes::{Attributes, Verb, option};
 use crate::fallback::{store_revision, takes_cached_state, without_revision};
-use crate::floor::{FloorNote, first_floor_in, floor_in};
+use crate::floor::{FloorNote, first_floor_in, validity_in};
 use crate::kinds::{Routes, has_stayed_since};
 use crate::memory::SharedMemory;
 use crate::passed_watch::Fence;
@@ -52,26 +54,29 @@ impl Gateway {
         // A date that the store has yet to reach is left from before a restore.
         let defined_at =
             Some(routes.defined_at(read)).filter(|it| *it <= state.position().revision);
-        let is_outdated = named < floor_in(&*state, &read.resource()).max(defined_at.unwrap_or(0));
-        let is_in_doubt = is_outdated || named < first_floor_in(&*state);
+        let validity = Validity {
+            defined_since: Revision(defined_at.unwrap_or(0)),
+            ..validity_in(&*state, &read.resource())
+        };
         drop(state);
-        if is_in_doubt {
-            Box::pin(routes.wait_for_new_look(read)).await?;
-        }
+        let Err(why) = validity.check(Revision(named)) else {
+            return Ok(None);
+        };
+        Box::pin(routes.wait_for_new_look(read)).await?;
         // The revisions of another etcd do not compare, and only a kind in use is located.
-        if is_in_doubt && routes.shares_revisions(read).is_none() {
+        if routes.shares_revisions(read).is_none() {
             Box::pin(routes.find(read)).await?;
         }
-        if !is_in_doubt || routes.shares_revisions(read) != Some(true) {
+        if routes.shares_revisions(read) != Some(true) {
             Ok(None)
         } else if !is_resume {
             Ok(without_revision(visit.request))
-        } else if !is_outdated && self.only_apiserver_resumes(visit, read).await {
+        } else if why == InvalidRevision::UnrecordedForm
+            && self.only_apiserver_resumes(visit, read).await
+        {
             Ok(None)
         } else {
-            Err(Refusal::Expired(
-                "the objects may have had another form then",
-            ))
+            Err(Refusal::Expired(InvalidRevision::OldForm.explanation()))
         }
     }
 

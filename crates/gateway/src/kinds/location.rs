@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use http::header::WARNING;
 use http::{HeaderValue, StatusCode};
 use serde_json::Value;
+use tidemark_replica::Verdict;
 
 use super::reason::Reason;
 use super::wire::Wire;
@@ -121,7 +122,7 @@ pub async fn confirm_override(shared: &Shared, kind: &Kind, source: &Pinned) -> 
         )
         && memory.restores() == restores
         // After a rollback, kube-apiserver's watch cache is ahead of its own etcd.
-        && !(memory.doubt_about_revisions().await).is_some_and(|it| it.are_reused)
+        && memory.validity().await.verdict != Verdict::Reused
 }
 
 /// Lists one object. That bears the current revision of the kind's etcd, even if the kind is empty.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_history::Revision;
 use tokio::time::{sleep, timeout};
 
 use crate::State;
 use crate::attributes::Attributes;
 use crate::fallback::{WATCHES_OUTLAST_STORE, wait_for_return};
-use crate::floor::{FloorNote, first_floor_in, floor_in};
+use crate::floor::{FloorNote, validity_in};
 use crate::kinds::Routes;
 use crate::memory::SharedMemory;
 
@@ -98,6 +99,8 @@ impl Fence {
     }
 
     fn has_risen(&self, state: &dyn State) -> bool {
-        floor_in(state, &self.resource).max(first_floor_in(state)) > self.admitted_at
+        validity_in(state, &self.resource)
+            .check(Revision(self.admitted_at))
+            .is_err()
     }
 }

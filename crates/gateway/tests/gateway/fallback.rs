@@ -6,8 +6,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use http_body_util::BodyExt;
-use tidemark_gateway::{Doubt, Gateway, Reach};
+use tidemark_gateway::{Gateway, Reach};
 use tidemark_net::Peer;
+use tidemark_replica::Verdict;
 use tokio::task::JoinSet;
 
 use crate::apiserver::{PODS, REVIEWS, Seen};
@@ -356,16 +357,18 @@ async fn nothing_that_goes_on_from_a_revision_is_passed_on_while_revisions_are_i
         ),
     ] {
         let uri = format!("/api/v1/{uri}");
-        world.memory.0.lock().doubt = None;
+        world.memory.0.lock().verdict = Verdict::Trusted;
         assert_eq!(ask(&uri).await, passed_on, "{uri}");
-        for (are_reused, refusal) in [(true, refusal), (false, refusal.and(Some("429")))] {
-            let why = "restored";
-            world.memory.0.lock().unnoticed_doubt = Some(Doubt { why, are_reused });
+        for (verdict, refusal) in [
+            (Verdict::Reused, refusal),
+            (Verdict::Unexplained, refusal.and(Some("429"))),
+        ] {
+            world.memory.0.lock().unnoticed_verdict = Some(verdict);
             // A list on the same connection proves nothing.
             ask("/api/v1/events").await;
             assert_eq!(ask(&uri).await, refusal.unwrap_or(passed_on), "{uri}");
         }
-        world.memory.0.lock().unnoticed_doubt = None;
+        world.memory.0.lock().unnoticed_verdict = None;
     }
 }
 
@@ -387,9 +390,8 @@ async fn only_creations_and_nodes_leases_are_written_while_revisions_are_in_doub
         ("POST", "/api/v1/namespaces/a/bindings", "429"),
         ("PUT", lease, passed_on),
     ] {
-        for are_reused in [true, false] {
-            let why = "restored";
-            world.memory.0.lock().doubt = Some(Doubt { why, are_reused });
+        for verdict in [Verdict::Reused, Verdict::Unexplained] {
+            world.memory.0.lock().verdict = verdict;
             let write = http::Request::builder().method(method).uri(uri);
             let write = write.body(Default::default()).unwrap();
             assert_eq!(source(&gateway.respond(&ann, write).await), way, "{method}");
@@ -403,12 +405,11 @@ async fn a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores() {
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     world.memory.0.lock().was_restored = true;
     world.memory.0.lock().is_cut_off = true;
-    let reused = Doubt {
-        why: "restored",
-        are_reused: true,
-    };
-    for (doubt, way) in [(None, &*world.servers[0].url), (Some(reused), "ERROR 410")] {
-        world.memory.0.lock().doubt = doubt;
+    for (verdict, way) in [
+        (Verdict::Trusted, &*world.servers[0].url),
+        (Verdict::Reused, "ERROR 410"),
+    ] {
+        world.memory.0.lock().verdict = verdict;
         for headers in [&[][..], &[("impersonate-user", "bob")]] {
             let resume = "/api/v1/events?watch=1&resourceVersion=7";
             let answer = get(&gateway, &ann, resume, headers).await;

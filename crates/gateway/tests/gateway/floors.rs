@@ -2,7 +2,8 @@
 
 use futures::StreamExt;
 use serde_json::{Value, json};
-use tidemark_gateway::{Doubt, Gateway};
+use tidemark_gateway::Gateway;
+use tidemark_replica::Verdict;
 
 use crate::apiserver::{CUSTOM_PODS, PODS};
 use crate::memory::REVISION;
@@ -91,17 +92,13 @@ async fn only_a_caller_who_may_read_is_told_that_a_revision_is_too_old() {
     set_note(&world, json!({"since": 50}));
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     assert!(!is_forwarded(&world, &gateway, 7).await);
-    let reused = Doubt {
-        why: "restored",
-        are_reused: true,
-    };
-    for (doubt, options, status) in [
-        (None, "watch=1&resourceVersion=7", 403),
-        (None, "watch=1&resourceVersion=7", 500),
-        (Some(reused), "watch=1&resourceVersion=70", 401),
-        (Some(reused), "limit=1&resourceVersion=70", 403),
+    for (verdict, options, status) in [
+        (Verdict::Trusted, "watch=1&resourceVersion=7", 403),
+        (Verdict::Trusted, "watch=1&resourceVersion=7", 500),
+        (Verdict::Reused, "watch=1&resourceVersion=70", 401),
+        (Verdict::Reused, "limit=1&resourceVersion=70", 403),
     ] {
-        world.memory.0.lock().doubt = doubt;
+        world.memory.0.lock().verdict = verdict;
         world.script.lock().refuses_impersonation = Some(status);
         let answer = get(&gateway, &ann, &format!("{PODS}?{options}"), &AS_BOB).await;
         assert_eq!(answer.status(), status, "{options}");

@@ -10,10 +10,11 @@ use http::request::Parts;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_gateway::{
-    Doubt, Ending, HistoryEnded, Kind, KindName, Memory, OwnToken, Position, Recording, Showing,
-    State, Supply, Withdrawn,
+    Ending, HistoryEnded, Kind, KindName, Memory, OwnToken, Position, Recording, Showing, State,
+    Supply, Withdrawn,
 };
 use tidemark_net::Peer;
+use tidemark_replica::{Validity, Verdict};
 use tokio::sync::watch;
 
 use crate::world::eventually;
@@ -28,9 +29,9 @@ pub struct Contents {
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
-    pub doubt: Option<Doubt>,
-    /// What `doubt` becomes with the next probe.
-    pub unnoticed_doubt: Option<Doubt>,
+    pub verdict: Verdict,
+    /// What `verdict` becomes with the next probe.
+    pub unnoticed_verdict: Option<Verdict>,
     /// By name. New ones are recorded at once.
     pub defaults: BTreeMap<String, watch::Sender<Recording>>,
     /// Whether its state is too old for [`Memory::state`], and has APIServices that no survey has seen.
@@ -187,7 +188,10 @@ impl Memory for FakeMemory {
     async fn store_revision(&self) -> anyhow::Result<i64> {
         anyhow::ensure!(!self.0.lock().is_cut_off, "the store does not answer");
         let mut contents = self.0.lock();
-        contents.doubt = contents.unnoticed_doubt.take().or(contents.doubt);
+        contents.verdict = contents
+            .unnoticed_verdict
+            .take()
+            .unwrap_or(contents.verdict);
         Ok(REVISION)
     }
 
@@ -195,8 +199,11 @@ impl Memory for FakeMemory {
         self.0.lock().was_restored.into()
     }
 
-    async fn doubt_about_revisions(&self) -> Option<Doubt> {
-        self.0.lock().doubt
+    async fn validity(&self) -> Validity {
+        Validity {
+            verdict: self.0.lock().verdict,
+            ..Validity::default()
+        }
     }
 
     fn expire_watch(&self, _: &Peer, _: &Parts, message: String) -> Response<Body> {

@@ -1,7 +1,8 @@
 //! A resource that has returned from another etcd goes on from no revision, until the operator accepts.
 
 use serde_json::json;
-use tidemark_gateway::{Doubt, Gateway, mark_key};
+use tidemark_gateway::{Gateway, mark_key};
+use tidemark_replica::Verdict;
 
 use crate::apiserver::PODS;
 use crate::floors::{AS_BOB, is_forwarded, note, override_pods, set_note};
@@ -102,16 +103,12 @@ async fn a_resource_waits_as_soon_as_one_of_the_kube_apiservers_has_it_back() {
 
 #[tokio::test]
 async fn what_only_looks_like_an_override_leaves_no_mark() {
-    let rollback = Doubt {
-        why: "restored",
-        are_reused: true,
-    };
     // The first is a kube-apiserver that has everything in the etcd which the store was copied from.
-    for doubt in [None, Some(rollback)] {
+    for verdict in [Verdict::Trusted, Verdict::Reused] {
         let world = World::new(1);
         override_pods(&world);
-        world.script.lock().overrides_only_pods = doubt.is_some();
-        world.memory.0.lock().doubt = doubt;
+        world.script.lock().overrides_only_pods = verdict == Verdict::Reused;
+        world.memory.0.lock().verdict = verdict;
         let (gateway, apiserver) = (world.ready_gateway().await, &world.servers[0].url);
         until_it_goes_to(&gateway, &world.certified("ann"), PODS, apiserver).await;
         assert_eq!(gateway.report().kinds[0].reason, "elsewhere");

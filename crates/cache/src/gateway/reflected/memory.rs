@@ -9,14 +9,14 @@ use futures::future::BoxFuture;
 use http::Response;
 use http::request::Parts;
 use tidemark_gateway::{
-    Doubt, Ending, Kind, KindName, Memory, NotProven, OwnToken, Recording, Reflection, State,
-    Supply,
+    Ending, Kind, KindName, Memory, NotProven, OwnToken, Recording, Reflection, State, Supply,
 };
 use tidemark_history::Revision;
 use tidemark_kube::{Expiry, Status};
 use tidemark_mirror::Settings;
 use tidemark_net::threads::run_apart;
 use tidemark_net::{Identity, Peer};
+use tidemark_replica::Validity;
 use tokio::sync::watch;
 
 use super::follower::follow;
@@ -182,8 +182,8 @@ impl Memory for ApiOnlyMemory {
         0
     }
 
-    async fn doubt_about_revisions(&self) -> Option<Doubt> {
-        None
+    async fn validity(&self) -> Validity {
+        Validity::default()
     }
 
     fn hold_defaults(&self, _: &str) -> watch::Receiver<Recording> {
