@@ -214,6 +214,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, the cache's first revision was trusted](restore_trusts_first_revision.md)
 - [After a restore of etcd, any call vouched for an old watch](any_call_vouches_for_old_watch.md)
 - [After a restore of etcd, an old Range was answered from the new history](old_range_crosses_restore.md)
+- [After a rollback of etcd, a transaction read at a lost revision if it also read at an earlier one](second_read_of_txn_crosses_rollback.md)
 - [After a restore of etcd, a Range at a reused revision was answered from the new history](range_at_reused_revision.md)
 - [After a restore of etcd, a new list lets an old one on its connection go on](other_read_vouches_for_old_revision.md)
 - [After a restore of etcd, a watch outside the prefix resumed with a gap](passed_on_watch_crosses_restore.md)

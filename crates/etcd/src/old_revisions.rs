@@ -96,17 +96,19 @@ impl Origin {
         }
     }
 
-    /// Checks a read that upstream is to answer.
+    /// Checks the reads that upstream is to answer. Any of them may lie in a doubted span, not only the oldest.
     pub async fn check_passed_on(
         self,
         backend: &impl Backend,
-        revision: i64,
+        revisions: &[i64],
     ) -> Result<(), Status> {
-        if revision > 0 {
+        if let Some(&past) = revisions.iter().find(|it| **it > 0) {
             backend.ready_to_pass_on_revisions().await?;
+            self.wait_for_verdict(backend, past).await;
         }
-        self.wait_for_verdict(backend, revision).await;
-        self.check(backend, revision)?;
+        for &revision in revisions {
+            self.check(backend, revision)?;
+        }
         Ok(())
     }
 }

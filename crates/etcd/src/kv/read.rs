@@ -47,7 +47,7 @@ pub async fn range<B: Backend>(mut call: Call<B>) -> Reply {
     };
     if let Some(upstream) = call.front.upstream_for(&keys).or_else(of_record) {
         origin
-            .check_passed_on(&*call.front.backend, request.revision)
+            .check_passed_on(&*call.front.backend, &[request.revision])
             .await?;
         if request.serializable {
             call.must_include = call.front.acknowledged.latest(call.front.backend.era());

@@ -156,9 +156,7 @@ async fn wait_to_pass_on<'a, B: Backend>(
     footprint: &Footprint,
     request_bytes: usize,
 ) -> Result<Option<(&'a Queue, Permit)>, Status> {
-    if let Some(&oldest) = footprint.past_reads.iter().min() {
-        (Origin::of(call).check_passed_on(&*call.front.backend, oldest)).await?;
-    }
+    (Origin::of(call).check_passed_on(&*call.front.backend, &footprint.past_reads)).await?;
     let queue = match footprint.values_returned {
         0 => &call.front.passed_on_calls,
         1..=FEW_VALUES => &call.front.reading_writes,

@@ -1,6 +1,7 @@
 //! Large reads, range streams, and requests that are refused.
 
 use futures::FutureExt;
+use tidemark_replica::Spans;
 
 use super::*;
 
@@ -340,4 +341,35 @@ async fn a_read_whose_turn_comes_while_a_snapshot_is_read_waits_for_that() {
     assert!(timeout(Duration::from_secs(1), &mut read).await.is_err());
     server.history.catch_up(restored);
     assert!(Status::from_header_map(read.await.unwrap().headers()).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_read_of_a_transaction_is_checked_and_not_only_the_oldest() {
+    let mut server = Server::at(1);
+    (0..9).for_each(|_| _ = server.put("key", 1));
+    server.backend.validity.lock().doubts.unwitnessed = Spans::between(4, 8);
+    let mut client = KvClient::new(server.connect("reader"));
+    let read = |revision| RequestOp {
+        request: Some(request_op::Request::RequestRange(RangeRequest {
+            revision,
+            ..everything()
+        })),
+    };
+    let txn = |revisions: [i64; 2]| TxnRequest {
+        success: revisions.map(read).into(),
+        ..TxnRequest::default()
+    };
+    client.txn(txn([3, 9])).await.unwrap();
+    let mut with_write = txn([3, 6]);
+    with_write.success.push(RequestOp {
+        request: Some(request_op::Request::RequestPut(PutRequest {
+            key: "key".into(),
+            ..PutRequest::default()
+        })),
+    });
+    // The first is answered from memory, and the second would be passed on.
+    for doubted in [txn([3, 6]), with_write] {
+        let refusal = client.txn(doubted).await.unwrap_err();
+        assert!(Error::Compacted.is(&refusal), "{refusal}");
+    }
 }

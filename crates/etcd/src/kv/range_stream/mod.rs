@@ -56,7 +56,7 @@ pub async fn range_stream<B: Backend>(mut call: Call<B>) -> Reply {
     let origin = Origin::of(&call);
     if let Some(upstream) = call.front.upstream_for(&keys) {
         origin
-            .check_passed_on(&*call.front.backend, request.revision)
+            .check_passed_on(&*call.front.backend, &[request.revision])
             .await?;
         // Only the last message would show that upstream lacks an acknowledged write.
         request.serializable &= call
