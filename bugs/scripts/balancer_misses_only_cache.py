@@ -31,6 +31,7 @@ def check(rig):
     config = (
         Path("deploy/haproxy.cfg")
         .read_text()
+        .replace("/etc/haproxy", str(Path("deploy").resolve()))
         .replace("10.0.0.10:7420", f"127.0.0.1:{BALANCER}")
         .replace("abns@tidemark", f"abns@tidemark-{BASE}")
     )

@@ -754,7 +754,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In front of etcd, a cache whose tenant has no objects left stops serving after an outage](outage_stops_emptied_prefix.md)
 - [An idle cache keeps its peak of memory](idle_cache_keeps_its_peak.md)
 - [With only the API and a small window, one reset can keep a cache listing a busy kind again and again](one_reset_keeps_watch_moving.md)
-- [Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s](dead_cache_holds_kubelets.md) (**open**)
+- [Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s](dead_cache_holds_kubelets.md)
 - [A client with one stream for each watch hangs at 10,000 watches](many_watch_streams_block_client.md) (**open**)
 
 ## Needless "too old"

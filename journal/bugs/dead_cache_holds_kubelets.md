@@ -1,6 +1,6 @@
 # Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** TCP sends no keepalives while data is unacknowledged. Since [`tcp-ut` left the file](balancer_cuts_paused_upload.md), only `tcp_retries2` ends such a connection, about 25 s after the request.
 
-**Test.** `bugs/scripts/dead_cache_holds_kubelets.py`, which is expected to fail.
+**Fix.** The balancer [closes the connections of a cache that is silent](../silent-caches.md).
+
+**Test.** `the_balancer_closes_the_connections_of_a_frozen_cache_and_takes_it_back`, and the script, which CI runs.

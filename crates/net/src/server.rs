@@ -269,7 +269,11 @@ impl<S: Service> Port<S> {
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let refuse = move |request: &Request<Body>| refusal::unauthenticated(request, lack);
-        let checks = FromFn(move |request| health_checks_only(&service, request, refuse));
+        let checks = FromFn(move |request: Request<Body>| match request.uri().path() {
+            // A balancer asks this again and again on one connection, which no queue of dials delays.
+            "/livez" => service.respond(request),
+            _ => health_checks_only(&service, request, refuse),
+        });
         Box::pin(timeout(
             self.limits.greeting,
             speak(speaking, checks, peer, self.clock, &self.limits),

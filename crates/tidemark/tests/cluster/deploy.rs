@@ -92,10 +92,12 @@ async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
 
 /// Runs the file that we ship before the cluster's one cache. Returns its address, and a client of it.
 async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
-    let (cache, listen) = (&cluster.caches[0], format!("{}:7690", cluster.stores[0].ip));
+    let (scheme, cache) = cluster.caches[0].url.split_once("://").unwrap();
+    // The cache's certificate names this host.
+    let listen = format!("{}:7690", cluster.caches[0].ip);
     let config = Command::new(format!("{DEPLOY}/../scripts/haproxy-config"))
         .arg(&listen)
-        .args([&cache.url.replace("http://", ""); 3])
+        .args([cache; 3])
         .output();
     let file = cluster.path().join("haproxy.cfg");
     let socket = cluster.path().join("haproxy.sock");
@@ -111,7 +113,7 @@ async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
     haproxy.args(["--pdeathsig", "KILL", "haproxy", "-db", "-n", "100", "-f"]);
     let haproxy = Process::spawn(haproxy.arg(file), &cluster.path().join("haproxy.log"));
     let security = cluster.administrator.load().unwrap();
-    let client = Http::new(&security, &format!("http://{listen}"));
+    let client = Http::new(&security, &format!("{scheme}://{listen}"));
     until("the balancer", async || {
         client.try_get("/livez").await.is_ok()
     })
@@ -177,6 +179,23 @@ async fn the_balancer_probes_both_sides_of_a_quiet_connection_within_seconds() {
         })
         .await;
     }
+}
+
+/// With TLS, a cache keeps the balancer's plain connection only for its question of life.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_balancer_closes_the_connections_of_a_frozen_cache_and_takes_it_back() {
+    let cluster = Cluster::builder().tls().start().await;
+    let (_haproxy, _, client) = start_balancer(&cluster).await;
+    let mut watch = client.watch("/api/v1/pods?watch=1").await;
+    cluster.caches[0].pause();
+    assert!(!matches!(watch.try_next().await, Ok(Some(_))));
+    let log = std::fs::read_to_string(cluster.path().join("haproxy.log")).unwrap();
+    assert!(log.contains("does not answer"), "{log}");
+    cluster.caches[0].resume();
+    until("the cache's return", async || {
+        client.try_get("/api/v1/pods").await.is_ok()
+    })
+    .await;
 }
 
 #[tokio::test]
