@@ -29,6 +29,17 @@ Only the first and the last were run. The others were rejected by reasoning abou
 
 A first draft made a new connection for each question, since a TLS port closed a plain one after each answer. It now keeps one for `/livez`, within the 10 s that any stranger gets. A cache of 0.7.0 with TLS is therefore never cut, which is how it was.
 
+## Measured
+
+`compat/bench nodes` with 200 nodes and 2,000 pods, a debug build, and single runs on a machine whose load was near 100. Times are from the fault.
+
+| Scenario | 0.7.0: 99% are fresh, s | Now | Now: the lost machine's nodes are told |
+| --- | --- | --- | --- |
+| `dead-haproxy` | 36 | 13.6 | 2.5 |
+| `frozen-after-restart-haproxy` | 47 | 15.3 | 1.7 at the median |
+
 ## What is left
+
+The goals of 5 and 8 s are missed, because the other caches need about 10 s to leave the lost kube-apiserver. By reading, a check every second with a timeout of 2 s is followed by 3 to 4 s in `stays_unready` (`gateway/src/kinds/supplier.rs`), and requests that are under way there wait for their own timeouts.
 
 A cache that freezes in the moment between a new connection and its first answer is left to the keepalives and the clients' pings. That moment comes every 5 s, and lasts a round trip.
