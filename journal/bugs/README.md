@@ -879,6 +879,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [A member that was added under another's second URL kept breaking that one's streams](second_url_steals_members_stream.md)
 - [An edge that had made room for a slice refused it anyway](edge_with_room_refuses_slice.md)
 - [An anonymous write could get 502 where kube-apiserver had answered 403](goaway_loses_early_answer.md)
 - [A later page was told to retry although its CRD had changed](page_retried_after_crd_change.md)

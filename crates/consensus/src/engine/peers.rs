@@ -117,6 +117,7 @@ impl<R: Send + 'static> Engine<R> {
                 incarnation: self.incarnation,
                 url: own_url,
                 protocol: self.shared.config.version,
+                peer: Some(id),
             },
             peer: id,
             url: url.clone(),
@@ -157,6 +158,7 @@ impl<R: Send + 'static> Engine<R> {
             id,
             incarnation,
             url,
+            peer: meant,
             ..
         }: Subscription,
         outbox: mpsc::Sender<Frame>,
@@ -181,6 +183,10 @@ impl<R: Send + 'static> Engine<R> {
         }));
         let peer = self.peers.get_mut(&id).expect("linked above");
         peer.own_url = Some(url);
+        // Another member's URL leads here. The caller will hang up, so its real stream must stay.
+        if meant.is_some_and(|it| it != self.id) {
+            return;
+        }
         if peer.current_outbox().is_some() && peer.incarnation() != Some(incarnation) {
             peer.claimant = Some((incarnation, outbox));
         } else {

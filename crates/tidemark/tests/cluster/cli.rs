@@ -219,6 +219,8 @@ async fn status_finds_the_members_through_a_cache() {
 async fn status_fails_for_a_member_whose_url_leads_to_another_server() {
     let cluster = Cluster::start(2, 1).await;
     let store = &cluster.stores[0].url;
+    let lost_streams = || cluster.stores[1].log().matches("closed the stream").count();
+    let lost_before = lost_streams();
     // The member is listed under its proxy's URL, so its own is another name for it.
     for url in [store, &cluster.caches[0].etcd_url] {
         let add = ["member", "add", "absent", url, "--endpoints", store];
@@ -229,6 +231,7 @@ async fn status_fails_for_a_member_whose_url_leads_to_another_server() {
             "{output:?}"
         );
         assert!(output.failure().contains("1 of 3 nodes are not ready"));
+        assert_eq!(lost_streams(), lost_before);
         let remove = ["member", "remove", url, "--endpoints", store];
         tidemark(remove).await.success();
     }
