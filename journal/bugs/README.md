@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [A renewal that waited for etcd's list ended its client's other leases](other_lease_ends_granters_lease.md)
 - [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md)
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
 - [Behind a proxy that deals calls out, a cache confirmed a stray member's write](dealing_proxy_confirms_stray_member.md)
@@ -467,6 +468,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [After an upgrade, a tenant whose retired prefix had been deleted was refused](moved_tenant_is_refused_after_upgrade.md)
 - [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)
 - [A paused cache kept a hopeless watch for as long as that watch kept etcd from answering](hopeless_watch_starves_probes.md)
 - [One runaway writer shut the others out](writer_shuts_out_others.md)

@@ -12,11 +12,13 @@ mod rights;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::future::{Either, ready};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidemark_kv::Error;
 use tidemark_net::Queue;
 use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
@@ -105,9 +107,12 @@ async fn renew_all<B: Backend>(
         };
         let task = start(call.clone(), renewals.clone(), request).await;
         let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
-        Ok(Some((outcome.map_ok(|it| (it, place)), requests)))
+        let outcome = outcome.map_ok(|it| (it, place));
+        let in_turn = keep_place(outcome, call.renewal_needs_keys());
+        Ok(Some((in_turn.map(Ok), requests)))
     });
-    let mut outcomes = started.try_buffered(RENEWALS).boxed();
+    let in_order = started.try_buffered(RENEWALS);
+    let mut outcomes = in_order.try_buffer_unordered(RENEWALS).boxed();
     let mut was_denied = false;
     while let Some((outcome, _place)) = writer.unless_abandoned(outcomes.try_next()).await?? {
         let answer = match outcome {
@@ -125,6 +130,19 @@ async fn renew_all<B: Backend>(
     }
     // The client has sent its last renewal, so it loses nothing by hearing the reason now.
     Ok(access::require(!was_denied)?)
+}
+
+/// Holds later answers back until `outcome` is ready, and then returns it. One that may be waiting for
+/// etcd's list of keys gives way sooner, or its client would take its other leases for lost.
+async fn keep_place<F: Future + Unpin>(
+    mut outcome: F,
+    may_be_overtaken: bool,
+) -> impl Future<Output = F::Output> {
+    tokio::select! {
+        biased;
+        outcome = &mut outcome => Either::Left(ready(outcome)),
+        () = sleep(rights::LIST_PATIENCE), if may_be_overtaken => Either::Right(outcome),
+    }
 }
 
 /// Returns once the renewal has its seat, so a stream is read no further while its client has its

@@ -26,7 +26,7 @@ use crate::rights::{ReadRange, Rights};
 
 /// The shortest lease, renewed after a third of its time, can spare this. If only one member is slow,
 /// another has been asked by then.
-const LIST_PATIENCE: Duration = Duration::from_millis(600);
+pub const LIST_PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
 struct Verdict {

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_kube::FIRST_TENANT;
 use tonic::{Code, Status};
 
 use super::stored::has_default_objects;
@@ -28,23 +27,21 @@ impl Stored {
         &self,
         store: &impl ReadKeys,
     ) -> Result<Option<String>, Status> {
-        let Some(Ok(record)) = self.record() else {
+        if self.record.is_none() {
             return Ok(None);
-        };
-        // A retired prefix may have been deleted, or left behind in a migration, or be hidden from the
-        // cache. The first tenant's records cannot say whose they are, so its caches then go by their flags.
-        let is_vouched_for = record.tenant.as_deref().unwrap_or(FIRST_TENANT) == self.tenant;
+        }
         let search = async {
             let first = Self::read(store, &self.tenant, &self.tenant).await?;
             let last = first.after_moves(store).await?;
+            // A retired prefix may have been deleted with its record, or left behind in a migration. One
+            // that has had a record is served only with one, so a stray object there does not count.
             let is_other = last.prefix != self.prefix
-                && (!is_vouched_for
-                    || last.record.is_some()
-                    || has_default_objects(store, &last.prefix).await?);
+                && (last.record.is_some()
+                    || !last.is_listed && has_default_objects(store, &last.prefix).await?);
             Ok::<_, Status>(is_other.then_some(last.prefix))
         };
         match search.await {
-            Err(why) if why.code() == Code::PermissionDenied && is_vouched_for => Ok(None),
+            Err(why) if why.code() == Code::PermissionDenied => Ok(None),
             outcome => outcome,
         }
     }

@@ -137,6 +137,21 @@ async fn a_record_that_names_no_tenant_is_not_served_to_a_tenant_that_lives_else
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stray_object_under_a_deleted_prefix_does_not_stop_its_successor() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    store.put("/moved/pods/default/b", "{}").await;
+    let shift = "collections move --from=/registry/ --to=/moved/ --allow-differences";
+    for command in [shift, "delete --prefix /registry/ --force"] {
+        (cluster.cli(&Vec::from_iter(command.split(' '))).await).success();
+    }
+    store.put_pod("stray", "n1").await;
+    cluster.add_cache(&url, &["--prefix=/moved/"]).start();
+    cluster.ready().await;
+    assert_eq!(cluster.caches[0].http().names(PODS).await, ["b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_its_own_clients_move_to_a_retired_prefix() {
     let cluster = start().await;
     let shift = async |from: &str, to: &str| {

@@ -9,7 +9,7 @@ use tidemark_net::Role;
 use tidemark_proto::etcdserverpb::compare::TargetUnion;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    Compare, LeaseTimeToLiveResponse, RangeRequest, RequestOp, TxnRequest,
+    Compare, LeaseKeepAliveRequest, LeaseTimeToLiveResponse, RangeRequest, RequestOp, TxnRequest,
 };
 use tidemark_proto::v3lockpb::lock_client::LockClient;
 use tidemark_proto::v3lockpb::{LockRequest, UnlockRequest};
@@ -210,6 +210,15 @@ async fn only_its_granter_renews_a_lease_while_etcd_lists_no_keys() {
 
     let other = client(&cluster, &cluster.caches[0], "other", &[Role::Writer]);
     assert_eq!(other.renew(id).await, None);
+
+    // A Go client has one stream for all its leases, and gives up each one that gets no answer.
+    let own = other.grant(600).await;
+    let renewals = [id, own].map(|id| LeaseKeepAliveRequest { id });
+    let mut leases = other.lease();
+    let answers = leases.lease_keep_alive(futures::stream::iter(renewals));
+    let mut answers = answers.await.unwrap().into_inner();
+    let first = patiently("an answer", answers.message()).await;
+    assert_eq!(first.unwrap().map(|it| (it.id, it.ttl)), Some((own, 600)));
 }
 
 #[tokio::test]
