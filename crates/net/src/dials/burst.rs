@@ -3,14 +3,20 @@
 //! A Go program with no connection dials once for each request, and sends them all over the first
 //! connection that is ready. So that connection's first requests say how many of the address's dials
 //! were that program's. Once the requests equal the dials, every program has its connection.
+//!
+//! Closing a dial that somebody waits for delays a read by a second, and fails a write. So the less sure
+//! it is that the rest are spare, the further behind the port must be before they are closed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::FirstRequests;
+use super::crowd::Crowd;
+use super::pressure::Pressure;
+use super::search::{self, Tried};
 
 /// After this long without a dial, an address's next one begins another burst.
 const BURST_GAP: Duration = Duration::from_millis(500);
@@ -19,21 +25,25 @@ const DIAL_LIFETIME: Duration = Duration::from_secs(10);
 /// A connection that brings no further request for this long has brought all that waited for it, unless
 /// the client is slow.
 const SETTLING: Duration = Duration::from_millis(25);
-/// How long requests and dials must stay equal before the rest are closed.
+/// How long no dial and no request must have come before the rest are closed.
 const GRACE: Duration = Duration::from_millis(50);
-/// The same, if the balancer holds further connections of the address. They are probably older ones.
-const LONG_GRACE: Duration = Duration::from_secs(1);
+/// How long dials are waited for that the balancer may still hold.
+const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
 /// How long one answered dial may keep the others waiting.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
-/// How long all of them together may, from when the balancer has passed on the last that it held.
+/// The same while the port is behind. It is then probably the slow side, and has better uses for its turns.
+const LONG_ANSWER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long all answered dials together may keep the others waiting, unless the port is behind.
 const LONGEST_PARKING: Duration = Duration::from_secs(2);
-/// How long the dials that the balancer still holds are waited for, while it is passing on those of others.
-const LONGEST_WAIT_FOR_MORE: Duration = Duration::from_secs(5);
 /// An address with more dials or programs than these stands for many clients. The balancer's file has the first too.
 const MOST_DIALS: u32 = 512;
-const MOST_PROGRAMS: usize = 8;
-/// One for each of a node's two programs, and one that shows a dial to be spare.
-const USUAL_HANDSHAKES: usize = 3;
+const MOST_PROGRAMS: usize = 64;
+/// So does one with more connections than this that have about one request each.
+const MOST_SINGLE_REQUESTS: usize = 8;
+/// An address may have one more handshake under way for so many dials that are not explained, and for so
+/// many that were spare. Either makes it unlikely that two are for the same program.
+const DIALS_PER_PARALLEL_ANSWER: u32 = 48;
+const SPARES_PER_PARALLEL_ANSWER: u32 = 4;
 
 /// What a balancer says of a dial as it passes it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,11 +81,23 @@ pub(super) enum Step {
     Answer,
     /// Answer one if there is time, since it may be spare.
     AnswerIfIdle,
-    /// Close all that are parked, since they are spare.
+    /// Close those that look spare.
     Close,
     Wait,
     /// None is parked.
     Rest,
+}
+
+/// What a burst needs to know of its port.
+#[derive(Clone, Copy)]
+pub(super) struct Port<'a> {
+    pub pressure: Pressure,
+    /// Another server is sending its clients here, and many of their requests have made no dial.
+    pub is_in_handover: bool,
+    /// Other addresses are still dialling, or are making room.
+    pub more_may_come: bool,
+    /// The hellos of programs that have kept one connection and thrown another away, at any address.
+    pub spare_hellos: &'a HashSet<u16>,
 }
 
 /// `W` is whatever tells a parked dial its fate.
@@ -84,37 +106,55 @@ pub(super) struct Burst<W> {
     parked: BTreeMap<u64, Parked<W>>,
     arrived: u32,
     last_arrival: Instant,
-    /// The last one that the balancer had announced, or else the first.
-    last_straggler: Instant,
     /// Dials whose requests have failed, and so will not come over any connection.
     abandoned: u32,
     /// `None` unless a balancer has numbered every dial. Without that, some may have gone elsewhere.
     numbers: Option<Numbers>,
-    /// The ports of the dials that were answered.
-    answered: Vec<u16>,
+    /// It stops growing once this is a crowd.
+    answered: Vec<Answered>,
     first_answer: Instant,
     last_answer: Instant,
     /// How long the client took to go on after that. One that is slow at it is slow with its requests too.
     reply_time: Duration,
     /// Answered dials with no outcome yet.
     unfinished: u32,
-    kept: Vec<FirstRequests>,
-    /// The sum over `kept`, as last read.
+    /// The sum over `answered`, as last read.
     requests: u32,
-    /// When that or the latest number last changed.
+    /// When that last changed.
     counted: Instant,
-    /// The hellos with which a spare dial has been seen. A client that dials only once never makes one.
-    spare_hellos: Vec<u16>,
-    /// The latest number when dials were closed. If that was wrong, the client's next try must get through.
-    closed_at: Option<u32>,
-    /// Outside a storm there is time for all handshakes.
-    pub is_in_storm: bool,
+    /// Handshakes that were thrown away: all, and those since one was kept.
+    spares: u32,
+    spares_in_a_row: u32,
+    /// The sorts of which a spare dial has been seen here. A client that dials only once never makes one.
+    spare_sorts: Vec<Sort>,
+    crowd: Option<Crowd>,
+    /// When dials were last closed.
+    closed: Option<Instant>,
+    /// The burst before this one was closed, so this may be the next try of a client that waited.
+    is_repeat: bool,
+    was_in_storm: bool,
+}
+
+/// All that tells one dial from another before its handshake, apart from its port.
+#[derive(Clone, Copy, PartialEq)]
+struct Sort {
+    hello_bytes: u16,
+    /// It was made after a connection was ready, so that connection's requests do not explain it.
+    is_late: bool,
 }
 
 struct Parked<W> {
     port: u16,
-    hello_bytes: u16,
+    sort: Sort,
     waiter: W,
+}
+
+struct Answered {
+    id: u64,
+    port: u16,
+    sort: Sort,
+    /// `None` unless the client has kept the connection.
+    requests: Option<FirstRequests>,
 }
 
 #[derive(Clone, Copy)]
@@ -131,7 +171,6 @@ impl<W> Burst<W> {
             parked: BTreeMap::new(),
             arrived: 0,
             last_arrival: now,
-            last_straggler: now,
             abandoned: 0,
             numbers: None,
             answered: Vec::new(),
@@ -139,19 +178,25 @@ impl<W> Burst<W> {
             last_answer: now,
             reply_time: Duration::ZERO,
             unfinished: 0,
-            kept: Vec::new(),
             requests: 0,
             counted: now,
-            spare_hellos: Vec::new(),
-            closed_at: None,
-            is_in_storm: false,
+            spares: 0,
+            spares_in_a_row: 0,
+            spare_sorts: Vec::new(),
+            crowd: None,
+            closed: None,
+            is_repeat: false,
+            was_in_storm: false,
         }
     }
 
     /// Whether a dial at `now` would have nothing to do with it.
     pub fn is_over(&self, now: Instant) -> bool {
-        self.has_rested(now, DIAL_LIFETIME)
-            || (self.has_rested(now, BURST_GAP) && self.numbers.is_none())
+        match self.closed {
+            Some(closed) => self.has_rested(now, BURST_GAP) && now - closed >= DIAL_LIFETIME,
+            None if self.numbers.is_some() => self.has_rested(now, DIAL_LIFETIME),
+            None => self.has_rested(now, BURST_GAP),
+        }
     }
 
     fn has_rested(&self, now: Instant, time: Duration) -> bool {
@@ -161,12 +206,17 @@ impl<W> Burst<W> {
     pub fn park(&mut self, now: Instant, id: u64, dial: Dial, waiter: W) {
         let known = self.numbers.zip(dial.numbering);
         let is_straggler = known.is_some_and(|(known, own)| own.number <= known.latest);
-        let is_unrelated = !is_straggler && self.closed_at.is_none();
-        if self.is_over(now) || (is_unrelated && self.has_rested(now, BURST_GAP)) {
+        let gap = match self.closed {
+            Some(_) if self.crowd.is_none() => Duration::ZERO,
+            _ => BURST_GAP,
+        };
+        if self.is_over(now) {
             *self = Self::new(now);
-        }
-        if is_straggler {
-            self.last_straggler = now;
+        } else if !is_straggler && self.has_rested(now, gap) {
+            *self = Self {
+                is_repeat: self.closed.is_some(),
+                ..Self::new(now)
+            };
         }
         let earlier = self.numbers.take();
         let plausible = |it: &Numbering| it.number.max(it.open) <= it.latest && it.open > 0;
@@ -179,150 +229,269 @@ impl<W> Burst<W> {
                 latest: own.latest,
             }));
             numbers.lowest_seen = numbers.lowest_seen.min(own.number);
-            if own.latest > numbers.latest {
-                (numbers.latest, self.counted) = (own.latest, now);
-            }
+            numbers.latest = numbers.latest.max(own.latest);
         }
         (self.arrived, self.last_arrival) = (self.arrived.saturating_add(1), now);
-        let parked = Parked {
-            port: dial.port,
+        if self.crowd.is_none() && self.stands_for_many() {
+            self.crowd = Some(Crowd::new());
+        }
+        let sort = Sort {
             hello_bytes: dial.hello_bytes,
-            waiter,
+            is_late: !is_straggler && self.crowd.is_none() && self.counts().next().is_some(),
         };
-        self.parked.insert(id, parked);
+        let port = dial.port;
+        self.parked.insert(id, Parked { port, sort, waiter });
     }
 
     /// The client has given up. Returns whether the dial was still parked.
     pub fn leave(&mut self, id: u64) -> bool {
         let was_parked = self.parked.remove(&id).is_some();
-        // Once there is a connection, the dial's request may have gone over that.
-        self.abandoned += u32::from(was_parked && self.kept.is_empty() && !self.is_crowd());
+        if was_parked {
+            self.note_failure();
+        }
         was_parked
     }
 
-    /// `more_may_come` says that other addresses are still dialling or making room.
-    pub fn step(&mut self, now: Instant, more_may_come: bool) -> Step {
+    fn note_failure(&mut self) {
+        // Once there is a connection, the dial's request may have gone over that.
+        self.abandoned += u32::from(self.crowd.is_none() && self.counts().next().is_none());
+    }
+
+    /// The first requests of each connection that was kept.
+    fn counts(&self) -> impl Iterator<Item = u32> {
+        let kept = self.answered.iter().filter_map(|it| it.requests.as_ref());
+        kept.map(|it| it.load(Relaxed))
+    }
+
+    /// How many of the address's connections the balancer has counted, or else how many have come.
+    fn size(&self) -> u32 {
+        let open = self.numbers.map_or(0, |it| it.latest - it.first + 1);
+        open.max(self.arrived)
+    }
+
+    fn stands_for_many(&self) -> bool {
+        let kept = self.counts().count();
+        self.size() > MOST_DIALS
+            || kept > MOST_PROGRAMS
+            || (kept > MOST_SINGLE_REQUESTS && (self.requests as usize) < 2 * kept)
+    }
+
+    /// Whether it goes before the addresses that have had no handshake. What was begun is finished first.
+    /// A lone dial, such as a leader's or an administrator's, takes one handshake, and so does a repeat.
+    pub fn is_ahead(&self) -> bool {
+        self.crowd.is_none() && (!self.answered.is_empty() || self.is_repeat || self.size() == 1)
+    }
+
+    pub fn step(&mut self, now: Instant, port: Port) -> Step {
         if self.parked.is_empty() {
             return Step::Rest;
         }
-        if self.answered.is_empty() || self.is_crowd() {
-            return Step::Answer;
+        self.was_in_storm |= port.pressure >= Pressure::Storm;
+        match &self.crowd {
+            Some(it) if it.is_mostly_spare() && port.pressure == Pressure::Overloaded => {
+                Step::Close
+            }
+            None if !self.answered.is_empty() => {
+                let requests = self.counts().sum();
+                if requests != self.requests {
+                    (self.requests, self.counted) = (requests, now);
+                }
+                if self.stands_for_many() {
+                    self.crowd = Some(Crowd::new());
+                    return Step::Answer;
+                }
+                self.step_by_count(now, port)
+            }
+            _ => Step::Answer,
         }
-        let counts = || self.kept.iter().map(|it| it.load(Relaxed));
-        let is_unknown = self.unfinished > 0 || counts().any(|count| count == 0);
-        let requests: u32 = counts().sum();
-        if requests != self.requests {
-            (self.requests, self.counted) = (requests, now);
-        }
-        let (explained, quiet) = (requests + self.abandoned, now - self.counted);
-        let settling = (2 * self.reply_time).clamp(SETTLING, ANSWER_PATIENCE);
-        let awaits_news =
-            quiet < settling || (is_unknown && now - self.last_answer < ANSWER_PATIENCE);
-        let Some(numbers) = self.numbers_to_close_by() else {
-            return match explained < self.arrived && !awaits_news {
-                true => Step::Answer,
-                false => Step::AnswerIfIdle,
-            };
-        };
-        let open = numbers.latest - numbers.first + 1;
-        let has_all = self.arrived > numbers.latest - numbers.lowest_seen;
-        let wait = match now - self.first_answer.max(self.last_straggler) < LONGEST_PARKING {
+    }
+
+    fn step_by_count(&self, now: Instant, port: Port) -> Step {
+        let is_behind = port.pressure >= Pressure::Behind;
+        let is_exact = self.was_in_storm && !port.is_in_handover && !self.is_repeat;
+        let may_close = is_exact && self.numbers.is_some();
+        // Waiting saves handshakes only where the rest can be closed afterwards.
+        let wait = match is_behind || (may_close && now - self.first_answer < LONGEST_PARKING) {
             true => Step::Wait,
             false => Step::AnswerIfIdle,
         };
-        if explained == open || (has_all && explained == self.arrived) {
-            let grace = if explained == open { GRACE } else { LONG_GRACE };
-            return match self.parked.values().all(|it| self.looks_spare(it)) {
-                true if quiet >= grace.max(settling) => Step::Close,
-                true => Step::Wait,
-                false if awaits_news => wait,
-                false => Step::Answer,
-            };
-        }
-        // An answer finds another program only if one of its dials has come. A few tries are worth the risk.
-        let may_lack_program = match self.answered.len() < USUAL_HANDSHAKES {
-            true => self.arrived < open / 3,
-            false => self.arrived <= explained,
+        let explained = self.requests + self.abandoned;
+        let unexplained = (self.arrived.saturating_sub(explained)).min(self.parked.len() as u32);
+
+        let patience = match is_behind {
+            true => LONG_ANSWER_PATIENCE,
+            false => ANSWER_PATIENCE,
         };
-        if explained > open {
-            // Some dials may still lie in the balancer's kernel, where it cannot count them.
-            if more_may_come {
-                wait
-            } else {
-                Step::AnswerIfIdle
-            }
-        } else if awaits_news {
-            wait
-        } else if may_lack_program
-            && !has_all
-            && more_may_come
-            && now - self.first_answer < LONGEST_WAIT_FOR_MORE
+        let is_patient = now - self.last_answer < patience;
+        let silent = self.counts().filter(|&it| it == 0 && is_patient).count();
+        let unknown = self.unfinished + silent as u32;
+        let parallel =
+            unexplained / DIALS_PER_PARALLEL_ANSWER + self.spares / SPARES_PER_PARALLEL_ANSWER;
+        if unknown > parallel {
+            return if is_patient { wait } else { Step::AnswerIfIdle };
+        }
+        let settling = (2 * self.reply_time).clamp(SETTLING, ANSWER_PATIENCE);
+        if now - self.counted < settling {
+            return wait;
+        }
+
+        let are_alike = self.parked.values().all(|it| self.looks_spare(it, port));
+        let close = match now - self.counted.max(self.last_arrival) >= GRACE {
+            true => Step::Close,
+            false => Step::Wait,
+        };
+        let has_all = (self.numbers).is_none_or(|it| self.arrived > it.latest - it.lowest_seen);
+        let is_explained = explained == self.size();
+        // Some dials may also lie in the balancer's kernel, where it cannot count them.
+        let awaits_stragglers = (!has_all || explained > self.arrived)
+            && port.more_may_come
+            && now - self.last_arrival < WAIT_FOR_STRAGGLERS;
+        if unexplained == 0 && !is_explained && awaits_stragglers {
+            return wait;
+        }
+        if (!are_alike && (unexplained > 0 || may_close || is_behind))
+            || self.is_worth_searching(unexplained)
         {
-            Step::Wait
-        } else if is_unknown {
-            // The clients or our own threads are slow, and more handshakes would make them slower.
-            Step::AnswerIfIdle
-        } else {
-            Step::Answer
+            return Step::Answer;
+        }
+        if !are_alike || unknown > 0 {
+            return if is_patient { wait } else { Step::AnswerIfIdle };
+        }
+        if may_close && is_explained {
+            return close;
+        }
+        let enough = match unexplained {
+            0 if is_exact => Pressure::Behind,
+            _ => Pressure::Overloaded,
+        };
+        // A client that has lost one dial gets through on its next try.
+        let is_protected = self.is_repeat && self.is_believable(unexplained);
+        if port.pressure >= enough && !is_protected {
+            return close;
+        }
+        // The balancer's further connections are probably older ones, if no other dial follows.
+        match may_close && has_all && explained == self.arrived {
+            true if now - self.last_arrival >= WAIT_FOR_STRAGGLERS => close,
+            true => Step::Wait,
+            false => Step::AnswerIfIdle,
         }
     }
 
-    fn numbers_to_close_by(&self) -> Option<Numbers> {
-        self.numbers.filter(|it| {
-            self.is_in_storm
-                && self.arrived - 1 <= it.latest - it.first
-                && self.closed_at.is_none_or(|closed| closed == it.latest)
-        })
+    /// One guess is always made. Further ones may cost two handshakes for each request that they would save.
+    fn is_worth_searching(&self, unexplained: u32) -> bool {
+        let is_cheap = self.parked.len() as u32 <= 2 * unexplained * unexplained;
+        self.is_believable(unexplained) && (self.spares_in_a_row == 0 || is_cheap)
     }
 
-    fn is_crowd(&self) -> bool {
-        let open = self.numbers.map_or(0, |it| it.latest - it.first);
-        self.arrived.max(open) > MOST_DIALS || self.kept.len() > MOST_PROGRAMS
+    /// False once a search has taken three times as many tries as it should. The missing requests have
+    /// then probably been cancelled, or gone to another server.
+    fn is_believable(&self, unexplained: u32) -> bool {
+        unexplained > 0 && self.spares_in_a_row * unexplained < 3 * self.parked.len() as u32
     }
 
-    fn looks_spare(&self, dial: &Parked<W>) -> bool {
-        self.spare_hellos.contains(&dial.hello_bytes)
-    }
-
-    /// A program's dials come in a run, so one far from those answered is likeliest to be another's.
-    fn distance(&self, port: u16) -> u16 {
-        let distances = self.answered.iter().map(|it| it.abs_diff(port));
-        distances.min().unwrap_or(0)
+    /// Requests that made no dial can make one program's count match by chance, so what other addresses
+    /// have shown is enough only once a second program has been found.
+    fn looks_spare(&self, dial: &Parked<W>, port: Port) -> bool {
+        let Sort {
+            hello_bytes,
+            is_late,
+        } = dial.sort;
+        self.spare_sorts.contains(&dial.sort)
+            || (!is_late
+                && self.counts().nth(1).is_some()
+                && port.spare_hellos.contains(&hello_bytes))
     }
 
     /// Takes the dial to answer. One must be parked.
-    pub fn answer(&mut self, now: Instant) -> W {
+    pub fn answer(&mut self, now: Instant, port: Port) -> W {
         self.unfinished += 1;
-        if self.is_crowd() {
-            return self.parked.pop_first().expect("one is parked").1.waiter;
+        if let Some(crowd) = &mut self.crowd {
+            let id = |it: Option<(&u64, _)>| *it.expect("one is parked").0;
+            let (oldest, newest) = (self.parked.first_key_value(), self.parked.last_key_value());
+            let from = crowd.next_id(id(oldest), id(newest));
+            let id = id(self.parked.range(from..).next());
+            return self.parked.remove(&id).expect("it was just found").waiter;
         }
-        let promise = |it: &Parked<W>| (!self.looks_spare(it), self.distance(it.port));
-        let best = self.parked.iter().rev().max_by_key(|(_, it)| promise(it));
-        let id = *best.expect("one is parked").0;
-        let dial = self.parked.remove(&id).expect("it was just found");
+        let id = self.choose(port);
+        let Parked { port, sort, waiter } = self.parked.remove(&id).expect("it was just found");
         if self.answered.is_empty() {
             self.first_answer = now;
         }
         self.last_answer = now;
-        self.answered.push(dial.port);
-        dial.waiter
+        self.answered.push(Answered {
+            id,
+            port,
+            sort,
+            requests: None,
+        });
+        waiter
     }
 
-    /// Takes all parked dials, to close them.
-    pub fn close(&mut self) -> impl ExactSizeIterator<Item = W> + use<W> {
-        self.closed_at = self.numbers.map(|it| it.latest);
-        (std::mem::take(&mut self.parked).into_values()).map(|it| it.waiter)
+    /// A dial of a sort that no handshake has been made for goes first.
+    fn choose(&self, port: Port) -> u64 {
+        let is_new = |dial: &Parked<W>| {
+            !self.looks_spare(dial, port) && self.answered.iter().all(|it| it.sort != dial.sort)
+        };
+        let has_new = self.parked.values().any(is_new);
+        let candidates = || self.parked.iter().filter(|it| !has_new || is_new(it.1));
+        let mut ports = Vec::from_iter(candidates().map(|it| it.1.port));
+        ports.sort_unstable();
+        let tried = Vec::from_iter(self.answered.iter().map(|it| Tried {
+            port: it.port,
+            dials: it.requests.as_ref().map_or(0, |it| it.load(Relaxed)),
+        }));
+        let chosen = match self.spares_in_a_row {
+            0 => search::next_port(&ports, &tried),
+            _ => search::farthest_port(&ports, &tried),
+        };
+        let dial = candidates().find(|it| it.1.port == chosen);
+        *dial.expect("the port is one of theirs").0
     }
 
-    pub fn finish(&mut self, now: Instant, dial: Dial, outcome: Outcome) {
+    /// Takes the parked dials that look spare, to close them.
+    pub fn close(&mut self, now: Instant, port: Port) -> Vec<W> {
+        self.closed = Some(now);
+        if let Some(crowd) = &mut self.crowd {
+            crowd.note_closing(self.unfinished);
+        }
+        let parked = std::mem::take(&mut self.parked).into_iter();
+        let (spare, rest): (Vec<_>, _) = parked.partition(|it| self.looks_spare(&it.1, port));
+        self.parked.extend(rest);
+        spare.into_iter().map(|it| it.1.waiter).collect()
+    }
+
+    /// Returns whether the dial was spare beside a connection that was kept, and that had the same hello.
+    pub fn finish(&mut self, now: Instant, id: u64, hello_bytes: u16, outcome: Outcome) -> bool {
         self.reply_time = now - self.last_answer;
         self.unfinished -= 1;
-        match outcome {
-            _ if self.is_crowd() => {}
-            Outcome::Kept(requests) => self.kept.push(requests),
-            Outcome::Spare if self.spare_hellos.contains(&dial.hello_bytes) => {}
-            Outcome::Spare => self.spare_hellos.push(dial.hello_bytes),
-            Outcome::Failed => self.abandoned += u32::from(self.kept.is_empty()),
+        let is_spare = matches!(outcome, Outcome::Spare);
+        if let Some(crowd) = &mut self.crowd {
+            crowd.note(is_spare);
         }
+        let answered = self.answered.iter_mut().find(|it| it.id == id);
+        let is_late = answered.as_ref().is_some_and(|it| it.sort.is_late);
+        match (outcome, answered) {
+            (Outcome::Kept(requests), Some(answered)) => {
+                (answered.requests, self.spares_in_a_row) = (Some(requests), 0);
+            }
+            (Outcome::Kept(_), None) => {}
+            (Outcome::Failed, _) => self.note_failure(),
+            (Outcome::Spare, _) => {
+                self.spares = self.spares.saturating_add(1);
+                self.spares_in_a_row = self.spares_in_a_row.saturating_add(1);
+                // A late dial that is spare shows the same of the earlier ones.
+                for is_late in [false, is_late] {
+                    let sort = Sort {
+                        hello_bytes,
+                        is_late,
+                    };
+                    if !self.spare_sorts.contains(&sort) {
+                        self.spare_sorts.push(sort);
+                    }
+                }
+            }
+        }
+        let is_twin = |it: &Answered| it.requests.is_some() && it.sort.hello_bytes == hello_bytes;
+        is_spare && self.answered.iter().any(is_twin)
     }
 }

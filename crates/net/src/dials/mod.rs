@@ -1,13 +1,16 @@
 //! Decides whose TLS handshake goes next, and makes none for a dial that nobody waits for any more.
 //!
-//! A Go client dials once for each watch, and keeps only the first connection that is ready. So the
-//! addresses take turns, and dials that are probably spare come last. In a storm, and behind a balancer
-//! that numbers the dials, they are closed. See journal/spare-dials.md.
+//! A Go client dials once for each watch, and keeps only the first connection that is ready. So an
+//! address gets its few needed handshakes together, and dials that are probably spare come last, or are
+//! closed. See journal/spare-dials.md and journal/dials-under-overload.md.
 
 mod burst;
+mod crowd;
 mod first_requests;
+mod pressure;
 mod queue;
 mod rotation;
+mod search;
 #[cfg(test)]
 mod tests;
 
@@ -23,11 +26,14 @@ pub(crate) use self::burst::{Dial, Numbering, Outcome};
 pub(crate) use self::first_requests::{FirstRequests, RequestCounter};
 pub(crate) use self::queue::Origin;
 use self::queue::{Fate, Queue};
+use crate::capacity::CAPACITY;
 use crate::monitoring::COUNTERS;
 
 const TICK: Duration = Duration::from_millis(10);
 /// How long the last clients of a handover may take to dial.
 const HANDOVER_TAIL: Duration = Duration::from_secs(5);
+/// A parked dial holds one of its balancer's local ports, which run short at about 14,000.
+const MOST_PARKED: usize = 8192;
 
 type Waiter = oneshot::Sender<Fate>;
 
@@ -52,8 +58,9 @@ pub(crate) struct Ticket {
 
 impl Dials {
     pub fn new(turns: usize) -> Arc<Self> {
+        let most_parked = MOST_PARKED.min(CAPACITY.limit / 2);
         Arc::new(Self {
-            queue: Mutex::new(Queue::new(Instant::now(), turns)),
+            queue: Mutex::new(Queue::new(Instant::now(), turns, most_parked)),
             parked: Notify::new(),
         })
     }
@@ -151,7 +158,7 @@ impl Drop for Ticket {
         }
         self.end_turn();
         if let Some(outcome) = self.outcome.take() {
-            (self.dials).with(|queue, now| queue.finish(now, self.origin, self.dial, outcome));
+            (self.dials).with(|queue, now| queue.finish(now, self.origin, self.id, self.dial, outcome));
         }
     }
 }

@@ -1,17 +1,15 @@
 //! Decides which address gets the next handshake. It touches no socket and no clock.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::burst::{Burst, Dial, Outcome, Step};
+use super::burst::{Burst, Dial, Outcome, Port, Step};
+use super::pressure::Gauge;
 use super::rotation::Rotation;
 
-/// This many dials within the period are a storm, which then lasts for as long again.
-const STORM_DIALS: u32 = 256;
-const STORM_PERIOD: Duration = Duration::from_secs(1);
 /// Dials that may be spare get one turn in so many, so that a flood of others cannot shut them out.
 const TURNS_PER_DOUBTFUL_DIAL: u64 = 16;
 /// After this long without a dial, the balancer has no more, or waits for room that parked ones hold.
@@ -38,20 +36,19 @@ pub(super) enum Fate {
 /// The dials of one port. `W` is whatever tells a parked dial its fate.
 pub(super) struct Queue<W> {
     /// A turn is the right to compute the server's half of a handshake. Nobody holds one while waiting for a client.
-    free_turns: usize,
+    gauge: Gauge,
     turns_given: u64,
     parked: usize,
     addresses: HashMap<Origin, Address<W>>,
     /// Each holds an address at most once, so the addresses take turns. It may have moved on since it joined.
     lines: [Rotation; 3],
     next_id: u64,
-    /// The present period's start, and its dials so far.
-    period: (Instant, u32),
-    storm_until: Instant,
-    /// Until then no burst counts as part of a storm, so no dial is closed.
+    /// Until then, dials are closed only if the port is overloaded.
     pub handover_until: Instant,
     last_arrival: Instant,
     swept: Instant,
+    /// See [`Port::spare_hellos`].
+    spare_hellos: HashSet<u16>,
     /// For the caller to take and tell, after each call.
     pub fates: Vec<(W, Fate)>,
 }
@@ -70,19 +67,18 @@ enum Line {
 }
 
 impl<W> Queue<W> {
-    pub fn new(now: Instant, turns: usize) -> Self {
+    pub fn new(now: Instant, turns: usize, most_parked: usize) -> Self {
         Self {
-            free_turns: turns,
+            gauge: Gauge::new(now, turns, most_parked),
             turns_given: 0,
             parked: 0,
             addresses: HashMap::new(),
             lines: Default::default(),
             next_id: 0,
-            period: (now, 0),
-            storm_until: now,
             handover_until: now,
             last_arrival: now,
             swept: now,
+            spare_hellos: HashSet::new(),
             fates: Vec::new(),
         }
     }
@@ -94,7 +90,7 @@ impl<W> Queue<W> {
 
     /// Whether a handshake would have to wait for a thread.
     pub fn is_busy(&self) -> bool {
-        self.free_turns == 0
+        !self.gauge.has_free_turn()
     }
 
     /// Returns the dial's ID.
@@ -105,14 +101,8 @@ impl<W> Queue<W> {
                 .retain(|_, it| it.is_in_line.contains(&true) || !it.burst.is_over(now));
             self.addresses.shrink_to_fit();
         }
-        if now - self.period.0 >= STORM_PERIOD {
-            self.period = (now, 0);
-        }
-        self.period.1 += 1;
+        self.gauge.note_dial(now);
         self.last_arrival = now;
-        if self.period.1 >= STORM_DIALS {
-            self.storm_until = now + STORM_PERIOD;
-        }
         let address = self.addresses.entry(origin).or_insert_with(|| Address {
             burst: Burst::new(now),
             is_in_line: [false; 3],
@@ -134,37 +124,43 @@ impl<W> Queue<W> {
     }
 
     pub fn end_turn(&mut self, now: Instant) {
-        self.free_turns += 1;
+        self.gauge.end_turn(now);
         self.give_turns(now);
     }
 
-    pub fn finish(&mut self, now: Instant, origin: Origin, dial: Dial, outcome: Outcome) {
+    pub fn finish(&mut self, now: Instant, origin: Origin, id: u64, dial: Dial, outcome: Outcome) {
         let address = self.addresses.get_mut(&origin);
         let address = address.expect("one with an unfinished dial is not forgotten");
-        address.burst.finish(now, dial, outcome);
+        if address.burst.finish(now, id, dial.hello_bytes, outcome) {
+            self.spare_hellos.insert(dial.hello_bytes);
+        }
         self.review(now, origin, None);
         self.give_turns(now);
     }
 
     pub fn tick(&mut self, now: Instant) {
         let mut watched = std::mem::take(&mut self.lines[Line::Watched as usize]);
-        while let Some(origin) = watched.pop_front() {
+        while let Some((origin, _)) = watched.pop() {
             self.review(now, origin, Some(Line::Watched));
         }
         self.give_turns(now);
     }
 
     fn give_turns(&mut self, now: Instant) {
-        while self.free_turns > 0 {
+        while self.gauge.has_free_turn() {
             let order = match (self.turns_given + 1).is_multiple_of(TURNS_PER_DOUBTFUL_DIAL) {
                 true => [Line::Doubtful, Line::Needed],
                 false => [Line::Needed, Line::Doubtful],
             };
-            let head = |line| Some((self.lines[line as usize].pop_front()?, line));
-            let Some((origin, line)) = order.into_iter().find_map(head) else {
+            let head = |line| Some((self.lines[line as usize].pop()?, line));
+            let Some(((origin, was_ahead), line)) = order.into_iter().find_map(head) else {
                 return;
             };
-            self.review(now, origin, Some(line));
+            // Every burst begins as a lone dial.
+            match was_ahead && !self.addresses[&origin].burst.is_ahead() {
+                true => self.lines[line as usize].push(origin, false),
+                false => self.review(now, origin, Some(line)),
+            }
         }
     }
 
@@ -175,34 +171,38 @@ impl<W> Queue<W> {
         if let Some(line) = left {
             is_in_line[line as usize] = false;
         }
-        burst.is_in_storm |= (self.handover_until..self.storm_until).contains(&now);
-        let more_may_come =
-            now - self.last_arrival < LULL || !self.lines[Line::Needed as usize].is_empty();
-        let mut step = burst.step(now, more_may_come);
+        let port = Port {
+            pressure: self.gauge.pressure(now, self.parked),
+            is_in_handover: now < self.handover_until,
+            more_may_come: now - self.last_arrival < LULL
+                || !self.lines[Line::Needed as usize].is_empty(),
+            spare_hellos: &self.spare_hellos,
+        };
+        let mut step = burst.step(now, port);
         if let (Step::Answer, Some(Line::Needed | Line::Doubtful))
         | (Step::AnswerIfIdle, Some(Line::Doubtful)) = (step, left)
         {
-            self.fates.push((burst.answer(now), Fate::Answered));
-            self.free_turns -= 1;
+            self.fates.push((burst.answer(now, port), Fate::Answered));
+            self.gauge.begin_turn(now);
             self.turns_given += 1;
             self.parked -= 1;
-            step = burst.step(now, more_may_come);
+            step = burst.step(now, port);
+        }
+        if step == Step::Close {
+            let spare = burst.close(now, port);
+            self.parked -= spare.len();
+            (self.fates).extend(spare.into_iter().map(|it| (it, Fate::Closed)));
+            step = burst.step(now, port);
         }
         let lines: &[Line] = match step {
             Step::Answer => &[Line::Needed],
             Step::AnswerIfIdle => &[Line::Doubtful, Line::Watched],
-            Step::Wait => &[Line::Watched],
+            Step::Wait | Step::Close => &[Line::Watched],
             Step::Rest => &[],
-            Step::Close => {
-                let spare = burst.close();
-                self.parked -= spare.len();
-                self.fates.extend(spare.map(|it| (it, Fate::Closed)));
-                &[]
-            }
         };
         for &line in lines {
             if !std::mem::replace(&mut is_in_line[line as usize], true) {
-                self.lines[line as usize].push_back(origin);
+                self.lines[line as usize].push(origin, burst.is_ahead());
             }
         }
     }

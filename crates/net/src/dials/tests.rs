@@ -38,6 +38,7 @@ const NODE: &[Program] = &[go(18), go(4)];
 struct Call {
     /// Its index among the programs of all addresses.
     caller: usize,
+    id: u64,
     program: Program,
     origin: Origin,
     dial: Dial,
@@ -53,6 +54,7 @@ fn calls_of<P: AsRef<[Program]>>(addresses: impl IntoIterator<Item = P>) -> Vec<
             let own = numbers.by_ref().take(program.dials as usize);
             calls.extend(own.map(|number| Call {
                 caller,
+                id: 0,
                 program,
                 origin: Origin {
                     peer: BALANCER.into(),
@@ -98,11 +100,12 @@ fn play(calls: &[Call]) -> Seen {
 
 fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
     let (start, mut seen) = (Instant::now(), Seen::default());
-    let (mut queue, mut events) = (Queue::new(start, 4), BTreeMap::<u32, Vec<Event>>::new());
+    let (mut queue, mut events) = (Queue::new(start, 4, MOST_PARKED), BTreeMap::<u32, Vec<Event>>::new());
     queue.handover_until = start + handover;
     for (at, calls) in (0..).zip(calls.chunks(20)) {
         events.insert(at, calls.iter().copied().map(Event::Arrive).collect());
     }
+    let mut arrivals = 0;
     for at in 0.. {
         assert!(at < 10_000, "Go would have given up");
         let now = start + MILLISECOND * at;
@@ -110,11 +113,15 @@ fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
         let mut after = |delay: u32, event| events.entry(at + delay).or_default().push(event);
         for event in due {
             match event {
-                Event::Arrive(call) => _ = queue.arrive(now, call.origin, call.dial, call),
+                Event::Arrive(mut call) => {
+                    arrivals += 1;
+                    call.id = arrivals;
+                    assert_eq!(queue.arrive(now, call.origin, call.dial, call), call.id);
+                }
                 Event::EndTurn => queue.end_turn(now),
                 Event::Requests(count, requests) => count.store(requests, Relaxed),
                 Event::Reply(call) if seen.connected.contains_key(&call.caller) => {
-                    queue.finish(now, call.origin, call.dial, Outcome::Spare);
+                    queue.finish(now, call.origin, call.id, call.dial, Outcome::Spare);
                 }
                 Event::Reply(call) => {
                     let count = FirstRequests::default();
@@ -122,7 +129,7 @@ fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
                     for sent in 1..=call.program.requests {
                         after(1 + sent / 4, Event::Requests(count.clone(), sent));
                     }
-                    queue.finish(now, call.origin, call.dial, Outcome::Kept(count));
+                    queue.finish(now, call.origin, call.id, call.dial, Outcome::Kept(count));
                 }
             }
         }

@@ -1,0 +1,91 @@
+//! How far a port is behind with its handshakes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// This many dials within the period are a storm, which then lasts for as long again.
+const STORM_DIALS: u32 = 256;
+const STORM_PERIOD: Duration = Duration::from_secs(1);
+/// client-go repeats a read this long after its dial was closed.
+const REDIAL_PAUSE: Duration = Duration::from_secs(1);
+/// Go fails a dial after 10 s, of which an outage and the balancer's queue have already taken some.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(3);
+/// The mean length of a turn follows about this many of the latest.
+const TURNS_IN_MEAN: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pressure {
+    Calm,
+    Storm,
+    /// Answering every parked dial would take longer than a client takes to dial again.
+    Behind,
+    /// It would take so long that dials would time out, or the parked ones keep others from coming in.
+    Overloaded,
+}
+
+pub(super) struct Gauge {
+    turns: u32,
+    most_parked: usize,
+    /// The present period's start, and its dials so far.
+    period: (Instant, u32),
+    storm_until: Instant,
+    /// When the running turns began. Their mean is the same whichever of them ends first.
+    running: VecDeque<Instant>,
+    /// It includes the wait for a core, so it grows with whatever else the machine has to do.
+    mean_turn: Duration,
+}
+
+impl Gauge {
+    pub fn new(now: Instant, turns: usize, most_parked: usize) -> Self {
+        Self {
+            turns: turns as u32,
+            most_parked,
+            period: (now, 0),
+            storm_until: now,
+            running: VecDeque::new(),
+            mean_turn: Duration::ZERO,
+        }
+    }
+
+    pub fn note_dial(&mut self, now: Instant) {
+        if now - self.period.0 >= STORM_PERIOD {
+            self.period = (now, 0);
+        }
+        self.period.1 += 1;
+        if self.period.1 >= STORM_DIALS {
+            self.storm_until = now + STORM_PERIOD;
+        }
+    }
+
+    pub fn has_free_turn(&self) -> bool {
+        self.running.len() < self.turns as usize
+    }
+
+    pub fn begin_turn(&mut self, now: Instant) {
+        self.running.push_back(now);
+    }
+
+    pub fn end_turn(&mut self, now: Instant) {
+        let length = now - self.running.pop_front().expect("a turn ends once");
+        self.mean_turn = (self.mean_turn * (TURNS_IN_MEAN - 1) + length) / TURNS_IN_MEAN;
+    }
+
+    pub fn pressure(&self, now: Instant, parked: usize) -> Pressure {
+        let backlog = self.mean_turn * parked as u32 / self.turns;
+        if parked >= self.most_parked {
+            Pressure::Overloaded
+        } else if parked < STORM_DIALS as usize || backlog < REDIAL_PAUSE {
+            // With few dials, a long backlog only says that the process was paused.
+            match now < self.storm_until {
+                true => Pressure::Storm,
+                false => Pressure::Calm,
+            }
+        } else if backlog < LONGEST_BACKLOG {
+            Pressure::Behind
+        } else {
+            Pressure::Overloaded
+        }
+    }
+}
