@@ -136,5 +136,6 @@ async fn gets_turn(ticket: &mut Ticket, socket: &Socket) -> bool {
     if !is_answered {
         COUNTERS.spare_dials.inc();
     }
-    is_answered
+    // A busy runtime learns late that the client has left, and asking costs far less than a signature.
+    is_answered && !socket.has_peer_closed()
 }

@@ -119,6 +119,11 @@ impl Socket {
         kernel::peer_closes(&self.stream).await;
     }
 
+    /// Whether [`Self::peer_closes`] would complete once the runtime has polled the kernel.
+    pub fn has_peer_closed(&self) -> bool {
+        kernel::has_peer_closed(&self.stream)
+    }
+
     fn is_check_due(&mut self, cx: &mut Context<'_>) -> bool {
         Instant::now() + CHECK_SLACK >= self.next_check.deadline()
             || self.next_check.as_mut().poll(cx).is_ready()
@@ -275,6 +280,11 @@ pub(crate) mod kernel {
         _ = stream.ready(tokio::io::Interest::PRIORITY).await;
     }
 
+    pub fn has_peer_closed(stream: &TcpStream) -> bool {
+        const ESTABLISHED: u8 = 1;
+        info(stream.as_raw_fd()).is_ok_and(|it| it.tcpi_state != ESTABLISHED)
+    }
+
     /// Bounds how long a closed socket repeats its last packets. The peer's next probe then gets a reset.
     pub fn give_up_soon(socket: &SockRef<'_>) {
         _ = socket.set_tcp_user_timeout(Some(Duration::from_secs(2)));
@@ -340,6 +350,10 @@ pub(crate) mod kernel {
 
     pub async fn peer_closes(_: &TcpStream) {
         std::future::pending().await
+    }
+
+    pub fn has_peer_closed(_: &TcpStream) -> bool {
+        false
     }
 
     pub fn give_up_soon(_: &SockRef<'_>) {}

@@ -29,12 +29,11 @@ const SETTLING: Duration = Duration::from_millis(25);
 const GRACE: Duration = Duration::from_millis(50);
 /// How long dials are waited for that the balancer may still hold.
 const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
-/// How long one answered dial may keep the others waiting.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
-/// The same while the port is behind. It is then probably the slow side, and has better uses for its turns.
-const LONG_ANSWER_PATIENCE: Duration = Duration::from_secs(3);
-/// How long all answered dials together may keep the others waiting, unless the port is behind.
-const LONGEST_PARKING: Duration = Duration::from_secs(2);
+/// The longest that a slow client's further requests are waited for. Later ones do not count.
+const LONGEST_SETTLING: Duration = Duration::from_millis(500);
+/// All answered dials together may keep the others waiting for this many times the port's patience, unless
+/// the port is behind.
+const PATIENCES_PER_BURST: u32 = 4;
 /// An address with more dials or programs than these stands for many clients. The balancer's file has the first too.
 const MOST_DIALS: u32 = 512;
 const MOST_PROGRAMS: usize = 64;
@@ -66,6 +65,14 @@ pub(crate) struct Dial {
     pub numbering: Option<Numbering>,
 }
 
+/// A dial that has been given a turn.
+#[derive(Clone, Copy)]
+pub(super) struct Handshake {
+    pub id: u64,
+    pub hello_bytes: u16,
+    pub began: Instant,
+}
+
 /// What became of a dial that was answered.
 pub(crate) enum Outcome {
     Kept(FirstRequests),
@@ -92,6 +99,8 @@ pub(super) enum Step {
 #[derive(Clone, Copy)]
 pub(super) struct Port<'a> {
     pub pressure: Pressure,
+    /// How long one answered dial may keep the others waiting.
+    pub patience: Duration,
     /// Another server is sending its clients here, and many of their requests have made no dial.
     pub is_in_handover: bool,
     /// Other addresses are still dialling, or are making room.
@@ -114,13 +123,13 @@ pub(super) struct Burst<W> {
     answered: Vec<Answered>,
     first_answer: Instant,
     last_answer: Instant,
-    /// How long the client took to go on after that. One that is slow at it is slow with its requests too.
+    /// How long the client took to go on with its last handshake. One that is slow at it is slow with its requests too.
     reply_time: Duration,
     /// Answered dials with no outcome yet.
     unfinished: u32,
     /// The sum over `answered`, as last read.
     requests: u32,
-    /// When that last changed.
+    /// When that last changed, or a handshake failed.
     counted: Instant,
     /// Handshakes that were thrown away: all, and those since one was kept.
     spares: u32,
@@ -147,6 +156,20 @@ struct Parked<W> {
     port: u16,
     sort: Sort,
     waiter: W,
+}
+
+impl<W> Parked<W> {
+    fn begin(self, began: Instant, id: u64) -> (W, Handshake) {
+        let hello_bytes = self.sort.hello_bytes;
+        (
+            self.waiter,
+            Handshake {
+                id,
+                hello_bytes,
+                began,
+            },
+        )
+    }
 }
 
 struct Answered {
@@ -308,21 +331,18 @@ impl<W> Burst<W> {
 
     fn step_by_count(&self, now: Instant, port: Port) -> Step {
         let is_behind = port.pressure >= Pressure::Behind;
-        let is_exact = self.was_in_storm && !port.is_in_handover && !self.is_repeat;
-        let may_close = is_exact && self.numbers.is_some();
+        let trusts_count = self.was_in_storm && !port.is_in_handover;
+        let may_close = trusts_count && self.numbers.is_some();
         // Waiting saves handshakes only where the rest can be closed afterwards.
-        let wait = match is_behind || (may_close && now - self.first_answer < LONGEST_PARKING) {
+        let is_early = now - self.first_answer < PATIENCES_PER_BURST * port.patience;
+        let wait = match is_behind || (may_close && is_early) {
             true => Step::Wait,
             false => Step::AnswerIfIdle,
         };
         let explained = self.requests + self.abandoned;
         let unexplained = (self.arrived.saturating_sub(explained)).min(self.parked.len() as u32);
 
-        let patience = match is_behind {
-            true => LONG_ANSWER_PATIENCE,
-            false => ANSWER_PATIENCE,
-        };
-        let is_patient = now - self.last_answer < patience;
+        let is_patient = now - self.last_answer < port.patience;
         let silent = self.counts().filter(|&it| it == 0 && is_patient).count();
         let unknown = self.unfinished + silent as u32;
         let parallel =
@@ -330,7 +350,7 @@ impl<W> Burst<W> {
         if unknown > parallel {
             return if is_patient { wait } else { Step::AnswerIfIdle };
         }
-        let settling = (2 * self.reply_time).clamp(SETTLING, ANSWER_PATIENCE);
+        let settling = (2 * self.reply_time).clamp(SETTLING, LONGEST_SETTLING);
         if now - self.counted < settling {
             return wait;
         }
@@ -357,16 +377,18 @@ impl<W> Burst<W> {
         if !are_alike || unknown > 0 {
             return if is_patient { wait } else { Step::AnswerIfIdle };
         }
-        if may_close && is_explained {
-            return close;
+        // A client that has lost one dial must not lose the next. So it is not enough that counts add up.
+        let is_one_program = self.counts().eq([self.arrived]);
+        let is_count_wrong = unexplained > 0 && !self.is_believable(unexplained);
+        if self.is_repeat && !is_one_program && !is_count_wrong {
+            return Step::AnswerIfIdle;
         }
-        let enough = match unexplained {
-            0 if is_exact => Pressure::Behind,
-            _ => Pressure::Overloaded,
+        let has_own_dials = has_all && (self.numbers.is_some() || explained == self.arrived);
+        let enough = match trusts_count && unexplained == 0 && has_own_dials {
+            true => Pressure::Behind,
+            false => Pressure::Overloaded,
         };
-        // A client that has lost one dial gets through on its next try.
-        let is_protected = self.is_repeat && self.is_believable(unexplained);
-        if port.pressure >= enough && !is_protected {
+        if (may_close && is_explained) || port.pressure >= enough {
             return close;
         }
         // The balancer's further connections are probably older ones, if no other dial follows.
@@ -403,28 +425,32 @@ impl<W> Burst<W> {
     }
 
     /// Takes the dial to answer. One must be parked.
-    pub fn answer(&mut self, now: Instant, port: Port) -> W {
+    pub fn answer(&mut self, now: Instant, port: Port) -> (W, Handshake) {
         self.unfinished += 1;
         if let Some(crowd) = &mut self.crowd {
             let id = |it: Option<(&u64, _)>| *it.expect("one is parked").0;
             let (oldest, newest) = (self.parked.first_key_value(), self.parked.last_key_value());
             let from = crowd.next_id(id(oldest), id(newest));
             let id = id(self.parked.range(from..).next());
-            return self.parked.remove(&id).expect("it was just found").waiter;
+            return self
+                .parked
+                .remove(&id)
+                .expect("it was just found")
+                .begin(now, id);
         }
         let id = self.choose(port);
-        let Parked { port, sort, waiter } = self.parked.remove(&id).expect("it was just found");
+        let dial = self.parked.remove(&id).expect("it was just found");
         if self.answered.is_empty() {
             self.first_answer = now;
         }
         self.last_answer = now;
         self.answered.push(Answered {
             id,
-            port,
-            sort,
+            port: dial.port,
+            sort: dial.sort,
             requests: None,
         });
-        waiter
+        dial.begin(now, id)
     }
 
     /// A dial of a sort that no handshake has been made for goes first.
@@ -461,8 +487,10 @@ impl<W> Burst<W> {
     }
 
     /// Returns whether the dial was spare beside a connection that was kept, and that had the same hello.
-    pub fn finish(&mut self, now: Instant, id: u64, hello_bytes: u16, outcome: Outcome) -> bool {
-        self.reply_time = now - self.last_answer;
+    pub fn finish(&mut self, now: Instant, handshake: Handshake, outcome: Outcome) -> bool {
+        let (id, hello_bytes, reply_time) =
+            (handshake.id, handshake.hello_bytes, now - handshake.began);
+        self.reply_time = reply_time;
         self.unfinished -= 1;
         let is_spare = matches!(outcome, Outcome::Spare);
         if let Some(crowd) = &mut self.crowd {
@@ -475,7 +503,11 @@ impl<W> Burst<W> {
                 (answered.requests, self.spares_in_a_row) = (Some(requests), 0);
             }
             (Outcome::Kept(_), None) => {}
-            (Outcome::Failed, _) => self.note_failure(),
+            (Outcome::Failed, _) => {
+                // If its client has timed out, the news of the dials beside it is on its way.
+                self.counted = now;
+                self.note_failure();
+            }
             (Outcome::Spare, _) => {
                 self.spares = self.spares.saturating_add(1);
                 self.spares_in_a_row = self.spares_in_a_row.saturating_add(1);

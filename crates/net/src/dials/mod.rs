@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
+use self::burst::Handshake;
 pub(crate) use self::burst::{Dial, Numbering, Outcome};
 pub(crate) use self::first_requests::{FirstRequests, RequestCounter};
 pub(crate) use self::queue::Origin;
@@ -47,13 +48,12 @@ pub(crate) struct Dials {
 pub(crate) struct Ticket {
     dials: Arc<Dials>,
     origin: Origin,
-    dial: Dial,
     id: u64,
     /// `None` once it has been read.
     fate: Option<oneshot::Receiver<Fate>>,
     has_turn: bool,
     /// `None` unless the dial was answered. It is told on drop.
-    outcome: Option<Outcome>,
+    outcome: Option<(Handshake, Outcome)>,
 }
 
 impl Dials {
@@ -87,7 +87,6 @@ impl Dials {
         Ticket {
             dials: self.clone(),
             origin,
-            dial,
             id,
             fate: Some(fate),
             has_turn: false,
@@ -132,8 +131,10 @@ impl Ticket {
     }
 
     fn learn(&mut self, fate: Option<Fate>) {
-        (self.fate, self.has_turn) = (None, fate == Some(Fate::Answered));
-        self.outcome = self.has_turn.then_some(Outcome::Failed);
+        self.fate = None;
+        if let Some(Fate::Answered(handshake)) = fate {
+            (self.has_turn, self.outcome) = (true, Some((handshake, Outcome::Failed)));
+        }
     }
 
     /// Call once the hello is answered, before waiting for the client.
@@ -145,7 +146,7 @@ impl Ticket {
 
     /// Without this, an answered dial counts as failed.
     pub fn finish(mut self, outcome: Outcome) {
-        self.outcome = self.outcome.take().and(Some(outcome));
+        self.outcome = self.outcome.take().map(|(it, _)| (it, outcome));
     }
 }
 
@@ -157,8 +158,8 @@ impl Drop for Ticket {
             self.learn(fate.try_recv().ok());
         }
         self.end_turn();
-        if let Some(outcome) = self.outcome.take() {
-            (self.dials).with(|queue, now| queue.finish(now, self.origin, self.id, self.dial, outcome));
+        if let Some((handshake, outcome)) = self.outcome.take() {
+            (self.dials).with(|queue, now| queue.finish(now, self.origin, handshake, outcome));
         }
     }
 }

@@ -12,8 +12,11 @@ const STORM_PERIOD: Duration = Duration::from_secs(1);
 const REDIAL_PAUSE: Duration = Duration::from_secs(1);
 /// Go fails a dial after 10 s, of which an outage and the balancer's queue have already taken some.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(3);
-/// The mean length of a turn follows about this many of the latest.
-const TURNS_IN_MEAN: u32 = 64;
+/// A mean follows about this many of the latest handshakes.
+const SAMPLES_IN_MEAN: u32 = 64;
+/// The least and the most time for which a handshake under way may keep its address's other dials waiting.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const MOST_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pressure {
@@ -35,6 +38,8 @@ pub(super) struct Gauge {
     running: VecDeque<Instant>,
     /// It includes the wait for a core, so it grows with whatever else the machine has to do.
     mean_turn: Duration,
+    /// From a turn until the client's first word or its leaving. A busy balancer makes it long.
+    mean_reply: Duration,
 }
 
 impl Gauge {
@@ -46,6 +51,7 @@ impl Gauge {
             storm_until: now,
             running: VecDeque::new(),
             mean_turn: Duration::ZERO,
+            mean_reply: Duration::ZERO,
         }
     }
 
@@ -69,7 +75,20 @@ impl Gauge {
 
     pub fn end_turn(&mut self, now: Instant) {
         let length = now - self.running.pop_front().expect("a turn ends once");
-        self.mean_turn = (self.mean_turn * (TURNS_IN_MEAN - 1) + length) / TURNS_IN_MEAN;
+        self.mean_turn = with_sample(self.mean_turn, length);
+    }
+
+    pub fn note_reply(&mut self, time: Duration) {
+        self.mean_reply = with_sample(self.mean_reply, time.min(MOST_PATIENCE));
+    }
+
+    /// A client that is slower than this may have stalled. If all are slow, more handshakes would only
+    /// make them slower.
+    pub fn patience(&self, pressure: Pressure) -> Duration {
+        match pressure >= Pressure::Behind {
+            true => MOST_PATIENCE,
+            false => (8 * self.mean_reply).clamp(LEAST_PATIENCE, MOST_PATIENCE),
+        }
     }
 
     pub fn pressure(&self, now: Instant, parked: usize) -> Pressure {
@@ -88,4 +107,8 @@ impl Gauge {
             Pressure::Overloaded
         }
     }
+}
+
+fn with_sample(mean: Duration, sample: Duration) -> Duration {
+    (mean * (SAMPLES_IN_MEAN - 1) + sample) / SAMPLES_IN_MEAN
 }

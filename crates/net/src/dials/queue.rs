@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::burst::{Burst, Dial, Outcome, Port, Step};
+use super::burst::{Burst, Dial, Handshake, Outcome, Port, Step};
 use super::pressure::Gauge;
 use super::rotation::Rotation;
 
@@ -26,10 +26,10 @@ pub(crate) struct Origin {
 }
 
 /// What a parked dial is told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) enum Fate {
     /// It has a turn, which must be ended. Then its outcome must be told.
-    Answered,
+    Answered(Handshake),
     Closed,
 }
 
@@ -128,11 +128,14 @@ impl<W> Queue<W> {
         self.give_turns(now);
     }
 
-    pub fn finish(&mut self, now: Instant, origin: Origin, id: u64, dial: Dial, outcome: Outcome) {
+    pub fn finish(&mut self, now: Instant, origin: Origin, handshake: Handshake, outcome: Outcome) {
         let address = self.addresses.get_mut(&origin);
         let address = address.expect("one with an unfinished dial is not forgotten");
-        if address.burst.finish(now, id, dial.hello_bytes, outcome) {
-            self.spare_hellos.insert(dial.hello_bytes);
+        if !matches!(outcome, Outcome::Failed) {
+            self.gauge.note_reply(now - handshake.began);
+        }
+        if address.burst.finish(now, handshake, outcome) {
+            self.spare_hellos.insert(handshake.hello_bytes);
         }
         self.review(now, origin, None);
         self.give_turns(now);
@@ -171,8 +174,10 @@ impl<W> Queue<W> {
         if let Some(line) = left {
             is_in_line[line as usize] = false;
         }
+        let pressure = self.gauge.pressure(now, self.parked);
         let port = Port {
-            pressure: self.gauge.pressure(now, self.parked),
+            pressure,
+            patience: self.gauge.patience(pressure),
             is_in_handover: now < self.handover_until,
             more_may_come: now - self.last_arrival < LULL
                 || !self.lines[Line::Needed as usize].is_empty(),
@@ -182,7 +187,8 @@ impl<W> Queue<W> {
         if let (Step::Answer, Some(Line::Needed | Line::Doubtful))
         | (Step::AnswerIfIdle, Some(Line::Doubtful)) = (step, left)
         {
-            self.fates.push((burst.answer(now, port), Fate::Answered));
+            let (waiter, handshake) = burst.answer(now, port);
+            self.fates.push((waiter, Fate::Answered(handshake)));
             self.gauge.begin_turn(now);
             self.turns_given += 1;
             self.parked -= 1;

@@ -100,7 +100,10 @@ fn play(calls: &[Call]) -> Seen {
 
 fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
     let (start, mut seen) = (Instant::now(), Seen::default());
-    let (mut queue, mut events) = (Queue::new(start, 4, MOST_PARKED), BTreeMap::<u32, Vec<Event>>::new());
+    let (mut queue, mut events) = (
+        Queue::new(start, 4, MOST_PARKED),
+        BTreeMap::<u32, Vec<Event>>::new(),
+    );
     queue.handover_until = start + handover;
     for (at, calls) in (0..).zip(calls.chunks(20)) {
         events.insert(at, calls.iter().copied().map(Event::Arrive).collect());
