@@ -299,6 +299,11 @@ impl<W> Burst<W> {
             || (kept > MOST_SINGLE_REQUESTS && (self.requests as usize) < 2 * kept)
     }
 
+    /// Whether one of its handshakes is under way.
+    pub fn is_awaited(&self) -> bool {
+        self.unfinished > 0
+    }
+
     /// Whether it goes before the addresses that have had no handshake. What was begun is finished first.
     /// A lone dial, such as a leader's or an administrator's, takes one handshake, and so does a repeat.
     pub fn is_ahead(&self) -> bool {

@@ -12,11 +12,15 @@ const STORM_PERIOD: Duration = Duration::from_secs(1);
 const REDIAL_PAUSE: Duration = Duration::from_secs(1);
 /// Go fails a dial after 10 s, of which an outage and the balancer's queue have already taken some.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(3);
-/// A mean follows about this many of the latest handshakes.
-const SAMPLES_IN_MEAN: u32 = 64;
-/// The least and the most time for which a handshake under way may keep its address's other dials waiting.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
-const MOST_PATIENCE: Duration = Duration::from_secs(5);
+/// The mean length of a turn follows about this many of the latest.
+const TURNS_IN_MEAN: u32 = 64;
+/// This many addresses with a handshake under way are a storm too. Its dials may come slowly, if the
+/// balancer is what is overloaded.
+const STORM_ADDRESSES: usize = 32;
+/// How long a handshake under way may keep its address's other dials waiting, in case its client has stalled.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// The same while all handshakes are slow. More of them would only make them slower.
+const LONG_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pressure {
@@ -38,8 +42,8 @@ pub(super) struct Gauge {
     running: VecDeque<Instant>,
     /// It includes the wait for a core, so it grows with whatever else the machine has to do.
     mean_turn: Duration,
-    /// From a turn until the client's first word or its leaving. A busy balancer makes it long.
-    mean_reply: Duration,
+    /// The addresses that have been answered, and have yet to reply.
+    pub awaited_addresses: usize,
 }
 
 impl Gauge {
@@ -51,7 +55,7 @@ impl Gauge {
             storm_until: now,
             running: VecDeque::new(),
             mean_turn: Duration::ZERO,
-            mean_reply: Duration::ZERO,
+            awaited_addresses: 0,
         }
     }
 
@@ -75,19 +79,13 @@ impl Gauge {
 
     pub fn end_turn(&mut self, now: Instant) {
         let length = now - self.running.pop_front().expect("a turn ends once");
-        self.mean_turn = with_sample(self.mean_turn, length);
+        self.mean_turn = (self.mean_turn * (TURNS_IN_MEAN - 1) + length) / TURNS_IN_MEAN;
     }
 
-    pub fn note_reply(&mut self, time: Duration) {
-        self.mean_reply = with_sample(self.mean_reply, time.min(MOST_PATIENCE));
-    }
-
-    /// A client that is slower than this may have stalled. If all are slow, more handshakes would only
-    /// make them slower.
     pub fn patience(&self, pressure: Pressure) -> Duration {
-        match pressure >= Pressure::Behind {
-            true => MOST_PATIENCE,
-            false => (8 * self.mean_reply).clamp(LEAST_PATIENCE, MOST_PATIENCE),
+        match pressure >= Pressure::Behind || self.awaited_addresses >= STORM_ADDRESSES {
+            true => LONG_PATIENCE,
+            false => PATIENCE,
         }
     }
 
@@ -97,7 +95,7 @@ impl Gauge {
             Pressure::Overloaded
         } else if parked < STORM_DIALS as usize || backlog < REDIAL_PAUSE {
             // With few dials, a long backlog only says that the process was paused.
-            match now < self.storm_until {
+            match now < self.storm_until || self.awaited_addresses >= STORM_ADDRESSES {
                 true => Pressure::Storm,
                 false => Pressure::Calm,
             }
@@ -107,8 +105,4 @@ impl Gauge {
             Pressure::Overloaded
         }
     }
-}
-
-fn with_sample(mean: Duration, sample: Duration) -> Duration {
-    (mean * (SAMPLES_IN_MEAN - 1) + sample) / SAMPLES_IN_MEAN
 }

@@ -131,12 +131,10 @@ impl<W> Queue<W> {
     pub fn finish(&mut self, now: Instant, origin: Origin, handshake: Handshake, outcome: Outcome) {
         let address = self.addresses.get_mut(&origin);
         let address = address.expect("one with an unfinished dial is not forgotten");
-        if !matches!(outcome, Outcome::Failed) {
-            self.gauge.note_reply(now - handshake.began);
-        }
         if address.burst.finish(now, handshake, outcome) {
             self.spare_hellos.insert(handshake.hello_bytes);
         }
+        self.gauge.awaited_addresses -= usize::from(!address.burst.is_awaited());
         self.review(now, origin, None);
         self.give_turns(now);
     }
@@ -187,6 +185,7 @@ impl<W> Queue<W> {
         if let (Step::Answer, Some(Line::Needed | Line::Doubtful))
         | (Step::AnswerIfIdle, Some(Line::Doubtful)) = (step, left)
         {
+            self.gauge.awaited_addresses += usize::from(!burst.is_awaited());
             let (waiter, handshake) = burst.answer(now, port);
             self.fates.push((waiter, Fate::Answered(handshake)));
             self.gauge.begin_turn(now);

@@ -38,7 +38,6 @@ const NODE: &[Program] = &[go(18), go(4)];
 struct Call {
     /// Its index among the programs of all addresses.
     caller: usize,
-    id: u64,
     program: Program,
     origin: Origin,
     dial: Dial,
@@ -54,7 +53,6 @@ fn calls_of<P: AsRef<[Program]>>(addresses: impl IntoIterator<Item = P>) -> Vec<
             let own = numbers.by_ref().take(program.dials as usize);
             calls.extend(own.map(|number| Call {
                 caller,
-                id: 0,
                 program,
                 origin: Origin {
                     peer: BALANCER.into(),
@@ -84,29 +82,50 @@ struct Seen {
     failed: usize,
     /// When each program got its connection, in milliseconds.
     connected: BTreeMap<usize, u32>,
+    /// When the last dial was answered or closed.
+    end: u32,
 }
 
 enum Event {
     Arrive(Call),
     EndTurn,
-    Reply(Call),
+    Redial(Call),
+    Reply(Call, Handshake),
     Requests(FirstRequests, u32),
 }
 
-/// Twenty dials arrive in each millisecond, and four handshakes take one.
-fn play(calls: &[Call]) -> Seen {
-    play_with_handover(calls, Duration::ZERO)
+#[derive(Clone, Copy)]
+struct World {
+    /// How long each of the four turns takes, and how long a client then takes to reply, in milliseconds.
+    turn: u32,
+    reply: u32,
+    dials_per_millisecond: usize,
+    handover: Duration,
+    /// A request whose dial was closed makes another after a second, which is not numbered.
+    redials: bool,
 }
 
-fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
-    let (start, mut seen) = (Instant::now(), Seen::default());
-    let (mut queue, mut events) = (
-        Queue::new(start, 4, MOST_PARKED),
-        BTreeMap::<u32, Vec<Event>>::new(),
-    );
-    queue.handover_until = start + handover;
-    for (at, calls) in (0..).zip(calls.chunks(20)) {
-        events.insert(at, calls.iter().copied().map(Event::Arrive).collect());
+const FAST: World = World {
+    turn: 1,
+    reply: 2,
+    dials_per_millisecond: 20,
+    handover: Duration::ZERO,
+    redials: false,
+};
+
+/// It makes 500 handshakes a second.
+const SLOW: World = World { turn: 8, ..FAST };
+
+fn play(calls: &[Call]) -> Seen {
+    play_in(FAST, calls)
+}
+
+fn play_in(world: World, calls: &[Call]) -> Seen {
+    let (start, mut seen, mut events) = (Instant::now(), Seen::default(), BTreeMap::new());
+    let mut queue = Queue::new(start, 4, MOST_PARKED);
+    queue.handover_until = start + world.handover;
+    for (at, calls) in (0..).zip(calls.chunks(world.dials_per_millisecond)) {
+        events.insert(at, Vec::from_iter(calls.iter().copied().map(Event::Arrive)));
     }
     let mut arrivals = 0;
     for at in 0.. {
@@ -116,23 +135,23 @@ fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
         let mut after = |delay: u32, event| events.entry(at + delay).or_default().push(event);
         for event in due {
             match event {
-                Event::Arrive(mut call) => {
+                Event::Redial(call) if seen.connected.contains_key(&call.caller) => {}
+                Event::Arrive(call) | Event::Redial(call) => {
                     arrivals += 1;
-                    call.id = arrivals;
-                    assert_eq!(queue.arrive(now, call.origin, call.dial, call), call.id);
+                    queue.arrive(now, call.origin, call.dial, call);
                 }
                 Event::EndTurn => queue.end_turn(now),
                 Event::Requests(count, requests) => count.store(requests, Relaxed),
-                Event::Reply(call) if seen.connected.contains_key(&call.caller) => {
-                    queue.finish(now, call.origin, call.id, call.dial, Outcome::Spare);
+                Event::Reply(call, handshake) if seen.connected.contains_key(&call.caller) => {
+                    queue.finish(now, call.origin, handshake, Outcome::Spare);
                 }
-                Event::Reply(call) => {
+                Event::Reply(call, handshake) => {
                     let count = FirstRequests::default();
                     seen.connected.insert(call.caller, at);
                     for sent in 1..=call.program.requests {
                         after(1 + sent / 4, Event::Requests(count.clone(), sent));
                     }
-                    queue.finish(now, call.origin, call.id, call.dial, Outcome::Kept(count));
+                    queue.finish(now, call.origin, handshake, Outcome::Kept(count));
                 }
             }
         }
@@ -140,33 +159,143 @@ fn play_with_handover(calls: &[Call], handover: Duration) -> Seen {
             queue.tick(now);
         }
         for (call, fate) in queue.fates.drain(..) {
-            if fate == Fate::Closed {
+            seen.end = at;
+            let Fate::Answered(handshake) = fate else {
                 seen.closed += 1;
                 seen.failed += usize::from(!seen.connected.contains_key(&call.caller));
+                if world.redials {
+                    after(1000, Event::Redial(call));
+                }
                 continue;
-            }
+            };
             seen.handshakes += 1;
-            after(1, Event::EndTurn);
+            after(world.turn, Event::EndTurn);
             if !call.program.stalls {
-                after(3, Event::Reply(call));
+                after(world.turn + world.reply, Event::Reply(call, handshake));
             }
         }
         if events.is_empty() && queue.parked() == 0 {
             break;
         }
     }
-    assert_eq!(seen.handshakes + seen.closed, calls.len());
+    assert_eq!(seen.handshakes + seen.closed, arrivals);
     seen
 }
 
+/// Each address's dials in a random order, as when every watch has waited out a backoff of its own.
+fn mix_ports(calls: &mut [Call]) {
+    let random = &mut SmallRng::seed_from_u64(3);
+    for call in calls {
+        call.dial.port = random.random_range(40_000..41_000);
+    }
+}
+
 #[test]
-fn a_node_takes_about_three_handshakes_in_whichever_order_its_dials_come() {
+fn a_node_takes_about_two_handshakes_in_whichever_order_its_dials_come() {
     let mut calls = calls_of([[go(18), go(4)], [go(4), go(18)]].repeat(250));
-    for _ in 0..2 {
+    for most_handshakes in [500 * 5 / 2, 500 * 7 / 2] {
         let seen = play(&calls);
         assert_eq!((seen.failed, seen.connected.len()), (0, 1000));
-        assert!(seen.handshakes <= 500 * 7 / 2, "{}", seen.handshakes);
+        assert!(seen.handshakes <= most_handshakes, "{}", seen.handshakes);
         calls.shuffle(&mut SmallRng::seed_from_u64(1));
+    }
+}
+
+#[test]
+fn twice_the_nodes_take_twice_the_time_at_an_overloaded_server_and_none_loses_a_dial() {
+    for nodes_per_address in [1, 8] {
+        let address = NODE.repeat(nodes_per_address);
+        let [half, all] = [800, 1600].map(|nodes| {
+            let seen = play_in(SLOW, &calls_of(vec![&address; nodes / nodes_per_address]));
+            assert_eq!((seen.failed, seen.connected.len()), (0, 2 * nodes));
+            assert!(seen.handshakes <= nodes * 5 / 2, "{}", seen.handshakes);
+            seen.end
+        });
+        assert!(all <= half * 22 / 10, "{half} {all}");
+    }
+}
+
+#[test]
+fn a_node_gets_its_second_connection_before_the_rest_of_the_fleet_gets_its_first() {
+    let seen = play_in(SLOW, &calls_of([NODE; 1000]));
+    let gap = |node: usize| seen.connected[&(2 * node)].abs_diff(seen.connected[&(2 * node + 1)]);
+    assert!(seen.end > 4000 && (0..1000).all(|node| gap(node) < 500));
+}
+
+#[test]
+fn a_lone_dial_does_not_wait_for_the_fleet() {
+    let mut addresses = vec![NODE; 1000];
+    let leader = [go(1)];
+    addresses.push(&leader);
+    // It comes after 1,100 ms.
+    assert!(play_in(SLOW, &calls_of(addresses)).connected[&2000] < 1300);
+}
+
+#[test]
+fn slow_replies_lead_to_no_further_handshakes() {
+    let world = World {
+        reply: 2500,
+        dials_per_millisecond: 2,
+        ..FAST
+    };
+    let seen = play_in(world, &calls_of([NODE; 200]));
+    assert_eq!((seen.failed, seen.connected.len()), (0, 400));
+    assert!(seen.handshakes <= 200 * 7 / 2, "{}", seen.handshakes);
+}
+
+#[test]
+fn a_second_program_whose_dials_are_mixed_with_the_firsts_is_searched_for_even_in_an_overload() {
+    let mut calls = calls_of([NODE; 500]);
+    mix_ports(&mut calls);
+    let seen = play_in(SLOW, &calls);
+    assert_eq!((seen.failed, seen.connected.len()), (0, 1000));
+}
+
+#[test]
+fn a_dial_that_no_request_explains_is_answered_unless_the_server_is_overloaded() {
+    let cancelled = Program {
+        dials: 19,
+        ..go(18)
+    };
+    let calls = calls_of([[cancelled, go(4)]; 400]);
+    assert_eq!(play(&calls).closed, 0);
+    let seen = play_in(SLOW, &calls);
+    assert_eq!((seen.failed, seen.connected.len()), (0, 800));
+    // The last three seconds' worth are answered.
+    assert!(seen.handshakes <= 400 * 3 + 1500, "{}", seen.handshakes);
+}
+
+#[test]
+fn a_client_of_another_library_is_answered_in_any_overload() {
+    let python = Program {
+        hello_bytes: 512,
+        ..go(1)
+    };
+    let too_many_requests = Program { dials: 9, ..go(18) };
+    let mut calls = calls_of([[too_many_requests, python, go(4)]; 700]);
+    mix_ports(&mut calls);
+    let seen = play_in(SLOW, &calls);
+    assert!((0..700).all(|address| seen.connected.contains_key(&(3 * address + 1))));
+}
+
+#[test]
+fn a_fleet_gets_through_a_balancer_that_tells_less_before_its_dials_time_out() {
+    let changes: [fn(&mut Call); 2] = [
+        |call| call.dial.numbering = None,
+        |call| (call.dial.numbering, call.origin.client) = (None, None),
+    ];
+    let redials = true;
+    for (change, most_handshakes) in changes.into_iter().zip([3, 7]) {
+        // All 13,200 handshakes would take 26 s.
+        let mut calls = calls_of([NODE; 600]);
+        calls.iter_mut().for_each(change);
+        let seen = play_in(World { redials, ..SLOW }, &calls);
+        assert_eq!(seen.connected.len(), 1200);
+        assert!(
+            seen.handshakes <= 600 * most_handshakes,
+            "{}",
+            seen.handshakes
+        );
     }
 }
 
@@ -207,13 +336,13 @@ fn a_request_that_made_no_dial_does_not_stand_for_a_client_of_another_library() 
 }
 
 #[test]
-fn nothing_is_closed_unless_the_balancer_numbers_the_dials_and_this_cache_can_explain_them_all() {
+fn a_server_that_keeps_up_closes_only_dials_that_are_numbered_and_all_explained() {
     let changes: [fn(&mut Call); 2] = [
         |call| call.dial.numbering = None,
         |call| (call.dial.numbering, call.origin.client) = (None, None),
     ];
     for (change, share) in changes.into_iter().flat_map(|it| [(it, 1.0), (it, 0.3)]) {
-        let (mut calls, mut random) = (calls_of([NODE; 300]), SmallRng::seed_from_u64(2));
+        let (mut calls, mut random) = (calls_of([NODE; 200]), SmallRng::seed_from_u64(2));
         calls.retain(|_| random.random_bool(share));
         assert_eq!(play(&calls).failed, 0);
         calls.iter_mut().for_each(change);
@@ -332,5 +461,6 @@ fn in_a_handover_requests_without_a_dial_cost_no_other_program_its_dials() {
     // The two programs dial at the same time, so their ports do not tell them apart.
     calls.iter_mut().for_each(|it| it.dial.port = 40_000);
     assert!(play(&calls).failed > 0);
-    assert_eq!(play_with_handover(&calls, HANDOVER_TAIL).closed, 0);
+    let handover = HANDOVER_TAIL;
+    assert_eq!(play_in(World { handover, ..FAST }, &calls).closed, 0);
 }
