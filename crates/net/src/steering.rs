@@ -123,7 +123,7 @@ impl Steering {
     }
 
     /// Call it while another server sends its clients here. Their watches end one by one, so their
-    /// requests do not show which of their dials are spare, and none is closed.
+    /// requests do not show which of their dials are spare, and those are closed only in an overload.
     pub fn expect_handover(&self) {
         let dials = self.open.lock().dials.upgrade();
         dials.inspect(|it| it.expect_handover());

@@ -31,18 +31,20 @@ const GRACE: Duration = Duration::from_millis(50);
 const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
 /// The longest that a slow client's further requests are waited for. Later ones do not count.
 const LONGEST_SETTLING: Duration = Duration::from_millis(500);
-/// All answered dials together may keep the others waiting for this many times the port's patience, unless
-/// the port is behind.
-const PATIENCES_PER_BURST: u32 = 4;
+/// How long all answered dials together may keep the others waiting, unless the port is behind or more patient.
+const LONGEST_PARKING: Duration = Duration::from_secs(2);
 /// An address with more dials or programs than these stands for many clients. The balancer's file has the first too.
 const MOST_DIALS: u32 = 512;
 const MOST_PROGRAMS: usize = 64;
 /// So does one with more connections than this that have about one request each.
 const MOST_SINGLE_REQUESTS: usize = 8;
-/// An address may have one more handshake under way for so many dials that are not explained, and for so
-/// many that were spare. Either makes it unlikely that two are for the same program.
-const DIALS_PER_PARALLEL_ANSWER: u32 = 48;
-const SPARES_PER_PARALLEL_ANSWER: u32 = 4;
+/// Two handshakes are made at once while this many dials are not explained. Theirs lie far apart, so they
+/// are unlikely to be one program's.
+const DIALS_FOR_TWO_AT_ONCE: u32 = 48;
+/// The first two are, if so many dials are parked. A second is always needed, to find a program or a spare dial.
+const DIALS_FOR_FIRST_TWO_AT_ONCE: usize = 8;
+/// A search that has gone on for this many handshakes in vain may make one more at once.
+const SPARES_PER_FURTHER_AT_ONCE: u32 = 4;
 
 /// What a balancer says of a dial as it passes it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,8 +123,6 @@ pub(super) struct Burst<W> {
     numbers: Option<Numbers>,
     /// It stops growing once this is a crowd.
     answered: Vec<Answered>,
-    first_answer: Instant,
-    last_answer: Instant,
     /// How long the client took to go on with its last handshake. One that is slow at it is slow with its requests too.
     reply_time: Duration,
     /// Answered dials with no outcome yet.
@@ -176,6 +176,8 @@ struct Answered {
     id: u64,
     port: u16,
     sort: Sort,
+    began: Instant,
+    is_finished: bool,
     /// `None` unless the client has kept the connection.
     requests: Option<FirstRequests>,
 }
@@ -197,8 +199,6 @@ impl<W> Burst<W> {
             abandoned: 0,
             numbers: None,
             answered: Vec::new(),
-            first_answer: now,
-            last_answer: now,
             reply_time: Duration::ZERO,
             unfinished: 0,
             requests: 0,
@@ -292,6 +292,11 @@ impl<W> Burst<W> {
         open.max(self.arrived)
     }
 
+    /// False while the balancer is known to hold more, or to have sent some elsewhere.
+    fn has_all(&self) -> bool {
+        (self.numbers).is_none_or(|it| self.arrived > it.latest - it.lowest_seen)
+    }
+
     fn stands_for_many(&self) -> bool {
         let kept = self.counts().count();
         self.size() > MOST_DIALS
@@ -339,7 +344,7 @@ impl<W> Burst<W> {
         let trusts_count = self.was_in_storm && !port.is_in_handover;
         let may_close = trusts_count && self.numbers.is_some();
         // Waiting saves handshakes only where the rest can be closed afterwards.
-        let is_early = now - self.first_answer < PATIENCES_PER_BURST * port.patience;
+        let is_early = now - self.answered[0].began < LONGEST_PARKING.max(port.patience);
         let wait = match is_behind || (may_close && is_early) {
             true => Step::Wait,
             false => Step::AnswerIfIdle,
@@ -347,16 +352,28 @@ impl<W> Burst<W> {
         let explained = self.requests + self.abandoned;
         let unexplained = (self.arrived.saturating_sub(explained)).min(self.parked.len() as u32);
 
-        let is_patient = now - self.last_answer < port.patience;
-        let silent = self.counts().filter(|&it| it == 0 && is_patient).count();
-        let unknown = self.unfinished + silent as u32;
-        let parallel =
-            unexplained / DIALS_PER_PARALLEL_ANSWER + self.spares / SPARES_PER_PARALLEL_ANSWER;
-        if unknown > parallel {
-            return if is_patient { wait } else { Step::AnswerIfIdle };
+        let is_recent = |it: &Answered| now - it.began < port.patience;
+        if self
+            .answered
+            .iter()
+            .any(|it| !it.is_finished && !is_recent(it))
+        {
+            // Its client may have stalled, or may yet take all the requests. So nothing can be counted.
+            return Step::AnswerIfIdle;
         }
+        let is_unknown = |it: &&Answered| match &it.requests {
+            Some(requests) => requests.load(Relaxed) == 0 && is_recent(it),
+            None => !it.is_finished,
+        };
+        let unknown = self.answered.iter().filter(is_unknown).count() as u32;
+        let has_all = self.has_all();
+        let is_quiet = now - self.last_arrival >= GRACE;
+        let is_wide = unexplained >= DIALS_FOR_TWO_AT_ONCE
+            || (self.answered.len() == 1 && self.parked.len() >= DIALS_FOR_FIRST_TWO_AT_ONCE);
+        let further =
+            u32::from(is_wide && has_all && is_quiet) + self.spares / SPARES_PER_FURTHER_AT_ONCE;
         let settling = (2 * self.reply_time).clamp(SETTLING, LONGEST_SETTLING);
-        if now - self.counted < settling {
+        if unknown > further || now - self.counted < settling {
             return wait;
         }
 
@@ -365,7 +382,6 @@ impl<W> Burst<W> {
             true => Step::Close,
             false => Step::Wait,
         };
-        let has_all = (self.numbers).is_none_or(|it| self.arrived > it.latest - it.lowest_seen);
         let is_explained = explained == self.size();
         // Some dials may also lie in the balancer's kernel, where it cannot count them.
         let awaits_stragglers = (!has_all || explained > self.arrived)
@@ -380,7 +396,7 @@ impl<W> Burst<W> {
             return Step::Answer;
         }
         if !are_alike || unknown > 0 {
-            return if is_patient { wait } else { Step::AnswerIfIdle };
+            return wait;
         }
         // A client that has lost one dial must not lose the next. So it is not enough that counts add up.
         let is_one_program = self.counts().eq([self.arrived]);
@@ -404,16 +420,16 @@ impl<W> Burst<W> {
         }
     }
 
-    /// One guess is always made. Further ones may cost two handshakes for each request that they would save.
+    /// Each request that may be waiting is worth one guess, and two if a search is then likely to succeed.
     fn is_worth_searching(&self, unexplained: u32) -> bool {
         let is_cheap = self.parked.len() as u32 <= 2 * unexplained * unexplained;
-        self.is_believable(unexplained) && (self.spares_in_a_row == 0 || is_cheap)
+        self.is_believable(unexplained) && (self.spares_in_a_row < unexplained || is_cheap)
     }
 
     /// False once a search has taken three times as many tries as it should. The missing requests have
     /// then probably been cancelled, or gone to another server.
     fn is_believable(&self, unexplained: u32) -> bool {
-        unexplained > 0 && self.spares_in_a_row * unexplained < 3 * self.parked.len() as u32
+        unexplained > 0 && self.spares_in_a_row * unexplained < 3 * self.arrived
     }
 
     /// Requests that made no dial can make one program's count match by chance, so what other addresses
@@ -445,14 +461,12 @@ impl<W> Burst<W> {
         }
         let id = self.choose(port);
         let dial = self.parked.remove(&id).expect("it was just found");
-        if self.answered.is_empty() {
-            self.first_answer = now;
-        }
-        self.last_answer = now;
         self.answered.push(Answered {
             id,
             port: dial.port,
             sort: dial.sort,
+            began: now,
+            is_finished: false,
             requests: None,
         });
         dial.begin(now, id)
@@ -472,7 +486,7 @@ impl<W> Burst<W> {
             dials: it.requests.as_ref().map_or(0, |it| it.load(Relaxed)),
         }));
         let chosen = match self.spares_in_a_row {
-            0 => search::next_port(&ports, &tried),
+            0 => search::next_port(&ports, &tried, self.has_all()),
             _ => search::farthest_port(&ports, &tried),
         };
         let dial = candidates().find(|it| it.1.port == chosen);
@@ -501,7 +515,8 @@ impl<W> Burst<W> {
         if let Some(crowd) = &mut self.crowd {
             crowd.note(is_spare);
         }
-        let answered = self.answered.iter_mut().find(|it| it.id == id);
+        let mut answered = self.answered.iter_mut().find(|it| it.id == id);
+        answered.iter_mut().for_each(|it| it.is_finished = true);
         let is_late = answered.as_ref().is_some_and(|it| it.sort.is_late);
         match (outcome, answered) {
             (Outcome::Kept(requests), Some(answered)) => {

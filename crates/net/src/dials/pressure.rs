@@ -16,7 +16,7 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(3);
 const TURNS_IN_MEAN: u32 = 64;
 /// This many addresses with a handshake under way are a storm too. Its dials may come slowly, if the
 /// balancer is what is overloaded.
-const STORM_ADDRESSES: usize = 32;
+const STORM_ADDRESSES: usize = 10;
 /// How long a handshake under way may keep its address's other dials waiting, in case its client has stalled.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// The same while all handshakes are slow. More of them would only make them slower.
