@@ -5,7 +5,7 @@ With two threads for both, an earlier build took 0.28. **The [other goals](#the-
 and 2.3 times as long a resume at full size as at half (2.2).
 The first version gained only a sixth, for [three reasons](#why-it-first-gained-so-little) that lay outside its rule.
 
-It supersedes the order of [handshakes](handshakes.md), and the two backends of [the balancer's file](balancer.md).
+It supersedes the order of [handshakes](handshakes.md), and the two backends of [the balancer's file](balancer.md). [Dials under overload](dials-under-overload.md) has since replaced its order and its limits.
 
 ## The problem
 

@@ -169,7 +169,7 @@ impl Collector for Process {
         )?;
         emit(
             "tidemark_connections_spare",
-            "Connections closed with no handshake, because their client had another.",
+            "Connections closed with no handshake, because their client probably had another.",
             &COUNTERS.spare_dials,
         )?;
         emit(

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::FirstRequests;
 use super::crowd::Crowd;
+use super::dial::{Dial, Handshake, Numbering, Outcome};
 use super::pressure::Pressure;
 use super::search::{self, Tried};
 
@@ -45,43 +46,6 @@ const DIALS_FOR_TWO_AT_ONCE: u32 = 48;
 const DIALS_FOR_FIRST_TWO_AT_ONCE: usize = 8;
 /// A search that has gone on for this many handshakes in vain may make one more at once.
 const SPARES_PER_FURTHER_AT_ONCE: u32 = 4;
-
-/// What a balancer says of a dial as it passes it on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Numbering {
-    /// It counts the dials of each address.
-    pub number: u32,
-    /// The number of the address's latest dial, which may have yet to come, or go to another cache.
-    pub latest: u32,
-    /// How many of the address's connections it holds, answered or not.
-    pub open: u32,
-}
-
-/// What is known of a dial before its handshake.
-#[derive(Clone, Copy)]
-pub(crate) struct Dial {
-    /// It is the same for all dials of a program, and seldom for two TLS libraries.
-    pub hello_bytes: u16,
-    /// The client's. Linux gives out rising ones, so they show the order of its dials better than their arrival does.
-    pub port: u16,
-    pub numbering: Option<Numbering>,
-}
-
-/// A dial that has been given a turn.
-#[derive(Clone, Copy)]
-pub(super) struct Handshake {
-    pub id: u64,
-    pub hello_bytes: u16,
-    pub began: Instant,
-}
-
-/// What became of a dial that was answered.
-pub(crate) enum Outcome {
-    Kept(FirstRequests),
-    /// The client finished the handshake, and hung up without a word.
-    Spare,
-    Failed,
-}
 
 /// What to do about a burst now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -339,97 +303,122 @@ impl<W> Burst<W> {
         }
     }
 
-    fn step_by_count(&self, now: Instant, port: Port) -> Step {
-        let is_behind = port.pressure >= Pressure::Behind;
-        let trusts_count = self.was_in_storm && !port.is_in_handover;
-        let may_close = trusts_count && self.numbers.is_some();
-        // Waiting saves handshakes only where the rest can be closed afterwards.
-        let is_early = now - self.answered[0].began < LONGEST_PARKING.max(port.patience);
-        let wait = match is_behind || (may_close && is_early) {
-            true => Step::Wait,
-            false => Step::AnswerIfIdle,
-        };
-        let explained = self.requests + self.abandoned;
-        let unexplained = (self.arrived.saturating_sub(explained)).min(self.parked.len() as u32);
+    /// The dials whose requests have come or failed. Requests that made no dial can make it too high.
+    fn explained(&self) -> u32 {
+        self.requests + self.abandoned
+    }
 
+    fn unexplained(&self) -> u32 {
+        (self.arrived.saturating_sub(self.explained())).min(self.parked.len() as u32)
+    }
+
+    fn trusts_count(&self, port: Port) -> bool {
+        self.was_in_storm && !port.is_in_handover
+    }
+
+    /// Whether the rest are closed at any load, once all are explained.
+    fn can_prove(&self, port: Port) -> bool {
+        self.trusts_count(port) && self.numbers.is_some()
+    }
+
+    fn step_by_count(&self, now: Instant, port: Port) -> Step {
         let is_recent = |it: &Answered| now - it.began < port.patience;
-        if self
-            .answered
-            .iter()
-            .any(|it| !it.is_finished && !is_recent(it))
-        {
+        if (self.answered.iter()).any(|it| !it.is_finished && !is_recent(it)) {
             // Its client may have stalled, or may yet take all the requests. So nothing can be counted.
             return Step::AnswerIfIdle;
         }
+        // Waiting saves handshakes only where the rest can be closed afterwards.
+        let is_behind = port.pressure >= Pressure::Behind;
+        let is_early = now - self.answered[0].began < LONGEST_PARKING.max(port.patience);
+        let wait = match is_behind || (self.can_prove(port) && is_early) {
+            true => Step::Wait,
+            false => Step::AnswerIfIdle,
+        };
         let is_unknown = |it: &&Answered| match &it.requests {
             Some(requests) => requests.load(Relaxed) == 0 && is_recent(it),
             None => !it.is_finished,
         };
         let unknown = self.answered.iter().filter(is_unknown).count() as u32;
-        let has_all = self.has_all();
-        let is_quiet = now - self.last_arrival >= GRACE;
-        let is_wide = unexplained >= DIALS_FOR_TWO_AT_ONCE
-            || (self.answered.len() == 1 && self.parked.len() >= DIALS_FOR_FIRST_TWO_AT_ONCE);
-        let further =
-            u32::from(is_wide && has_all && is_quiet) + self.spares / SPARES_PER_FURTHER_AT_ONCE;
         let settling = (2 * self.reply_time).clamp(SETTLING, LONGEST_SETTLING);
-        if unknown > further || now - self.counted < settling {
-            return wait;
-        }
-
-        let are_alike = self.parked.values().all(|it| self.looks_spare(it, port));
-        let close = match now - self.counted.max(self.last_arrival) >= GRACE {
-            true => Step::Close,
-            false => Step::Wait,
-        };
-        let is_explained = explained == self.size();
-        // Some dials may also lie in the balancer's kernel, where it cannot count them.
-        let awaits_stragglers = (!has_all || explained > self.arrived)
-            && port.more_may_come
-            && now - self.last_arrival < WAIT_FOR_STRAGGLERS;
-        if unexplained == 0 && !is_explained && awaits_stragglers {
-            return wait;
-        }
-        if (!are_alike && (unexplained > 0 || may_close || is_behind))
-            || self.is_worth_searching(unexplained)
+        if unknown >= self.most_at_once(now)
+            || now - self.counted < settling
+            || self.awaits_stragglers(now, port)
         {
-            return Step::Answer;
-        }
-        if !are_alike || unknown > 0 {
             return wait;
         }
+        let are_alike = self.parked.values().all(|it| self.looks_spare(it, port));
+        if self.is_worth_searching() || (!are_alike && self.unexplained() > 0) {
+            Step::Answer
+        } else if !are_alike && (is_behind || self.can_prove(port)) {
+            // It either finds a program, or allows the rest to be closed.
+            Step::Answer
+        } else if !are_alike || unknown > 0 {
+            wait
+        } else {
+            self.step_after_search(now, port)
+        }
+    }
+
+    /// How many of the address's handshakes may be under way.
+    fn most_at_once(&self, now: Instant) -> u32 {
+        let is_wide = self.unexplained() >= DIALS_FOR_TWO_AT_ONCE
+            || (self.answered.len() == 1 && self.parked.len() >= DIALS_FOR_FIRST_TWO_AT_ONCE);
+        let has_both_ends = self.has_all() && now - self.last_arrival >= GRACE;
+        1 + u32::from(is_wide && has_both_ends) + self.spares / SPARES_PER_FURTHER_AT_ONCE
+    }
+
+    /// An answer finds another program only if one of its dials has come. Some may also lie in the
+    /// balancer's kernel, where it cannot count them.
+    fn awaits_stragglers(&self, now: Instant, port: Port) -> bool {
+        self.unexplained() == 0
+            && self.explained() != self.size()
+            && (!self.has_all() || self.explained() > self.arrived)
+            && port.more_may_come
+            && now - self.last_arrival < WAIT_FOR_STRAGGLERS
+    }
+
+    /// All parked dials look spare, and no handshake is under way.
+    fn step_after_search(&self, now: Instant, port: Port) -> Step {
         // A client that has lost one dial must not lose the next. So it is not enough that counts add up.
         let is_one_program = self.counts().eq([self.arrived]);
-        let is_count_wrong = unexplained > 0 && !self.is_believable(unexplained);
+        let is_count_wrong = self.unexplained() > 0 && !self.is_count_believable();
         if self.is_repeat && !is_one_program && !is_count_wrong {
             return Step::AnswerIfIdle;
         }
-        let has_own_dials = has_all && (self.numbers.is_some() || explained == self.arrived);
-        let enough = match trusts_count && unexplained == 0 && has_own_dials {
+        let adds_up = self.has_all() && self.explained() == self.arrived;
+        let has_surplus = self.has_all() && self.numbers.is_some() && self.unexplained() == 0;
+        let enough = match self.trusts_count(port) && (adds_up || has_surplus) {
             true => Pressure::Behind,
             false => Pressure::Overloaded,
         };
-        if (may_close && is_explained) || port.pressure >= enough {
-            return close;
-        }
-        // The balancer's further connections are probably older ones, if no other dial follows.
-        match may_close && has_all && explained == self.arrived {
-            true if now - self.last_arrival >= WAIT_FOR_STRAGGLERS => close,
-            true => Step::Wait,
-            false => Step::AnswerIfIdle,
+        let is_proven = self.can_prove(port) && self.explained() == self.size();
+        let grace = if is_proven || port.pressure >= enough {
+            GRACE
+        } else if self.can_prove(port) && adds_up {
+            // The balancer's further connections are probably older ones, if no other dial follows.
+            WAIT_FOR_STRAGGLERS
+        } else {
+            return Step::AnswerIfIdle;
+        };
+        match now - self.counted.max(self.last_arrival) >= grace {
+            true => Step::Close,
+            false => Step::Wait,
         }
     }
 
     /// Each request that may be waiting is worth one guess, and two if a search is then likely to succeed.
-    fn is_worth_searching(&self, unexplained: u32) -> bool {
+    fn is_worth_searching(&self) -> bool {
+        let unexplained = self.unexplained();
         let is_cheap = self.parked.len() as u32 <= 2 * unexplained * unexplained;
-        self.is_believable(unexplained) && (self.spares_in_a_row < unexplained || is_cheap)
+        unexplained > 0
+            && self.is_count_believable()
+            && (self.spares_in_a_row < unexplained || is_cheap)
     }
 
     /// False once a search has taken three times as many tries as it should. The missing requests have
     /// then probably been cancelled, or gone to another server.
-    fn is_believable(&self, unexplained: u32) -> bool {
-        unexplained > 0 && self.spares_in_a_row * unexplained < 3 * self.arrived
+    fn is_count_believable(&self) -> bool {
+        self.spares_in_a_row * self.unexplained() < 3 * self.arrived
     }
 
     /// Requests that made no dial can make one program's count match by chance, so what other addresses

@@ -6,6 +6,7 @@
 
 mod burst;
 mod crowd;
+mod dial;
 mod first_requests;
 mod pressure;
 mod queue;
@@ -22,8 +23,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
-use self::burst::Handshake;
-pub(crate) use self::burst::{Dial, Numbering, Outcome};
+use self::dial::Handshake;
+pub(crate) use self::dial::{Dial, Numbering, Outcome};
 pub(crate) use self::first_requests::{FirstRequests, RequestCounter};
 pub(crate) use self::queue::Origin;
 use self::queue::{Fate, Queue};

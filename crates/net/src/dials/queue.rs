@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::burst::{Burst, Dial, Handshake, Outcome, Port, Step};
+use super::burst::{Burst, Port, Step};
+use super::dial::{Dial, Handshake, Outcome};
 use super::pressure::Gauge;
 use super::rotation::Rotation;
 
