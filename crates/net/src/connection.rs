@@ -101,7 +101,9 @@ pub enum State {
     /// It takes requests.
     #[default]
     Open,
-    /// It takes no more. Streams that can resume should go on elsewhere, and others may stay.
+    /// It takes no more, so the client makes its next one elsewhere. The streams that have begun go on.
+    Retired,
+    /// Streams that can resume should go on elsewhere too, and others may stay.
     Closing,
     /// The server is stopping, or sends its clients away. Every endless stream should end.
     Dismissed,
@@ -225,8 +227,9 @@ impl Connection {
 
     /// Every answer is polled when this changes.
     pub fn state(&self) -> State {
-        const STATES: [State; 4] = [
+        const STATES: [State; 5] = [
             State::Open,
+            State::Retired,
             State::Closing,
             State::Dismissed,
             State::Aborted,
@@ -235,6 +238,11 @@ impl Connection {
     }
 
     /// Takes no more requests (GOAWAY, or the end of keep-alive) and closes after the open ones.
+    pub fn retire(&self) {
+        self.advance_to(State::Retired);
+    }
+
+    /// The same, and asks the streams that can resume to end.
     pub fn close_gracefully(&self) {
         self.advance_to(State::Closing);
     }

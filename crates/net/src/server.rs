@@ -349,7 +349,7 @@ async fn speak_http1<S: Service>(
             match Pin::new(&mut *http).poll(cx) {
                 // It falls due only while hyper is polled, so it needs no waking.
                 Poll::Pending if takeover.is_due() => return Poll::Ready(Ok(())),
-                Poll::Pending if !is_closing && connection.state() >= State::Closing => {
+                Poll::Pending if !is_closing && connection.state() >= State::Retired => {
                     is_closing = true
                 }
                 Poll::Pending => {

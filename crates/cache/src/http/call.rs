@@ -87,7 +87,7 @@ impl Call {
         // The connection polls this when its state changes, so a waiting read needs no waker or timer.
         poll_fn(|cx| {
             let outcome = step.as_mut().poll(cx).map_err(|why| self.retry_later(why));
-            if outcome.is_ready() || connection.state() < State::Closing {
+            if outcome.is_ready() || connection.state() < State::Retired {
                 return outcome;
             }
             let gives_up = *gives_up.get_or_insert_with(|| Instant::now() + CLOSING_GRACE);

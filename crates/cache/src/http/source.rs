@@ -49,8 +49,13 @@ impl Call {
             Refusal::Unproven(why @ (Unproven::Filling | Unproven::Crowded)) => {
                 self.retry_later(why)
             }
-            Refusal::Unproven(why @ (Unproven::Stale | Unproven::Full | Unproven::WrongPrefix)) => {
-                // The client's next attempt should get the chance of another cache.
+            Refusal::Unproven(why @ (Unproven::Stale | Unproven::Full)) => {
+                // The client's next attempt should get the chance of another cache. Its watches stay,
+                // since in a storm the others are as far behind, and would have to begin them again.
+                self.transfer.connection.retire();
+                self.retry_later(why)
+            }
+            Refusal::Unproven(why @ Unproven::WrongPrefix) => {
                 self.transfer.connection.close_gracefully();
                 self.retry_later(why)
             }

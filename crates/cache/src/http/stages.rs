@@ -169,7 +169,7 @@ impl HttpApi {
             }) => return handshake.complete(response),
             // A watch's connection may be told to close long after the response's head has left.
             Some(_) => true,
-            None => peer.connection.state() >= State::Closing,
+            None => peer.connection.state() >= State::Retired,
         };
         // Without this the client would send its next request into a connection that is closing.
         if is_last && request.version < Version::HTTP_2 {

@@ -221,7 +221,7 @@ impl Watcher {
             return Poll::Ready(Input::Woken);
         }
         let state = self.call().transfer.connection.state();
-        if std::mem::replace(&mut self.has_heard, state) != state {
+        if std::mem::replace(&mut self.has_heard, state) != state && state >= State::Closing {
             let reason = self.reason_to_leave();
             // Only to even out the load, a client that may not expect to resume is not moved.
             let may_stay = state == State::Closing
