@@ -55,6 +55,8 @@ enum Health {
     Lagging,
     /// The same, by a fifth of a second.
     SlightlyLate,
+    /// Its process stands still for most of the time, which shows whether it has clients or not.
+    Stuttering,
     /// It has been told to stop, and does so in this many steps.
     Stopping(usize),
     Dead,
@@ -68,6 +70,8 @@ struct Cache {
     seats: f64,
     /// In seconds of one client.
     backlog: f64,
+    waiting_dials: usize,
+    has_other_member: bool,
     past: VecDeque<Advice>,
     /// The clients that have come in this second.
     arrivals: usize,
@@ -105,6 +109,8 @@ fn fleets(balancers: &[Balancer], caches: usize, utilization: f64) -> Vec<Fleet>
             connections: CLIENTS / caches,
             seats: f64::INFINITY,
             backlog: 0.0,
+            waiting_dials: 0,
+            has_other_member: false,
             past: VecDeque::new(),
             arrivals: 0,
         })),
@@ -131,6 +137,7 @@ impl Cache {
     fn work(&mut self, capacity: f64, random: &mut SmallRng) -> Load {
         let speed = match self.health {
             Health::Slow(share) => share,
+            Health::Stuttering => 0.1,
             _ => 1.0,
         };
         let processor = capacity * speed;
@@ -148,6 +155,7 @@ impl Cache {
             Health::Lossy if self.connections > 0 => [0.0, waiting, 10.0],
             Health::Lagging => [5.0, waiting, 0.0],
             Health::SlightlyLate => [0.2, waiting, 0.0],
+            Health::Stuttering => [0.0, waiting + 0.7, 0.0],
             _ => [0.0, waiting, 0.0],
         };
         let is_stopping = matches!(self.health, Health::Stopping(_));
@@ -162,9 +170,10 @@ impl Cache {
             utilization: done / processor,
             fullness: self.connections as f64 / self.seats,
             speed,
+            has_other_member: self.has_other_member,
             waiting_watches: 0,
             weight_requests: 0,
-            waiting_dials: 0,
+            waiting_dials: self.waiting_dials,
             connections: self.connections,
             is_ready: !is_stopping,
             is_starting_over: false,
@@ -373,15 +382,18 @@ fn nobody_moves_while_all_are_equally_sick_or_recover_together() {
 
 #[test]
 fn a_slow_cache_leaves_a_returning_fleet_to_the_others_at_once_unless_all_are_slow() {
-    for (slow, kept) in [(0..1, 0), (0..2, 2000), (0..3, 2000)] {
+    for (slow, weight) in [(0..1, 0.0), (0..2, 1.0), (0..3, 1.0)] {
         for mut fleet in fleets(&HEEDING, 3, 0.1) {
             fleet.set(slow.clone(), Health::Slow(0.25));
             assert_eq!(fleet.run(2).moved, 0);
             for connections in [0, 2000] {
                 (fleet.caches.iter_mut()).for_each(|it| it.connections = connections);
-                fleet.run(2);
+                // What has begun there stays.
+                assert_eq!(fleet.run(1).moved, 0);
             }
-            assert_eq!(fleet.connections()[0], kept);
+            let advice = fleet.caches[0].past.back().unwrap();
+            assert_eq!(advice.report.weight, weight);
+            assert_eq!(advice.is_outpaced, weight == 0.0);
         }
     }
 }
@@ -401,6 +413,130 @@ fn nobody_moves_for_the_uneven_end_of_a_storm() {
         assert_eq!(fleet.run(15).moved, 0);
         fleet.run(60);
         fleet.assert_even_and_at_rest();
+    }
+}
+
+/// Fleets in which a crowd has just come to every cache.
+fn stormed_fleets() -> Vec<Fleet> {
+    let mut fleets = fleets(&HEEDING, 3, 0.4);
+    for fleet in &mut fleets {
+        (fleet.caches.iter_mut()).for_each(|it| it.connections = 0);
+        fleet.run(60);
+        (fleet.caches.iter_mut()).for_each(|it| it.connections = CLIENTS / 3);
+    }
+    fleets
+}
+
+#[test]
+fn the_last_to_finish_a_long_storm_keeps_its_clients_unless_it_takes_three_times_as_long() {
+    for mut fleet in stormed_fleets() {
+        fleet.set(0..3, Health::Lagging);
+        assert_eq!(fleet.run(20).moved, 0);
+        fleet.set(1..3, Health::Well);
+        assert_eq!(fleet.run(35).moved, 0);
+        assert_eq!(fleet.caches[0].heard().unwrap().sickness, None);
+        fleet.run(15);
+        assert!(fleet.connections()[0] < CLIENTS / 100);
+    }
+}
+
+#[test]
+fn a_crowd_excuses_a_sick_cache_only_for_seconds_if_its_peers_were_quick() {
+    for mut fleet in stormed_fleets() {
+        fleet.set(0..1, Health::Lossy);
+        fleet.run(12);
+        assert!(fleet.connections()[0] < CLIENTS / 100);
+    }
+}
+
+#[test]
+fn a_cache_that_still_serves_moves_nobody_to_peers_whose_dials_wait() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        (fleet.caches[1..].iter_mut()).for_each(|it| it.waiting_dials = 1000);
+        fleet.run(1);
+        fleet.set(0..1, Health::SlightlyLate);
+        assert_eq!(fleet.run(60).moved, 0);
+        fleet.set(0..1, Health::Lagging);
+        fleet.run(10);
+        assert!(fleet.connections()[0] < CLIENTS / 100);
+    }
+}
+
+#[test]
+fn a_cache_whose_dials_wait_turns_new_clients_to_peers_with_no_queue() {
+    for (queues, is_steering) in [(1, true), (3, false)] {
+        for mut fleet in fleets(&HEEDING[..1], 3, 0.4) {
+            (fleet.caches[..queues].iter_mut()).for_each(|it| it.waiting_dials = 1000);
+            assert_eq!(fleet.run(5).moved, 0);
+            let weight = |fleet: &Fleet| fleet.caches[0].heard().unwrap().weight_for_balancer;
+            assert_eq!(weight(&fleet) < 0.1, is_steering);
+            fleet.caches[0].waiting_dials = 0;
+            fleet.run(1);
+            assert_eq!(weight(&fleet), 1.0);
+        }
+    }
+}
+
+#[test]
+fn a_slight_delay_of_a_few_seconds_moves_nobody() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        fleet.set(0..1, Health::SlightlyLate);
+        assert_eq!(fleet.run(3).moved, 0);
+        fleet.set(0..1, Health::Well);
+        assert_eq!(fleet.run(60).moved, 0);
+    }
+}
+
+#[test]
+fn a_cache_has_its_weight_within_seconds_of_a_trouble_that_showed_without_clients() {
+    for (health, times) in [(Health::Lagging, 2), (Health::Stuttering, 1)] {
+        for mut fleet in fleets(&HEEDING, 3, 0.4) {
+            for _ in 0..times {
+                fleet.set(0..1, health);
+                fleet.run(20);
+                assert_eq!(fleet.caches[0].heard().unwrap().report.weight, 0.0);
+                fleet.set(0..1, Health::Well);
+                fleet.run(8);
+                assert_eq!(fleet.caches[0].heard().unwrap().sickness, None);
+                fleet.run(60);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cache_in_which_no_sickness_shows_passes_its_checks_within_seconds() {
+    for (health, _) in SICKNESSES {
+        for mut fleet in fleets(&HEEDING, 3, 0.4) {
+            fleet.set(0..1, health);
+            fleet.run(15);
+            fleet.set(0..1, Health::Well);
+            fleet.caches[0].backlog = 0.0;
+            fleet.run(5);
+            assert!(fleet.caches[0].heard().unwrap().wants_clients);
+        }
+    }
+}
+
+#[test]
+fn an_edge_tries_another_member_once_before_it_calls_itself_sick() {
+    for (is_members_fault, sickness) in [(true, None), (false, Some(Cause::Feed))] {
+        let mut fleet = fleets(&HEEDING[..1], 3, 0.4).remove(0);
+        let reports = Vec::from_iter(fleet.caches[1..].iter().map(|it| it.past[0].report));
+        let (cache, mut changes) = (&mut fleet.caches[0], Vec::new());
+        (cache.health, cache.has_other_member) = (Health::Lagging, true);
+        let advices = Vec::from_iter((1..100).map(|step| {
+            if is_members_fault && changes.first().is_some_and(|at| step > at + 20) {
+                cache.health = Health::Well;
+            }
+            let load = cache.work(fleet.capacity, &mut fleet.random);
+            let (as_of, reports) = (fleet.now + STEP * step, reports.clone());
+            let advice = cache.shedder.step(as_of, &load, &Peers { as_of, reports });
+            changes.extend(advice.changes_member.then_some(step));
+            advice
+        }));
+        assert_eq!(changes, [15]);
+        assert_eq!(advices.iter().find_map(|it| it.sickness), sickness);
     }
 }
 
@@ -653,6 +789,7 @@ fn relist(speeds: &[usize], dials: &[usize]) -> (u32, usize) {
                 pressure: Pressure::default(),
                 utilization: 0.8,
                 speed: 1.0,
+                has_other_member: false,
                 connections: CLIENTS,
                 waiting_watches: waiting[own],
                 weight_requests: 0,

@@ -203,6 +203,16 @@ impl Mirror {
         staleness.saturating_sub(self.upstream.members.round_trip())
     }
 
+    /// Whether it is an edge that could follow another member, which has not been slow.
+    pub fn has_other_member(&self) -> bool {
+        self.upstream.settings.edge && self.upstream.members.has_two_quick_ones()
+    }
+
+    /// Has the feed leave its member as slow, because other mirrors are far ahead of this one.
+    pub fn change_member(&self) {
+        self.upstream.members.outrun.notify_waiters();
+    }
+
     /// Whether it serves nothing because the objects lie elsewhere than under its prefix.
     pub fn has_wrong_prefix(&self) -> bool {
         *self.upstream.proof.prefix.borrow() == Prefix::Wrong

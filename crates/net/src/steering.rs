@@ -84,15 +84,9 @@ impl Steering {
     /// Asks the client that has been here longest to resume elsewhere.
     pub fn move_oldest_client(&self) -> Option<Connection> {
         let (_, connection) = self.open.lock().clients.pop_first()?;
-        self.move_client(&connection);
-        Some(connection)
-    }
-
-    /// Asks this client to resume elsewhere.
-    pub fn move_client(&self, connection: &Connection) {
-        self.open.lock().clients.remove(&connection.id());
         connection.shared.is_moved.store(true, Relaxed);
         connection.close_gracefully();
+        Some(connection)
     }
 
     /// Ends all streams of the client that came last, which is the likeliest to be waiting still.
@@ -109,14 +103,16 @@ impl Steering {
     }
 
     /// While this is on, connections that have made no request yet are reset, which spares their
-    /// handshakes. A few at a time are left alone, since those may be health checks.
+    /// handshakes. A few at a time are left alone, since those may be health checks. Clients are
+    /// [retired](Connection::retire), so they keep only what has begun.
     pub fn refuse_crowd(&self, refuses: bool) {
         self.open.lock().refuses_crowd = refuses;
         if !refuses {
             return;
         }
-        let mut waiting = self.all();
-        waiting.retain(|it| it.shared.is_uncounted.load(Relaxed));
+        let (waiting, clients): (Vec<_>, Vec<_>) =
+            (self.all().into_iter()).partition(|it| it.shared.is_uncounted.load(Relaxed));
+        clients.iter().for_each(Connection::retire);
         if waiting.len() >= SMALLEST_CROWD {
             waiting.iter().for_each(Connection::abort);
         }
@@ -248,7 +244,8 @@ mod tests {
         steering.refuse_crowd(true);
         assert!(crowd.iter().all(|it| it.1.state() == State::Aborted));
         steering.refuse_crowd(false);
-        assert_eq!([client.1.state(), open().1.state()], [State::Open; 2]);
+        assert_eq!(client.1.state(), State::Retired);
+        assert_eq!(open().1.state(), State::Open);
     }
 
     #[tokio::test(start_paused = true)]

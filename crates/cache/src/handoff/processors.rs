@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -92,38 +93,53 @@ impl Utilization {
     }
 }
 
-/// The part of the time for which a starting cache may run at all. A quota, a busy hypervisor or
-/// swapping takes the rest. It is 1 where that is not known.
-#[derive(Clone)]
-pub struct Speed(Arc<Mutex<f64>>);
+/// The part of the time for which a starting or troubled cache may run at all. A quota, a busy hypervisor
+/// or swapping takes the rest. It is 1 where that is not known.
+pub struct Speed(Arc<Naps>);
+
+struct Naps {
+    speed: Mutex<f64>,
+    is_troubled: AtomicBool,
+}
 
 impl Speed {
     /// A thread that only sleeps gets a core at once, even beside busy ones. So it wakes late only if
     /// the whole process has stood still.
     pub fn measure() -> Self {
-        let speed = Self(Arc::new(Mutex::new(1.0)));
-        let measured = speed.clone();
+        let naps = Arc::new(Naps {
+            speed: Mutex::new(1.0),
+            is_troubled: AtomicBool::new(false),
+        });
+        let taken = naps.clone();
         if !is_simulated() {
-            _ = std::thread::Builder::new().spawn(move || measured.nap_through_start());
+            _ = std::thread::Builder::new().spawn(move || taken.take());
         }
-        speed
+        Self(naps)
     }
 
-    pub fn get(&self) -> f64 {
-        *self.0.lock()
+    /// After the start, it is measured only from a call with `is_troubled` until one without.
+    pub fn get(&self, is_troubled: bool) -> f64 {
+        self.0.is_troubled.store(is_troubled, Relaxed);
+        *self.0.speed.lock()
     }
+}
 
-    fn nap_through_start(&self) {
+impl Naps {
+    /// Returns once the [`Speed`] has been dropped.
+    fn take(self: Arc<Self>) {
         let began = std::time::Instant::now();
         let mut woke = began;
-        while woke - began < Shedder::START {
-            std::thread::sleep(NAP);
+        while Arc::strong_count(&self) > 1 {
+            let is_wanted = woke - began < Shedder::START || self.is_troubled.load(Relaxed);
+            std::thread::sleep(if is_wanted { NAP } else { SHEDDER_STEP });
             let slept = std::mem::replace(&mut woke, std::time::Instant::now()).elapsed();
             let running = if slept > STANDSTILL { 0.0 } else { 1.0 };
             let part = slept.min(LONGEST_STANDSTILL).div_duration_f64(SPEED_MEMORY);
-            let mut speed = self.0.lock();
-            *speed += part * (running - *speed);
+            let mut speed = self.speed.lock();
+            *speed = match is_wanted {
+                true => *speed + part * (running - *speed),
+                false => 1.0,
+            };
         }
-        *self.0.lock() = 1.0;
     }
 }

@@ -72,16 +72,15 @@ impl Shedding {
         ((100.0 * weight).round() as u8).max(1)
     }
 
-    /// A balancer that takes no weights is held to the cache's share by failing its checks.
+    /// Only a balancer that takes no weights has to be told of a sickness by failing its checks.
     pub fn check_ready(&self) -> Result<(), String> {
         let is_weighed = self
             .weighed
             .lock()
             .is_some_and(|at| at.elapsed() < BALANCER_SILENCE);
-        let is_full = |it: &Advice| !(it.wants_clients || is_weighed && it.report.weight > 0.0);
         let advice = self.latest().map(|it| it.advice);
         advice
-            .filter(is_full)
+            .filter(|it| !it.wants_clients && !is_weighed)
             .and_then(describe)
             .map_or(Ok(()), Err)
     }
@@ -115,7 +114,7 @@ fn describe(advice: Advice) -> Option<String> {
     let remedy = match advice.report.weight {
         1.0 => "keeps its clients for now".to_owned(),
         weight => format!(
-            "takes {:.0}% of its share of clients, and slowly more once it keeps up",
+            "asks for {:.0}% of its share of clients, and for more once it keeps up",
             (100.0 * weight).floor()
         ),
     };
@@ -136,7 +135,7 @@ impl Cache {
     ) -> Infallible {
         let (run_queue, mut utilization) = (RunQueue::default(), Utilization::new());
         let (cache, measured, speed) = (self.clone(), run_queue.clone(), Speed::measure());
-        let load = move |connections| Load {
+        let load = move |connections, is_troubled| Load {
             pressure: Pressure {
                 feed_lag: (cache.mirror.as_ref()).map_or(Duration::ZERO, |it| it.feed_lag())
                     + cache.shown_kinds.longest_stall().unwrap_or_default().0,
@@ -147,7 +146,8 @@ impl Cache {
             fullness: (cache.hand_off.watchers.load(Relaxed) as f64
                 / cache.shedding.max_watches as f64)
                 .max(tidemark_net::monitoring::fullness()),
-            speed: speed.get(),
+            speed: speed.get(is_troubled),
+            has_other_member: (cache.mirror.as_ref()).is_some_and(|it| it.has_other_member()),
             weight_requests: cache.shedding.weight_requests.get(),
             waiting_watches: cache.http().scheduler.joining_watches(),
             waiting_dials: tidemark_net::monitoring::waiting_dials(),
@@ -167,7 +167,7 @@ impl Cache {
     async fn follow_advice(
         &self,
         steering: &Steering,
-        mut load: impl FnMut(usize) -> Load,
+        mut load: impl FnMut(usize, bool) -> Load,
     ) -> Infallible {
         // Peers learn of each other through the store.
         let (shedding, alone) = (&self.shedding, Exchange::default());
@@ -177,10 +177,15 @@ impl Cache {
         let mut leaving: Vec<(Instant, Connection)> = Vec::new();
         loop {
             let (peers, now) = (exchange.peers(), Instant::now());
-            let load = load(steering.clients());
+            let is_troubled = (shedding.latest().map(|it| it.advice.report))
+                .is_some_and(|it| it.weight < 1.0 || it.pressure.is_late());
+            let load = load(steering.clients(), is_troubled);
             let advice = shedder.step(now.into_std(), &load, &peers);
             tracing::trace!(utilization = load.utilization, ?advice);
             exchange.post(pool, advice.report);
+            if let Some(mirror) = self.mirror.as_ref().filter(|_| advice.changes_member) {
+                mirror.change_member();
+            }
             if peers.reports.iter().any(|it| it.is_draining) {
                 steering.expect_handover();
             }
@@ -199,7 +204,7 @@ impl Cache {
                 }
             }
             for connection in self.http().scheduler.last_joining(advice.waiting_to_move) {
-                steering.move_client(&connection);
+                connection.retire();
                 shedding.moved.inc();
             }
             steering.refuse_crowd(advice.is_outpaced);

@@ -4,6 +4,9 @@
 //! then gives away as many clients as the others have room for. So if all are late nobody moves, and
 //! the quickest cache always keeps its full weight. [`weight`] lowers a sick cache's weight quickly
 //! and raises it slowly. [`moves`] closes the connections that a cache has beyond its weight's share.
+//!
+//! A live connection is moved only from a cache that cannot serve it, or to peers with no queue. In a
+//! [`storm`] no cache counts as sick, and each steers only the work that it has not begun.
 
 mod board;
 mod moves;
@@ -22,7 +25,7 @@ use report::{Capacity, HIGHEST_FULLNESS, NOTICEABLE_DELAY};
 pub use report::{Cause, Load, Pressure, Report};
 use slow_start::SlowStart;
 use storm::Storm;
-use weight::{Facts, Standing, Weight};
+use weight::{COST_OF_MOVE, Facts, Standing, Weight};
 
 /// How many times later than its peers a sick cache is. Healthy ones differ by less in a storm.
 const SICK_FACTOR: u32 = 4;
@@ -69,17 +72,21 @@ pub struct Advice {
     pub report: Report,
     /// From 0 to 1. Unlike the report's, it favours a cache that has yet to get its share.
     pub weight_for_balancer: f64,
-    /// For a balancer that has only a health check. It is true for at least one cache.
+    /// For a balancer that has only a health check. It is false only while a sickness shows, and
+    /// for a few seconds after. It is true for at least one cache.
     pub wants_clients: bool,
     /// How many connections to end cleanly, so that their clients resume elsewhere.
     pub connections_to_move: usize,
-    /// How many more to end, of those whose [watches wait](Load::waiting_watches) and are last in line.
-    pub waiting_to_move: usize,
-    /// Whether the former are served badly here, and do not only even out the load.
+    /// Whether those are served badly here, and do not only even out the load.
     pub is_urgent: bool,
-    /// Whether a crowd has just arrived that its peers would serve far sooner. Even those who have
-    /// made no request yet should go.
+    /// How many connections should take their [waiting watches](Load::waiting_watches) elsewhere, from
+    /// the end of the line. Their other watches stay.
+    pub waiting_to_move: usize,
+    /// Whether a crowd has just arrived that its peers would serve far sooner. All that has not begun
+    /// should go there.
     pub is_outpaced: bool,
+    /// Whether the feed should leave its member now, which may be why it is later than its peers'.
+    pub changes_member: bool,
     /// Whether moved connections are reset if their bytes are stuck on the link. That can cost a client
     /// a relist, so it is not done while the link is good enough for most of them to stay.
     pub resets_stuck: bool,
@@ -118,6 +125,12 @@ pub struct Shedder {
 
 fn is_far_later(delay: Duration, other: Duration) -> bool {
     delay > NOTICEABLE_DELAY.max(other * SICK_FACTOR)
+}
+
+/// Whether a client that the balancer places now will probably be served at once.
+fn most_have_room(peers: &[Report]) -> bool {
+    let well = || peers.iter().filter(|it| it.weight == 1.0);
+    2 * well().filter(|it| it.has_room).count() > well().count()
 }
 
 fn lacks_clients(connections: usize, share: f64) -> bool {
@@ -187,7 +200,9 @@ impl Shedder {
 
         // The first clients of a cache on trial are no crowd.
         let is_filling = self.weight.get() == 1.0 && self.capacity.is_filling(load);
-        self.storm.step(now, is_filling, load.pressure.is_late());
+        let waiting_watches = load.waiting_watches + queue::storm_of(load.waiting_dials);
+        self.storm.step(now, is_filling, load, &peers);
+        let is_in_storm = self.storm.is_raging(now);
         let share_so_far = share_of(self.weight.get(), self.weight.get());
         let facts = Facts {
             standing: match may_have_peers {
@@ -198,7 +213,8 @@ impl Shedder {
             delay: load.pressure.delay(),
             is_link_late: load.pressure.is_link_late(),
             is_only_feed_late: load.pressure.cause() == Cause::Feed,
-            is_in_storm: self.storm.is_raging(now),
+            has_other_member: load.has_other_member,
+            speed: load.speed,
             is_untried: (load.connections as f64) < MOST_OF * share_so_far - 2.0,
             has_excess: load.connections as f64 > (share_so_far / NEARLY_ALL).ceil(),
             lowest: self.lowest_weight(load, &peers, all, peers_weight),
@@ -239,11 +255,16 @@ impl Shedder {
             || now - self.last_full.0 >= LONGEST_ANNOUNCEMENT;
         // The clients of a draining peer are enough for the others to take.
         let is_peer_draining = heard.reports.iter().any(|it| it.is_draining);
-        let (urgency, receivers) = if is_outpaced || (self.weight.must_shed(now) && is_announced) {
+        let cannot_serve = facts.delay >= COST_OF_MOVE || self.sickness == Some(Cause::Link);
+        let must_shed = self.weight.must_shed(now, facts.delay)
+            && is_announced
+            && (cannot_serve || most_have_room(&peers));
+        let (urgency, receivers) = if must_shed && !is_in_storm {
             (Urgency::AtOnce, &peers)
-        } else if has_refuge && facts.standing == Standing::Indispensable {
+        } else if has_refuge && facts.standing == Standing::Indispensable && !is_in_storm {
             (Urgency::AtOnce, &lacking)
         } else if lacking.is_empty()
+            || (weight < 1.0 && !load.pressure.is_late())
             || (self.storm.is_recent(now) && !has_refuge)
             || is_peer_draining
         {
@@ -258,7 +279,6 @@ impl Shedder {
         }
         let wish = Wish {
             urgency,
-            is_unpaced: is_outpaced,
             connections: load.connections,
             share: share as usize,
             receivers,
@@ -274,18 +294,19 @@ impl Shedder {
         let is_shedding = peers.iter().any(|it| it.weight < 1.0);
         let capacity = self.capacity.step(now, elapsed, load, is_shedding);
         let waiting_to_move = match now - heard.as_of < RECENT {
-            true => self.queue.step(now, elapsed, load.waiting_watches, &peers),
+            true => self.queue.step(now, elapsed, load, &peers),
             false => 0,
         };
         let slow_start = self.slow_start.step(now - self.started, &heard.reports);
-        let waiting_watches = load.waiting_watches + queue::storm_of(load.waiting_dials);
         // A cache that asks the balancer for more than its part may get all the clients of a drain.
         let may_be_favoured = slow_start == 1.0 && (weight == 1.0 || !is_peer_draining);
         let has_room = may_be_favoured
             && load.is_ready
             && load.fullness < HIGHEST_FULLNESS
             && waiting_watches == 0
-            && !self.capacity.was_just_late(now);
+            && !self.capacity.is_spent(now);
+        // Such a peer's clients would take a cache that has its share far beyond that.
+        let is_sending_away = |peer: &Report| peer.weight < 1.0 && peer.pressure.is_late();
         let successors = match load.connections >= Self::FEWEST_CONNECTIONS {
             true => peers.iter().filter(|it| it.is_ready).count(),
             false => 0,
@@ -313,11 +334,14 @@ impl Shedder {
                 has_room,
                 is_draining: load.is_stopping && successors > 0,
             },
-            wants_clients: weight == 1.0 || load.connections < wish.share,
+            wants_clients: weight == 1.0
+                || load.connections < wish.share
+                || (self.weight.seems_well(now) && !peers.iter().any(is_sending_away)),
             connections_to_move,
             waiting_to_move,
             is_urgent: urgency == Urgency::AtOnce,
             is_outpaced,
+            changes_member: self.weight.left_member_at(now),
             resets_stuck: self.sickness == Some(Cause::Link) && weight < 0.5,
             successors,
             sickness: self.sickness,
@@ -373,7 +397,7 @@ impl Shedder {
         let (delay, typical) = (load.pressure.delay(), delays[(delays.len() - 1) / 2]);
         // That lag ends by itself, and the cache is unready meanwhile. A rest would only follow it.
         let excused = load.pressure.feed_lag * u32::from(load.is_starting_over);
-        if is_far_later(delay - excused, typical) && !self.queue.is_being_passed_on(now) {
+        if is_far_later(delay - excused, typical) && !self.storm.is_raging(now) {
             Standing::Sick
         } else if is_far_later(typical, delay) {
             Standing::Needed
@@ -392,7 +416,9 @@ impl Shedder {
         for peer in peers {
             if peer.pressure.is_late() {
                 late += peer.connections as f64;
-            } else if peer.weight == 1.0 {
+            } else if peer.weight == 1.0
+                && (!peer.has_queue() || load.pressure.delay() >= COST_OF_MOVE)
+            {
                 room += peer.capacity as f64 - peer.connections as f64;
             }
         }

@@ -33,8 +33,6 @@ pub enum Urgency {
 /// What a cache would like to do with its clients.
 pub struct Wish<'a> {
     pub urgency: Urgency,
-    /// Whether they are all to go in this step.
-    pub is_unpaced: bool,
     pub connections: usize,
     /// How many of those it should keep.
     pub share: usize,
@@ -130,12 +128,7 @@ impl Moves {
         self.credit += per_second * elapsed.min(ROUND / 5).as_secs_f64();
         // A few come back before the balancer knows. If all do, they should not be moved again.
         let allowance = round.connections + round.connections / 4 + Shedder::FEWEST_CONNECTIONS;
-        let paced = (self.credit as usize).min(allowance.saturating_sub(round.moved));
-        let moves = if wish.is_unpaced {
-            excess
-        } else {
-            paced.min(excess)
-        };
+        let moves = excess.min((self.credit as usize).min(allowance.saturating_sub(round.moved)));
         self.credit = self.credit.fract();
         round.moved += moves;
         moves

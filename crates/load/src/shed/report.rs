@@ -53,14 +53,16 @@ pub struct Load {
     pub fullness: f64,
     /// The part of the time for which its process could run at all, from 0 to 1.
     pub speed: f64,
+    /// Whether its feed could come from another member, which has not been slow.
+    pub has_other_member: bool,
     /// Those of its clients, without any that it has begun to close.
     pub connections: usize,
     /// The watches that wait for their copy of a collection that many clients read alike.
     pub waiting_watches: usize,
     /// How often balancers have asked for its weight so far.
     pub weight_requests: u64,
-    /// The connections that wait for a handshake. Anybody can make those, so they only keep peers from
-    /// sending more clients here.
+    /// The connections that wait for a handshake. Anybody can make those, so they only keep further
+    /// clients from coming here.
     pub waiting_dials: usize,
     /// Whether it could serve any read, however late.
     pub is_ready: bool,
@@ -106,7 +108,8 @@ impl Pressure {
         self.link_delay > NOTICEABLE_DELAY
     }
 
-    pub(super) fn is_late(&self) -> bool {
+    /// Whether a client could notice the delay.
+    pub fn is_late(&self) -> bool {
         self.delay() > NOTICEABLE_DELAY
     }
 
@@ -123,6 +126,11 @@ impl Pressure {
 }
 
 impl Report {
+    /// Whether work waits there, so that a client which came now would wait too.
+    pub(super) fn has_queue(&self) -> bool {
+        self.pressure.is_late() || self.waiting_watches > 0
+    }
+
     /// Whether a peer might decide otherwise on this report than on an `earlier` one.
     pub fn is_news_since(&self, earlier: &Self) -> bool {
         let differs = |factor: f64, of: fn(&Self) -> f64| {
@@ -202,7 +210,11 @@ impl Capacity {
         limit.min(allowed).min(self.connections * growth) as usize
     }
 
-    pub fn was_just_late(&self, now: Instant) -> bool {
+    pub fn is_spent(&self, now: Instant) -> bool {
+        self.was_just_late(now) || self.utilization > HIGHEST_UTILIZATION
+    }
+
+    fn was_just_late(&self, now: Instant) -> bool {
         self.last_late.is_some_and(|at| now - at <= MEMORY)
     }
 

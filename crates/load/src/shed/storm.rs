@@ -1,48 +1,84 @@
 //! Notices that a crowd of clients has arrived, and is still being brought up to date.
 //!
-//! Equal caches finish that seconds apart, and the last then looks far later than the rest. Moving its
-//! clients, or evening out the load, would only begin their work again.
+//! That is a fixed amount of work. Equal caches finish it at different times, and the last then looks
+//! far later than the rest. Moving its clients, or evening out the load, would only begin their work again.
 
 use std::time::{Duration, Instant};
 
-/// A storm is over once the cache has been on time for this long.
+use super::queue::storm_of;
+use super::{Load, Report};
+
+/// A storm is over once the cache has had no queue for this long.
 const CALM: Duration = Duration::from_secs(3);
-/// A crowd that has not made the cache late by then explains no later delay.
+/// A crowd that has made no queue by then explains no later one.
 const SHOWS_WITHIN: Duration = Duration::from_secs(1);
-/// A cache that is still late then has another trouble.
-const LONGEST_STORM: Duration = Duration::from_secs(60);
+/// Once its peers have finished, a cache gets this many times as long as they took, within these bounds.
+const OVERTIME_FACTOR: u32 = 2;
+const SHORTEST_OVERTIME: Duration = Duration::from_millis(4500);
+const LONGEST_OVERTIME: Duration = Duration::from_secs(60);
+/// A cache that is still late this long after the last client was let in simply has too many.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
 /// Large lists go on after the rest, and make nobody late.
 const AFTERMATH: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
-pub struct Storm {
-    /// When the latest crowd arrived, and when that last showed.
-    latest: Option<(Instant, Instant)>,
-    has_made_late: bool,
+pub struct Storm(Option<Course>);
+
+struct Course {
+    began: Instant,
+    /// When clients last arrived, or waited to be let in.
+    arrived: Instant,
+    /// The same, or when they last made the cache late.
+    showed: Instant,
+    has_made_queue: bool,
+    /// When at least half of the peers last had a queue.
+    peers_worked: Instant,
 }
 
 impl Storm {
-    pub fn step(&mut self, now: Instant, is_filling: bool, is_late: bool) {
-        let goes_on = is_late && self.is_raging(now);
-        self.has_made_late = goes_on || (self.has_made_late && self.is_raging(now));
-        match &mut self.latest {
-            latest if is_filling => *latest = Some((now, now)),
-            Some((arrived, showed)) if goes_on && now - *arrived < LONGEST_STORM => *showed = now,
-            _ => {}
+    pub fn step(&mut self, now: Instant, is_filling: bool, load: &Load, peers: &[Report]) {
+        if is_filling && !self.goes_on(now) {
+            self.0 = Some(Course {
+                began: now,
+                arrived: now,
+                showed: now,
+                has_made_queue: false,
+                peers_worked: now,
+            });
+        }
+        let (goes_on, is_raging) = (self.goes_on(now), self.is_raging(now));
+        let Some(course) = self.0.as_mut().filter(|_| goes_on) else {
+            return;
+        };
+        let has_waiting = load.waiting_watches + storm_of(load.waiting_dials) > 0;
+        course.has_made_queue |= has_waiting || load.pressure.is_late();
+        if is_filling || (has_waiting && is_raging) {
+            (course.arrived, course.showed) = (now, now);
+        } else if load.pressure.is_late() && is_raging && now - course.arrived < LONGEST_BACKLOG {
+            course.showed = now;
+        }
+        if is_raging && 2 * peers.iter().filter(|it| it.has_queue()).count() >= peers.len() {
+            course.peers_worked = now;
         }
     }
 
+    fn goes_on(&self, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|it| match it.has_made_queue {
+            true => now - it.showed < CALM,
+            false => now - it.showed < SHOWS_WITHIN,
+        })
+    }
+
+    /// Whether it explains any delay. A cache that takes far longer than its peers has another trouble.
     pub fn is_raging(&self, now: Instant) -> bool {
-        let calm = if self.has_made_late {
-            CALM
-        } else {
-            SHOWS_WITHIN
+        let is_in_time = |it: &Course| {
+            let overtime = (it.peers_worked - it.began) * OVERTIME_FACTOR;
+            now - it.peers_worked < overtime.clamp(SHORTEST_OVERTIME, LONGEST_OVERTIME)
         };
-        self.latest.is_some_and(|(_, showed)| now - showed < calm)
+        self.goes_on(now) && self.0.as_ref().is_some_and(is_in_time)
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
-        self.latest
-            .is_some_and(|(_, showed)| now - showed < AFTERMATH)
+        (self.0.as_ref()).is_some_and(|it| now - it.showed < AFTERMATH)
     }
 }

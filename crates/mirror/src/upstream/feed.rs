@@ -1,5 +1,6 @@
 //! The one ordered stream of changes that a mirror lives on, carried over from member to member.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -7,6 +8,7 @@ use anyhow::{bail, ensure};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use tidemark_history::Revision;
+use tokio::sync::futures::Notified;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
@@ -74,6 +76,7 @@ pub fn feed<'a>(
             announced: start.revision,
             is_link_full: false,
             link: None,
+            outrun: Box::pin(upstream.members.outrun.notified()),
             failures: Failures::default(),
         };
         let mut replaced = ReplacedVersions::new(upstream, start);
@@ -104,6 +107,8 @@ struct Feed<'a> {
     /// The count of fences when `channel` was opened.
     fences: u64,
     link: Option<Link>,
+    /// Completes if other mirrors have been far ahead since `link` was opened.
+    outrun: Pin<Box<Notified<'a>>>,
     /// The store's revision in the latest response of a watch. A hopeless watch can keep etcd too busy
     /// to answer any probe, and then only this shows how far behind it is.
     announced: Revision,
@@ -277,6 +282,7 @@ impl Feed<'_> {
             self.upstream.proof.has_had_feed.store(true, Relaxed);
         }
         self.lag.reopen();
+        self.outrun.set(upstream.members.outrun.notified());
         opened
     }
 
@@ -373,6 +379,11 @@ impl Feed<'_> {
                 biased;
                 () = members.recall_from(self.member), if !self.lag.has_left_a_member() => {
                     bail!("it is sick, or the home member is back");
+                }
+                // A member on a thin link can deliver each revision just in time to be kept.
+                () = &mut self.outrun => {
+                    self.member.note_slowness();
+                    bail!("other edges are far ahead");
                 }
                 next = link.next(self.upstream) => if let Some(outcome) = next? {
                     return Ok(outcome);

@@ -143,28 +143,50 @@ async fn a_starved_cache_says_so_and_gives_its_watchers_away_until_it_is_the_las
         let path = format!("{PODS}?watch=true&resourceVersion={revision}");
         well.http().watch(&path).await
     });
-    let _moved: Vec<_> = tokio::select! {
-        moved = patiently("all watchers to move", resuming.collect()) => moved,
+    let checking = async {
+        let _moved: Vec<_> = patiently("all watchers to move", resuming.collect()).await;
+        assert_eq!(weight(sick).await, "HTTP/1.0 200 1%");
+        let is_sick = sick.metric("tidemark_cache_sick{cause=\"processor\"}");
+        assert_eq!(is_sick.await, 1.0);
+        until("the status to name the cause", async || {
+            let status = cluster.cli(&["status", "--cache-urls", &sick.url]).await;
+            status.stdout.contains("lacks processor time")
+        })
+        .await;
+
+        well.kill();
+        let has_weight = async || sick.metric("tidemark_cache_weight").await == 1.0;
+        until("the last cache to take its weight back", has_weight).await;
+    };
+    tokio::select! {
+        () = checking => {}
         never = starving => never,
     };
     sick.resume();
-    assert_eq!(weight(sick).await, "HTTP/1.0 200 1%");
-    assert!(!sick.is_ready().await);
-    assert_eq!(
-        sick.metric("tidemark_cache_sick{cause=\"processor\"}")
-            .await,
-        1.0
-    );
-    let status = cluster.cli(&["status", "--cache-urls", &sick.url]).await;
-    assert!(
-        status.stdout.contains("lacks processor time"),
-        "{}",
-        status.stdout
-    );
-
-    well.kill();
     sick.ready().await;
-    assert_eq!(sick.metric("tidemark_cache_weight").await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_is_refused_for_want_of_proof_ends_no_watch_of_its_connection() {
+    let cluster = Cluster::start(1, 1).await;
+    let (store, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let mut connection = cache.http().connect().await;
+    let mut get = async |query: &str| {
+        let request = http::Request::get(format!("{}{PODS}{query}", cache.url));
+        let answer = connection.send_request(request.body(Default::default()).unwrap());
+        patiently("an answer", answer).await
+    };
+    let watch = get("?watch=true&allowWatchBookmarks=true").await.unwrap();
+    let mut watch = Events::from(watch.into_body());
+    store.pause();
+    assert_eq!(get("").await.unwrap().status(), 429);
+    store.resume();
+    until("the connection to take no more", async || {
+        get("?resourceVersion=0").await.is_err()
+    })
+    .await;
+    let revision = store.etcd().put_pod("a", "n1").await;
+    assert_eq!(revision_of(&watch.next_change().await["object"]), revision);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -59,6 +59,8 @@ pub struct Members {
     edge_number: OnceLock<usize>,
     /// Tells the feed that the home member answers, or that a member is sick.
     recall: Notify,
+    /// Tells the feed that other mirrors are far ahead of it.
+    pub outrun: Notify,
     /// The serial number of the latest connection to any member.
     connections: Arc<AtomicU64>,
     /// The history of the latest era.
@@ -106,6 +108,7 @@ impl Members {
             home: home.into(),
             edge_number: OnceLock::new(),
             recall: Notify::new(),
+            outrun: Notify::new(),
             connections,
             followed: ArcSwap::from_pointee(followed),
             vouched: watch::Sender::default(),

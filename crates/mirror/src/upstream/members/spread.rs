@@ -56,6 +56,12 @@ impl Members {
         usable.min_by_key(|it| it.slow_at())
     }
 
+    /// Whether any member has an alternative that has not been slow.
+    pub fn has_two_quick_ones(&self) -> bool {
+        let mut quick = (self.all.iter()).filter(|it| it.is_usable() && !it.was_slow());
+        quick.nth(1).is_some()
+    }
+
     /// Whether there is an alternative to `member` whose slowness, if any, `is_past`.
     pub fn has_alternative_to(&self, member: &Member, is_past: impl Fn(Instant) -> bool) -> bool {
         (self.alternative_to(member)).is_some_and(|it| it.slow_at().is_none_or(is_past))

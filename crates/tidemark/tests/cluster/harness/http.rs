@@ -61,6 +61,14 @@ impl Http {
         self.try_send_body(method, path, Bytes::new()).await
     }
 
+    /// One HTTP/2 connection, for requests that have to share it.
+    pub async fn connect(&self) -> http2::SendRequest<Full<Bytes>> {
+        let io = TokioIo::new(self.security.connect(&self.url).await.unwrap());
+        let (sender, connection) = http2::handshake(TokioExecutor::new(), io).await.unwrap();
+        tokio::spawn(connection);
+        sender
+    }
+
     async fn try_send_body(
         &self,
         method: &str,
