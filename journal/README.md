@@ -95,6 +95,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [operators-limits](operators-limits.md) | What FlowSchemas and the file of limits mean to a cache |
 | [who-uses-the-cache](who-uses-the-cache.md) | Counting every request for `tidemark top`, in bounded memory |
 | [shedder](shedder.md) | How many clients a sick cache should give away, and when it gets them back |
+| [shedding-in-storms](shedding-in-storms.md) | Which connections an overloaded cache may close, and when it counts as well again |
 | [pacing-moves](pacing-moves.md) | How fast clients may move, in a rolling restart and to a cache on trial |
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time (partly superseded by scheduler and own-http2) |
 | [own-http2](own-http2.md) | A watch as a row of its connection, in an HTTP/2 server of our own |
