@@ -541,6 +541,21 @@ fn an_edge_tries_another_member_once_before_it_calls_itself_sick() {
 }
 
 #[test]
+fn peers_count_as_busy_only_if_all_have_lately_said_so() {
+    let fleet = fleets(&HEEDING[..1], 3, 0.4).remove(0);
+    let idle = fleet.caches[0].past[0].report;
+    let (mut unready, mut stormed) = (idle, idle);
+    (unready.is_ready, stormed.waiting_watches) = (false, 100);
+    let are_busy = |reports: &[_], age| {
+        let (as_of, reports) = (fleet.now, reports.to_vec());
+        Peers { as_of, reports }.are_all_busy(as_of + Duration::from_secs(age))
+    };
+    assert!(are_busy(&[unready, stormed], 1));
+    assert!(!are_busy(&[unready, stormed], 10));
+    assert!(!are_busy(&[unready, idle], 1) && !are_busy(&[], 1));
+}
+
+#[test]
 fn a_hiccup_moves_nobody() {
     for mut fleet in fleets(&HEEDING, 3, 0.4) {
         for _ in 0..10 {

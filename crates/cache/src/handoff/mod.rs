@@ -59,6 +59,12 @@ impl HandOff {
         self.condition_if_troubled()?.reason_to_leave(began)
     }
 
+    /// Whether a client that is refused for want of proof could be served sooner by another cache.
+    pub fn may_have_better_peer(&self) -> bool {
+        let now = Instant::now().into_std();
+        (self.mirror.as_ref()).is_none_or(|it| !it.exchange.peers().are_all_busy(now))
+    }
+
     /// The time over which the watchers leave when all their connections are told to close.
     pub fn drain_time(&self) -> Duration {
         (DEPARTURE_GAP * self.watchers.load(Relaxed) as u32).min(LONGEST_DRAIN)

@@ -52,7 +52,9 @@ impl Call {
             Refusal::Unproven(why @ (Unproven::Stale | Unproven::Full)) => {
                 // The client's next attempt should get the chance of another cache. Its watches stay,
                 // since in a storm the others are as far behind, and would have to begin them again.
-                self.transfer.connection.retire();
+                if matches!(why, Unproven::Full) || self.api.hand_off.may_have_better_peer() {
+                    self.transfer.connection.retire();
+                }
                 self.retry_later(why)
             }
             Refusal::Unproven(why @ Unproven::WrongPrefix) => {

@@ -53,6 +53,8 @@ const WEIGHT_REQUESTS: u64 = 3;
 const LONGEST_ANNOUNCEMENT: Duration = Duration::from_millis(2500);
 /// Clients are moved to even out the load only while the peers' reports are this recent.
 const RECENT: Duration = Duration::from_secs(2);
+/// Reports may be this old in a storm that overloads the store too.
+const STORM_NEWS: Duration = Duration::from_secs(5);
 /// One answer over a bad link may name no peer, so a cache believes that all are gone only after this long.
 const ALONE_AFTER: Duration = Duration::from_millis(500);
 
@@ -63,6 +65,16 @@ pub struct Peers {
     pub as_of: Instant,
     /// Without the caches that were gone by then.
     pub reports: Vec<Report>,
+}
+
+impl Peers {
+    /// Whether they are known to have nothing for a client that this cache has to refuse.
+    pub fn are_all_busy(&self, now: Instant) -> bool {
+        let is_busy = |peer: &Report| !peer.is_ready || peer.has_queue();
+        !self.reports.is_empty()
+            && now - self.as_of < STORM_NEWS
+            && self.reports.iter().all(is_busy)
+    }
 }
 
 /// What a cache should do now.
