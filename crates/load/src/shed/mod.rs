@@ -267,11 +267,8 @@ impl Shedder {
             || now - self.last_full.0 >= LONGEST_ANNOUNCEMENT;
         // The clients of a draining peer are enough for the others to take.
         let is_peer_draining = heard.reports.iter().any(|it| it.is_draining);
-        let cannot_serve = facts.delay >= COST_OF_MOVE || self.sickness == Some(Cause::Link);
-        let must_shed = self.weight.must_shed(now, facts.delay)
-            && is_announced
-            && (cannot_serve || most_have_room(&peers));
-        let (urgency, receivers) = if must_shed && !is_in_storm {
+        let must_shed = (self.weight).must_shed(now, facts.delay, most_have_room(&peers));
+        let (urgency, receivers) = if must_shed && is_announced && !is_in_storm {
             (Urgency::AtOnce, &peers)
         } else if has_refuge && facts.standing == Standing::Indispensable && !is_in_storm {
             (Urgency::AtOnce, &lacking)

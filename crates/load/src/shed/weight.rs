@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::OUTPACED;
+
 /// A shorter delay is a hiccup, and over before any client could have moved.
 const SICK_AFTER: Duration = Duration::from_millis(1500);
 /// A late link counts for this part of the time, since its samples still show a hiccup that is over.
@@ -86,8 +88,8 @@ pub struct Weight {
     stood_still: Option<Instant>,
     /// Since when the clients beyond its share are to leave.
     departure: Option<Instant>,
-    /// A bad link shows only in many samples, so its clients go on leaving after it has ceased to show.
-    is_link_to_blame: bool,
+    /// Its link is bad or it seldom runs. Neither shows in every delay, so its clients leave whatever that is.
+    is_unfit: bool,
     /// When it last blamed its feed's member instead of itself.
     left_member: Option<Instant>,
 }
@@ -122,7 +124,7 @@ impl Default for Weight {
             sign: None,
             stood_still: None,
             departure: None,
-            is_link_to_blame: false,
+            is_unfit: false,
             left_member: None,
         }
     }
@@ -151,13 +153,15 @@ impl Weight {
         latest.is_none_or(|at| now - at >= self.rest.mul_f64(WELL_AFTER))
     }
 
-    /// Whether the clients beyond its share should leave. Those that it serves on time again stay.
-    pub fn must_shed(&self, now: Instant, delay: Duration) -> bool {
-        let wait = match delay < COST_OF_MOVE && !self.is_link_to_blame {
-            true => SLIGHT_DELAY_LASTS,
-            false => SHED_AFTER,
+    /// Whether the clients beyond its share should leave. Those that it serves on time again stay, and
+    /// those that it serves slightly late go only to peers with room.
+    pub fn must_shed(&self, now: Instant, delay: Duration, have_peers_room: bool) -> bool {
+        let wait = match delay >= COST_OF_MOVE || self.is_unfit {
+            true => SHED_AFTER,
+            false if have_peers_room => SLIGHT_DELAY_LASTS,
+            false => return false,
         };
-        let is_late = self.is_link_to_blame || self.showed.is_some_and(|at| now - at <= FLICKER);
+        let is_late = self.is_unfit || self.showed.is_some_and(|at| now - at <= FLICKER);
         is_late && self.departure.is_some_and(|since| now - since >= wait)
     }
 
@@ -194,8 +198,7 @@ impl Weight {
             spell.evidence = spell.evidence.saturating_sub(elapsed);
             spell.evidence.is_zero()
         });
-        if self.spell.is_none() && !(self.is_link_to_blame && self.value == 0.0 && facts.has_excess)
-        {
+        if self.spell.is_none() && !(self.is_unfit && self.value == 0.0 && facts.has_excess) {
             self.departure = None;
         }
         if self.sign == Some(Sign::Standstill) && facts.speed < FULL_SPEED && self.value < 1.0 {
@@ -228,7 +231,8 @@ impl Weight {
         if self.departure.is_some() || self.sign.is_some() {
             self.showed = Some(now);
         }
-        self.is_link_to_blame |= facts.is_link_late;
+        let is_unfit = facts.is_link_late || facts.speed < OUTPACED;
+        self.is_unfit |= is_unfit;
         self.sign.take_if(|_| facts.is_link_late);
         let was_growing = self.value < 1.0 || (self.is_relapse(now) && facts.is_untried);
         let spell = self.spell.get_or_insert(Spell {
@@ -273,7 +277,7 @@ impl Weight {
             if self.value > 0.0 || self.sign.is_none() {
                 self.note_cut(now, standstill.or(late_feed));
             }
-            self.is_link_to_blame = facts.is_link_late;
+            self.is_unfit = is_unfit;
             self.departure = self.departure.or(Some(now));
         }
         let lower = lower.min(self.value);
