@@ -31,6 +31,8 @@ pub struct HandOff {
     mirror: Option<Arc<Mirror>>,
     window_lost: watch::Receiver<Option<Instant>>,
     keeps_watchers: AtomicBool,
+    /// See [`tidemark_load::Advice::is_overloaded_with_peers`].
+    is_overloaded_with_peers: AtomicBool,
     /// As of the last tick.
     watchers: AtomicUsize,
     /// When `/readyz` was last asked.
@@ -44,6 +46,7 @@ impl HandOff {
                 .map_or_else(|| watch::channel(None).1, |it| it.window_lost()),
             mirror,
             keeps_watchers: AtomicBool::new(false),
+            is_overloaded_with_peers: AtomicBool::new(false),
             watchers: AtomicUsize::new(0),
             checked: Mutex::default(),
         }
@@ -129,7 +132,9 @@ impl HandOff {
             is_lost_everywhere: mirror.definitions().has_caused_restart(),
             floor: mirror.has_window().then(|| mirror.history().view().floor),
             store_revision: mirror.probed_revision(),
-            is_cut_off: mirror.is_cut_off() && !self.keeps_watchers.load(Relaxed),
+            is_cut_off: mirror.is_cut_off()
+                && !self.keeps_watchers.load(Relaxed)
+                && !self.is_overloaded_with_peers.load(Relaxed),
             feed_lag: mirror.feed_lag(),
             is_checked: self.is_checked(),
         }

@@ -183,6 +183,8 @@ impl Cache {
             let advice = shedder.step(now.into_std(), &load, &peers);
             tracing::trace!(utilization = load.utilization, ?advice);
             exchange.post(pool, advice.report);
+            (self.hand_off.is_overloaded_with_peers)
+                .store(advice.is_overloaded_with_peers, Relaxed);
             if let Some(mirror) = self.mirror.as_ref().filter(|_| advice.changes_member) {
                 mirror.change_member();
             }

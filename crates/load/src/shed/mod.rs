@@ -97,6 +97,8 @@ pub struct Advice {
     /// Whether a crowd has just arrived that its peers would serve far sooner. All that has not begun
     /// should go there.
     pub is_outpaced: bool,
+    /// Whether a storm has overloaded all caches. Even one with no proof should keep its watchers then.
+    pub is_overloaded_with_peers: bool,
     /// Whether the feed should leave its member now, which may be why it is later than its peers'.
     pub changes_member: bool,
     /// Whether moved connections are reset if their bytes are stuck on the link. That can cost a client
@@ -350,6 +352,7 @@ impl Shedder {
             waiting_to_move,
             is_urgent: urgency == Urgency::AtOnce,
             is_outpaced,
+            is_overloaded_with_peers: is_in_storm && heard.are_all_busy(now),
             changes_member: self.weight.left_member_at(now),
             resets_stuck: self.sickness == Some(Cause::Link) && weight < 0.5,
             successors,
