@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [After a rollback of etcd, a compare with a lost version outside the prefix replaces a confirmed write](lost_write_outside_prefix_passes_compare.md) (**open**)
 - [A renewal that waited for etcd's list ended its client's other leases](other_lease_ends_granters_lease.md)
 - [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md)
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
@@ -468,6 +469,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [A reload by `haproxy -sf` aborts the old balancer](reload_crashes_balancer.md) (**open**)
 - [After an upgrade, a tenant whose retired prefix had been deleted was refused](moved_tenant_is_refused_after_upgrade.md)
 - [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)
 - [A paused cache kept a hopeless watch for as long as that watch kept etcd from answering](hopeless_watch_starves_probes.md)
@@ -761,6 +763,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [Where etcd's metrics are at another port, the upgrade from 0.7.0 expires a resume](upgrade_with_split_ports_expires_resume.md) (**open**)
 - [Beside a cache of 0.7.0, a restore without the bump makes resources wait for a second acceptance](old_cache_makes_resource_wait_after_restore.md)
 - [A watch that left during a backlog ended at a large revision](leaving_watch_ends_at_large_revision.md)
 - [One failed read of a gap in etcd's past made later resumes "too old"](failed_gap_expires_later_resumes.md)
