@@ -432,9 +432,10 @@ fn the_last_to_finish_a_long_storm_keeps_its_clients_unless_it_takes_three_times
     for mut fleet in stormed_fleets() {
         fleet.set(0..3, Health::Lagging);
         assert_eq!(fleet.run(20).moved, 0);
-        assert!(fleet.caches[0].heard().unwrap().is_overloaded_with_peers);
         fleet.set(1..3, Health::Well);
-        assert_eq!(fleet.run(35).moved, 0);
+        assert_eq!(fleet.run(3).moved, 0);
+        assert!(fleet.caches[0].heard().unwrap().is_overloaded_with_peers);
+        assert_eq!(fleet.run(32).moved, 0);
         assert!(!fleet.caches[0].heard().unwrap().is_overloaded_with_peers);
         assert_eq!(fleet.caches[0].heard().unwrap().sickness, None);
         fleet.run(15);

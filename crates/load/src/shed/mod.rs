@@ -55,6 +55,8 @@ const LONGEST_ANNOUNCEMENT: Duration = Duration::from_millis(2500);
 const RECENT: Duration = Duration::from_secs(2);
 /// Reports may be this old in a storm that overloads the store too.
 const STORM_NEWS: Duration = Duration::from_secs(5);
+/// Caches that a storm has left with no proof get it back seconds apart, and then have a backlog.
+const PEERS_RECOVER_AFTER: Duration = Duration::from_secs(5);
 /// One answer over a bad link may name no peer, so a cache believes that all are gone only after this long.
 const ALONE_AFTER: Duration = Duration::from_millis(500);
 
@@ -131,6 +133,8 @@ pub struct Shedder {
     outpaced: Option<Instant>,
     /// When it last had its full weight, and [`Load::weight_requests`] by then.
     last_full: (Instant, u64),
+    /// When its peers were last known to be all busy.
+    all_busy: Option<Instant>,
     /// When it last knew of any peer.
     had_peers: Option<Instant>,
     started: Instant,
@@ -191,6 +195,7 @@ impl Shedder {
             being_filled: Vec::new(),
             outpaced: None,
             last_full: (now, 0),
+            all_busy: None,
             had_peers: None,
             started: now,
             stepped: now,
@@ -217,6 +222,9 @@ impl Shedder {
         let waiting_watches = load.waiting_watches + queue::storm_of(load.waiting_dials);
         self.storm.step(now, is_filling, load, &peers);
         let is_in_storm = self.storm.is_raging(now);
+        if heard.are_all_busy(now) {
+            self.all_busy = Some(now);
+        }
         let share_so_far = share_of(self.weight.get(), self.weight.get());
         let facts = Facts {
             standing: match may_have_peers {
@@ -352,7 +360,10 @@ impl Shedder {
             waiting_to_move,
             is_urgent: urgency == Urgency::AtOnce,
             is_outpaced,
-            is_overloaded_with_peers: is_in_storm && heard.are_all_busy(now),
+            is_overloaded_with_peers: is_in_storm
+                && self
+                    .all_busy
+                    .is_some_and(|at| now - at < PEERS_RECOVER_AFTER),
             changes_member: self.weight.left_member_at(now),
             resets_stuck: self.sickness == Some(Cause::Link) && weight < 0.5,
             successors,
