@@ -7,7 +7,7 @@
 | When | Then |
 | --- | --- |
 | A read is refused for want of proof | Its connection takes no more requests, but its watches go on. If all peers are busy too, the connection stays as it is |
-| A crowd has arrived, and the cache is still late or has a queue | It is not sick. That holds until its peers have finished, and for twice their time beyond: at least 4.5 s, and at most 60 |
+| A crowd has arrived, and the cache is still late or has a queue | It is not sick. That holds until half of its peers have finished, and for twice their time beyond: at least 4.5 s, and at most 60 |
 | In such a storm it has no proof for 10 s, and all its peers report that they are busy | It keeps its watchers, until 5 s after a peer has ceased to be |
 | Watches or dials have waited for 3 s, and a peer has no queue | It shows the balancer 1% of its weight. The last waiting watches are refused, and the other watches of their connections stay |
 | A crowd arrives, and its process gets under 45% as much of the time as the others' do | It gives up its weight, and refuses all that has not begun |

@@ -640,6 +640,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache on a busy host left its link nearly idle](stalls_idle_the_link.md)
 - [A near client was sometimes held to the pace of far ones for many seconds](near_client_stays_paced.md)
 - [One answer without peers gave a sick cache its full weight back](empty_answer_heals_sick_cache.md)
+- [A few new clients kept sick caches from giving their watchers away](few_new_clients_excuse_sick_caches.md)
 - [Edges crowded one member, and then moved in the middle of a storm](edges_crowd_one_member.md)
 - [A controller waited for the slowest full cache](controller_waits_for_slowest_cache.md)
 - [Clients that left a cache with a bad link were sent back to it](clients_leave_before_balancer_knows.md)

@@ -453,6 +453,25 @@ fn a_crowd_excuses_a_sick_cache_only_for_seconds_if_its_peers_were_quick() {
 }
 
 #[test]
+fn two_sick_caches_of_three_do_not_excuse_each_other_after_a_crowd() {
+    for mut fleet in stormed_fleets() {
+        fleet.set(0..2, Health::Lagging);
+        assert!(fleet.run(12).moved > CLIENTS / 10);
+    }
+}
+
+#[test]
+fn a_crowd_does_not_excuse_a_cache_that_was_late_before_it() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        fleet.run(30);
+        fleet.set(0..1, Health::Lagging);
+        fleet.run(1);
+        fleet.caches[0].connections += 200;
+        assert!(fleet.run(3).moved > 0);
+    }
+}
+
+#[test]
 fn a_cache_that_still_serves_moves_nobody_to_peers_whose_dials_wait() {
     for mut fleet in fleets(&HEEDING, 3, 0.4) {
         (fleet.caches[1..].iter_mut()).for_each(|it| it.waiting_dials = 1000);

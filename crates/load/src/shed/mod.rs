@@ -218,7 +218,9 @@ impl Shedder {
         let share_of = |weight: f64, own: f64| all * weight / (own + peers_weight).max(1.0);
 
         // The first clients of a cache on trial are no crowd.
-        let is_filling = self.weight.get() == 1.0 && self.capacity.is_filling(load);
+        // Nor does a crowd explain a delay that was there before it, except at the start.
+        let was_late = self.weight.is_suspect() && now - self.started >= Self::START;
+        let is_filling = self.weight.get() == 1.0 && !was_late && self.capacity.is_filling(load);
         let waiting_watches = load.waiting_watches + queue::storm_of(load.waiting_dials);
         self.storm.step(now, is_filling, load, &peers);
         let is_in_storm = self.storm.is_raging(now);

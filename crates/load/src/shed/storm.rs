@@ -31,7 +31,7 @@ struct Course {
     /// The same, or when they last made the cache late.
     showed: Instant,
     has_made_queue: bool,
-    /// When at least half of the peers last had a queue.
+    /// When most of the peers last had a queue. Half would let two sick caches of three excuse each other.
     peers_worked: Instant,
 }
 
@@ -57,7 +57,8 @@ impl Storm {
         } else if load.pressure.is_late() && is_raging && now - course.arrived < LONGEST_BACKLOG {
             course.showed = now;
         }
-        if is_raging && 2 * peers.iter().filter(|it| it.has_queue()).count() >= peers.len() {
+        let working = peers.iter().filter(|it| it.has_queue()).count();
+        if is_raging && (2 * working > peers.len() || peers.is_empty()) {
             course.peers_worked = now;
         }
     }

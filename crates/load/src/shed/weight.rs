@@ -139,6 +139,11 @@ impl Weight {
         self.spell.as_ref().is_some_and(|it| it.trial.is_some())
     }
 
+    /// Whether it has lately been far later than its peers, even if that proves nothing yet.
+    pub fn is_suspect(&self) -> bool {
+        self.spell.is_some()
+    }
+
     pub fn was_lowered_at(&self, time: Instant) -> bool {
         self.lowered == Some(time)
     }
