@@ -32,7 +32,7 @@ const GRACE: Duration = Duration::from_millis(50);
 const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
 /// The longest that a slow client's further requests are waited for. Later ones do not count.
 const LONGEST_SETTLING: Duration = Duration::from_millis(500);
-/// How long all answered dials together may keep the others waiting, unless the port is behind or more patient.
+/// How long all answered dials together may keep the others waiting, unless the port is behind.
 const LONGEST_PARKING: Duration = Duration::from_secs(2);
 /// An address with more dials or programs than these stands for many clients. The balancer's file has the first too.
 const MOST_DIALS: u32 = 512;
@@ -65,8 +65,6 @@ pub(super) enum Step {
 #[derive(Clone, Copy)]
 pub(super) struct Port<'a> {
     pub pressure: Pressure,
-    /// How long one answered dial may keep the others waiting.
-    pub patience: Duration,
     /// Another server is sending its clients here, and many of their requests have made no dial.
     pub is_in_handover: bool,
     /// Other addresses are still dialling, or are making room.
@@ -268,11 +266,6 @@ impl<W> Burst<W> {
             || (kept > MOST_SINGLE_REQUESTS && (self.requests as usize) < 2 * kept)
     }
 
-    /// Whether one of its handshakes is under way.
-    pub fn is_awaited(&self) -> bool {
-        self.unfinished > 0
-    }
-
     /// Whether it goes before the addresses that have had no handshake. What was begun is finished first.
     /// A lone dial, such as a leader's or an administrator's, takes one handshake, and so does a repeat.
     pub fn is_ahead(&self) -> bool {
@@ -322,14 +315,14 @@ impl<W> Burst<W> {
     }
 
     fn step_by_count(&self, now: Instant, port: Port) -> Step {
-        let is_recent = |it: &Answered| now - it.began < port.patience;
+        let is_recent = |it: &Answered| now - it.began < port.pressure.patience();
         if (self.answered.iter()).any(|it| !it.is_finished && !is_recent(it)) {
             // Its client may have stalled, or may yet take all the requests. So nothing can be counted.
             return Step::AnswerIfIdle;
         }
         // Waiting saves handshakes only where the rest can be closed afterwards.
         let is_behind = port.pressure >= Pressure::Behind;
-        let is_early = now - self.answered[0].began < LONGEST_PARKING.max(port.patience);
+        let is_early = now - self.answered[0].began < LONGEST_PARKING;
         let wait = match is_behind || (self.can_prove(port) && is_early) {
             true => Step::Wait,
             false => Step::AnswerIfIdle,

@@ -14,12 +14,9 @@ const REDIAL_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_BACKLOG: Duration = Duration::from_secs(3);
 /// The mean length of a turn follows about this many of the latest.
 const TURNS_IN_MEAN: u32 = 64;
-/// This many addresses with a handshake under way are a storm too. Its dials may come slowly, if the
-/// balancer is what is overloaded.
-const STORM_ADDRESSES: usize = 10;
 /// How long a handshake under way may keep its address's other dials waiting, in case its client has stalled.
 const PATIENCE: Duration = Duration::from_millis(500);
-/// The same while all handshakes are slow. More of them would only make them slower.
+/// The same while the port is behind. All handshakes are then slow, and more would only make them slower.
 const LONG_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +29,16 @@ pub(super) enum Pressure {
     Overloaded,
 }
 
+impl Pressure {
+    /// How long one answered dial may keep its address's others waiting.
+    pub fn patience(self) -> Duration {
+        match self >= Self::Behind {
+            true => LONG_PATIENCE,
+            false => PATIENCE,
+        }
+    }
+}
+
 pub(super) struct Gauge {
     turns: u32,
     most_parked: usize,
@@ -42,8 +49,6 @@ pub(super) struct Gauge {
     running: VecDeque<Instant>,
     /// It includes the wait for a core, so it grows with whatever else the machine has to do.
     mean_turn: Duration,
-    /// The addresses that have been answered, and have yet to reply.
-    pub awaited_addresses: usize,
 }
 
 impl Gauge {
@@ -55,7 +60,6 @@ impl Gauge {
             storm_until: now,
             running: VecDeque::new(),
             mean_turn: Duration::ZERO,
-            awaited_addresses: 0,
         }
     }
 
@@ -82,20 +86,13 @@ impl Gauge {
         self.mean_turn = (self.mean_turn * (TURNS_IN_MEAN - 1) + length) / TURNS_IN_MEAN;
     }
 
-    pub fn patience(&self, pressure: Pressure) -> Duration {
-        match pressure >= Pressure::Behind || self.awaited_addresses >= STORM_ADDRESSES {
-            true => LONG_PATIENCE,
-            false => PATIENCE,
-        }
-    }
-
     pub fn pressure(&self, now: Instant, parked: usize) -> Pressure {
         let backlog = self.mean_turn * parked as u32 / self.turns;
         if parked >= self.most_parked {
             Pressure::Overloaded
         } else if parked < STORM_DIALS as usize || backlog < REDIAL_PAUSE {
             // With few dials, a long backlog only says that the process was paused.
-            match now < self.storm_until || self.awaited_addresses >= STORM_ADDRESSES {
+            match now < self.storm_until {
                 true => Pressure::Storm,
                 false => Pressure::Calm,
             }

@@ -135,7 +135,6 @@ impl<W> Queue<W> {
         if address.burst.finish(now, handshake, outcome) {
             self.spare_hellos.insert(handshake.hello_bytes);
         }
-        self.gauge.awaited_addresses -= usize::from(!address.burst.is_awaited());
         self.review(now, origin, None);
         self.give_turns(now);
     }
@@ -173,10 +172,8 @@ impl<W> Queue<W> {
         if let Some(line) = left {
             is_in_line[line as usize] = false;
         }
-        let pressure = self.gauge.pressure(now, self.parked);
         let port = Port {
-            pressure,
-            patience: self.gauge.patience(pressure),
+            pressure: self.gauge.pressure(now, self.parked),
             is_in_handover: now < self.handover_until,
             more_may_come: now - self.last_arrival < LULL
                 || !self.lines[Line::Needed as usize].is_empty(),
@@ -186,7 +183,6 @@ impl<W> Queue<W> {
         if let (Step::Answer, Some(Line::Needed | Line::Doubtful))
         | (Step::AnswerIfIdle, Some(Line::Doubtful)) = (step, left)
         {
-            self.gauge.awaited_addresses += usize::from(!burst.is_awaited());
             let (waiter, handshake) = burst.answer(now, port);
             self.fates.push((waiter, Fate::Answered(handshake)));
             self.gauge.begin_turn(now);

@@ -96,10 +96,8 @@ enum Event {
 
 #[derive(Clone, Copy)]
 struct World {
-    /// How long each of the four turns takes, and how long a client then takes to reply, in milliseconds.
+    /// How long each of the four turns takes, in milliseconds.
     turn: u32,
-    reply: u32,
-    dials_per_millisecond: usize,
     handover: Duration,
     /// A request whose dial was closed makes another after a second, which is not numbered.
     redials: bool,
@@ -107,8 +105,6 @@ struct World {
 
 const FAST: World = World {
     turn: 1,
-    reply: 2,
-    dials_per_millisecond: 20,
     handover: Duration::ZERO,
     redials: false,
 };
@@ -120,11 +116,12 @@ fn play(calls: &[Call]) -> Seen {
     play_in(FAST, calls)
 }
 
+/// Twenty dials arrive in each millisecond.
 fn play_in(world: World, calls: &[Call]) -> Seen {
     let (start, mut seen, mut events) = (Instant::now(), Seen::default(), BTreeMap::new());
     let mut queue = Queue::new(start, 4, MOST_PARKED);
     queue.handover_until = start + world.handover;
-    for (at, calls) in (0..).zip(calls.chunks(world.dials_per_millisecond)) {
+    for (at, calls) in (0..).zip(calls.chunks(20)) {
         events.insert(at, Vec::from_iter(calls.iter().copied().map(Event::Arrive)));
     }
     let mut arrivals = 0;
@@ -171,7 +168,7 @@ fn play_in(world: World, calls: &[Call]) -> Seen {
             seen.handshakes += 1;
             after(world.turn, Event::EndTurn);
             if !call.program.stalls {
-                after(world.turn + world.reply, Event::Reply(call, handshake));
+                after(world.turn + 2, Event::Reply(call, handshake));
             }
         }
         if events.is_empty() && queue.parked() == 0 {
@@ -232,16 +229,13 @@ fn a_lone_dial_does_not_wait_for_the_fleet() {
 }
 
 #[test]
-fn slow_replies_lead_to_no_further_handshakes() {
-    let world = World {
-        reply: 2500,
-        dials_per_millisecond: 2,
-        ..FAST
+fn at_an_idle_server_no_dial_waits_for_slow_neighbours() {
+    let slow = Program {
+        stalls: true,
+        ..go(1)
     };
-    let seen = play_in(world, &calls_of([NODE; 200]));
-    assert_eq!((seen.failed, seen.connected.len()), (0, 400));
-    // The first nodes are no storm yet, and no spare dial has been seen before the third handshakes begin.
-    assert!(seen.handshakes <= 200 * 4, "{}", seen.handshakes);
+    let seen = play(&calls_of([[slow, go(1)]; 30]));
+    assert!(seen.connected.len() == 30 && seen.end < 100, "{seen:?}");
 }
 
 #[test]
