@@ -30,7 +30,7 @@ The *backlog* is the parked dials times the measured time of a handshake, which 
 - **Search.** A program's ports form a run. The first two handshakes go to the two ends at once, and each connection's requests strike out as many neighbours. So a node takes two handshakes, also among eight at one address.
   Where the runs are mixed, each request that is missing is worth one more try, or two if a search is then likely to succeed.
 - **Evidence.** A third handshake used to show that the address throws spare ones away. What another address has shown of the same hello now does, once two programs have been found.
-- **Patience.** While ten addresses have a handshake under way, each may take 5 s in place of 0.5.
+- **Patience.** At a backlog of 1 s, a handshake under way may keep its address's other dials waiting for 5 s in place of 0.5.
 - A cache asks the kernel whether the client has left before it signs.
 
 The limit of 2 s on parking no longer applies to a cache that is behind. The wait of 5 s for dials in the balancer, and the guess at three usual handshakes, are gone.

@@ -433,7 +433,7 @@ impl<W> Burst<W> {
         if let Some(crowd) = &mut self.crowd {
             let id = |it: Option<(&u64, _)>| *it.expect("one is parked").0;
             let (oldest, newest) = (self.parked.first_key_value(), self.parked.last_key_value());
-            let from = crowd.next_id(id(oldest), id(newest));
+            let from = crowd.next_id(id(oldest), id(newest), port.pressure);
             let id = id(self.parked.range(from..).next());
             return self
                 .parked
