@@ -1,7 +1,7 @@
 # Where TLS ends
 
 **Result.** A cache with only the Kubernetes API makes no connection to an address at which something other than kube-apiserver ends TLS. That closed two bugs that we had
-taken for impossible to fix. It costs kube-apiserver one handshake a second for each cache. The decision stands. No provider was tested.
+taken for impossible to fix. It costs kube-apiserver two handshakes a second for each cache. The decision stands. No provider was tested.
 
 ## The problem
 
@@ -23,6 +23,15 @@ name, an `@` and the time. The cache makes that handshake on a connection of its
 
 A balancer that passes TCP on but routes by server name fails the check too. `--balancer-passes-tcp` turns the check off for it.
 
+## Under the cluster's name
+
+A balancer can [end TLS for the cluster's name alone](bugs/balancer_ends_tls_only_for_clusters_name.md). kube-apiserver has one setting for client certificates, whatever the name. So each check
+makes a second handshake, as a real connection does, and compares the requests for a certificate: whether there is one, its authorities and its signature schemes. The schemes tell HAProxy from Go even if the authorities are the same.
+
+Lawful kube-apiservers differ during a rotation or an upgrade. So after a difference the check goes on, and passes as soon as one request has come under both names. It fails after 40 handshakes.
+A coin picks each further name, since strict turns would fall in step with a balancer that takes two servers in turn. A balancer that ignores names, with d different requests behind it,
+is then refused at most once in 2^(38-d) checks, whatever its weights. The price is 40 handshakes a check at an address that is refused in this way.
+
 ## Options
 
 | Option | Verdict |
@@ -33,4 +42,4 @@ A balancer that passes TCP on but routes by server name fails the check too. `--
 | End the handshake as soon as the certificate has come | kube-apiserver would log an error each second |
 
 **What is left.** If a balancer is switched to end TLS with no interruption, the cache notices at its next check, about a second later. It does not notice one that
-[ends TLS only for the cluster's name](bugs/balancer_ends_tls_only_for_clusters_name.md). At an address where one connection in three ended at a balancer, a new cache served for 4 s before a check met that.
+[ends TLS only for the cluster's name and asks alike](bugs/balancer_ends_tls_and_asks_alike.md), or does so for only some of those connections. At an address where one connection in three ended at a balancer, a new cache served for 4 s before a check met that.

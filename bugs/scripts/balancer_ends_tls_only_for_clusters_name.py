@@ -6,19 +6,30 @@ HAProxy ends TLS for the cluster's name, and passes TCP on for any other. CONTRO
 from api_only import *
 
 
-def check(rig):
+def check(rig, bind_options=""):
     name_the_cluster(rig)
     start_cluster(rig)
-    inner = BALANCER + 1
-    lines = ["global", "nbthread 2", "maxconn 200", "defaults", "timeout connect 5s", "timeout client 1h", "timeout server 1h"]
-    lines += ["listen front", "mode tcp", f"bind 127.0.0.1:{BALANCER}", "tcp-request inspect-delay 5s"]
-    lines += ["tcp-request content accept if { req.ssl_hello_type 1 }", f"use-server inner if {{ req.ssl_sni {CLUSTER_NAME} }}"]
-    lines += [f"server inner 127.0.0.1:{inner} weight 0", f"server rest 127.0.0.1:{inner if CONTROL else API}"]
-    lines += ["listen inner", "mode http", f"bind 127.0.0.1:{inner} ssl crt server.pem alpn h2,http/1.1"]
-    lines += [f"server api 127.0.0.1:{API} ssl ca-file ca.crt"]
-    (rig.dir / "haproxy.cfg").write_text("\n".join(lines) + "\n")
-    rig.wait_ready("haproxy", rig.spawn("haproxy", "haproxy", "-f", "haproxy.cfg"), lambda: read(rig, BALANCER, "/readyz"))
+    for name in ("ca.crt", "proxy-ca.crt"):
+        rig.append(name, to="both.crt")
+    end_tls_for_clusters_name(rig, API, bind_options)
     return ["the cache serves through a balancer that ends TLS"] * (not refuses_balancer(rig, f"{DEFAULT}/configmaps"))
 
 
-main(check)
+def same_authorities(rig):
+    return check(rig, "verify optional ca-file both.crt")
+
+
+def rotation(rig):
+    """A lawful balancer takes three kube-apiservers in turn. They name two authorities, one and none."""
+    start_cluster(rig)
+    start_api(rig, APIS[1], "--client-ca-file=proxy-ca.crt", "--requestheader-client-ca-file=", wait=False)
+    start_api(rig, APIS[2], "--client-ca-file=", "--requestheader-client-ca-file=", wait=False)
+    need(until(lambda: all(read(rig, port, "/readyz").status == 200 for port in APIS), 120), "a kube-apiserver does not start")
+    Relay(BALANCER, in_turn(list(APIS)))
+    start_cache(rig, CACHE, BALANCER)
+    from_memory(rig, CACHE, f"{DEFAULT}/configmaps")
+    is_refused = until(lambda: b"TLS does not end" in read(rig, CACHE, "/readyz").body, 15)
+    return ["the cache refuses a balancer that passes TCP on"] * bool(is_refused)
+
+
+main(check, same_authorities, rotation)

@@ -1,6 +1,6 @@
 # With only the API, a cache accepts a balancer that ends TLS only for the cluster's name
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester.
 
@@ -9,6 +9,7 @@ It is then exposed to [old defaults](http_balancer_hides_other_defaults.md) and 
 
 **Cause.** [The check](../where-tls-ends.md) names another server than the real connections do, so such a balancer gives it another route.
 
-**A way, not tried.** kube-apiserver asks for the same client authorities under both names, and most balancers ask for none. Comparing those would miss a balancer that asks for the same.
+**Fix.** The check also makes a handshake under the cluster's name, and [compares the two requests for a client's certificate](../where-tls-ends.md#under-the-clusters-name).
+It [misses a balancer whose request is the same](balancer_ends_tls_and_asks_alike.md).
 
-**Test.** `bugs/scripts/balancer_ends_tls_only_for_clusters_name.py`, which is expected to fail.
+**Test.** `bugs/scripts/balancer_ends_tls_only_for_clusters_name.py`. HAProxy asks for no certificate, or for kube-apiserver's own authorities. A third case serves through a lawful balancer whose kube-apiservers differ.

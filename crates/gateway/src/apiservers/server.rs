@@ -590,6 +590,14 @@ impl Server {
         config: ClientConfig,
     ) -> anyhow::Result<impl Io + use<>> {
         self.ensure_tls_ends_there().await?;
+        self.unchecked_handshake(credentials, config).await
+    }
+
+    pub(super) async fn unchecked_handshake(
+        &self,
+        credentials: &Credentials,
+        config: ClientConfig,
+    ) -> anyhow::Result<impl Io + use<>> {
         let host = self.authority.host().trim_matches(['[', ']']);
         let name = credentials.contents.kubeconfig.server_name.as_deref();
         let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;

@@ -3,6 +3,8 @@
 //! A cache with only the Kubernetes API relies on each connection staying with one process. A balancer that
 //! ends TLS can give each request to another. Every kube-apiserver makes a certificate for its own loopback
 //! client, and shows it to whoever asks for that server name. Such a balancer shows its own instead.
+//! One that ends TLS only for the cluster's name passes that handshake on. But kube-apiserver asks for a client's
+//! certificate in the same way under every name, so the two names are also compared by that.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,23 +12,27 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::server::CONNECT_TIMEOUT;
-use super::{CHECK_INTERVAL, Lane, Server};
+use super::{CHECK_INTERVAL, Lane, Server, Subjects};
 
 const LOOPBACK_NAME: &str = "apiserver-loopback-client";
 /// An address may lead to several balancers, so a refusal stands until this many checks in a row have passed.
 const CHECKS_TO_RECOVER: usize = 20;
 /// A balancer also closes connections for a server that has just died, but hardly this many in a row.
 const CLOSINGS_TO_REDIAL: usize = 20;
+/// The most in one check. See [`are_alike`].
+const HANDSHAKES_TO_DIFFER: usize = 40;
 const INTERVAL_WHILE_COUNTING: Duration = Duration::from_millis(100);
 const BY_NAME: &str =
     "If the balancer passes TCP on and only routes by server name, give --balancer-passes-tcp";
@@ -88,11 +94,12 @@ impl Server {
             return Ok(());
         };
         if *end.finding.lock() == Finding::Unknown {
-            self.check_tls_end(end).await?;
+            // Otherwise its type is part of every request's, which gets too deep for the compiler.
+            self.check_tls_end(end).boxed().await?;
         }
         if let Finding::Elsewhere { .. } = *end.finding.lock() {
             bail!(
-                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
+                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}, or asks for other client certificates under the cluster's name. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
                 self.url
             );
         }
@@ -118,8 +125,11 @@ impl Server {
     }
 
     async fn check_tls_end(&self, end: &TlsEnd) -> anyhow::Result<()> {
-        let outcome = timeout(CONNECT_TIMEOUT, Box::pin(self.shows_loopback_certificate())).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)));
+        let greet = |name| async move {
+            let outcome = timeout(CONNECT_TIMEOUT, Box::pin(self.greet(name))).await;
+            outcome.unwrap_or_else(|_| Err(anyhow!("{} does not answer", self.url)))
+        };
+        let outcome = are_alike(greet).await;
         let closings = match &outcome {
             Err(why) if why.is::<CutOff>() => end.closings.fetch_add(1, Relaxed) + 1,
             _ => {
@@ -143,9 +153,17 @@ impl Server {
     }
 
     /// Makes a handshake on a connection of its own, and sends nothing on it.
-    async fn shows_loopback_certificate(&self) -> anyhow::Result<bool> {
-        let mut config = self.credentials.load().tls(Lane::Bare, b"http/1.1");
+    async fn greet(&self, name: Name) -> anyhow::Result<Greeting> {
+        let credentials = self.credentials.load_full();
+        let mut config = credentials.tls(Lane::Bare, b"http/1.1");
         config.resumption = Resumption::disabled();
+        let recorder = Arc::new(RequestRecorder::default());
+        config.client_auth_cert_resolver = recorder.clone();
+        if name == Name::Cluster {
+            let mut stream = self.unchecked_handshake(&credentials, config).await?;
+            _ = stream.shutdown().await;
+            return Ok(Greeting::Asks(recorder.0.lock().take()));
+        }
         let algorithms = config.crypto_provider().signature_verification_algorithms;
         let verifier = LoopbackSubject(algorithms.supported_schemes());
         config
@@ -156,13 +174,71 @@ impl Server {
         match connector.connect(LOOPBACK_NAME.try_into()?, socket).await {
             Ok(mut stream) => {
                 _ = stream.shutdown().await;
-                Ok(true)
+                Ok(Greeting::Asks(recorder.0.lock().take()))
             }
             Err(why) => match why.get_ref().and_then(|it| it.downcast_ref()) {
-                Some(Error::InvalidCertificate(_) | Error::AlertReceived(_)) => Ok(false),
+                Some(Error::InvalidCertificate(_) | Error::AlertReceived(_)) => {
+                    Ok(Greeting::NotApiServer)
+                }
                 _ => Err(why).with_context(|| CutOff(self.url.clone())),
             },
         }
+    }
+}
+
+/// The server name that a handshake gives.
+#[derive(Clone, Copy, PartialEq)]
+enum Name {
+    Loopback,
+    Cluster,
+}
+
+/// What one handshake has shown.
+enum Greeting {
+    NotApiServer,
+    Asks(Option<CertificateRequest>),
+}
+
+/// The authorities and signature schemes that a server takes from a client.
+type CertificateRequest = (Subjects, Vec<SignatureScheme>);
+
+/// Whether kube-apiserver answers to its loopback name, and the same request comes under both names.
+///
+/// The processes at one address differ during a rotation or an upgrade. So if the first two requests do, a coin
+/// picks each further name. A balancer that ignores names can then keep two requests apart only by guessing every toss.
+async fn are_alike<F>(mut greet: impl FnMut(Name) -> F) -> anyhow::Result<bool>
+where
+    F: Future<Output = anyhow::Result<Greeting>>,
+{
+    let names = [Name::Loopback, Name::Cluster];
+    let mut seen = Vec::new();
+    for turn in 0..HANDSHAKES_TO_DIFFER {
+        let tossed = || names[usize::from(rand::random::<bool>())];
+        let name = names.get(turn).copied().unwrap_or_else(tossed);
+        let Greeting::Asks(request) = greet(name).await? else {
+            return Ok(false);
+        };
+        if (seen.iter()).any(|(other, earlier)| *other != name && *earlier == request) {
+            return Ok(true);
+        }
+        seen.push((name, request));
+    }
+    Ok(false)
+}
+
+/// Shows no certificate, and keeps the request for one.
+#[derive(Debug, Default)]
+struct RequestRecorder(Mutex<Option<CertificateRequest>>);
+
+impl ResolvesClientCert for RequestRecorder {
+    fn resolve(&self, named: &[&[u8]], schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        let named = named.iter().map(|subject| subject.to_vec()).collect();
+        *self.0.lock() = Some((named, schemes.to_vec()));
+        None
+    }
+
+    fn has_certs(&self) -> bool {
+        false
     }
 }
 
@@ -226,4 +302,25 @@ fn an_address_at_which_only_some_connections_end_at_kube_apiserver_stays_refused
     }
     assert_eq!(finding, Finding::AtApiServer);
     assert_eq!(finding.after(None), Finding::Unknown);
+}
+
+#[tokio::test]
+async fn servers_that_differ_pass_unless_the_name_picks_among_them() {
+    let asks = |authority: usize| {
+        let request = (authority > 0).then(|| ([vec![authority as u8]].into(), vec![]));
+        std::future::ready(Ok(Greeting::Asks(request)))
+    };
+    for servers in 1..=4 {
+        let mut in_turn = (0..servers).cycle();
+        for _ in 0..100 {
+            assert!(are_alike(|_| asks(in_turn.next().unwrap())).await.unwrap());
+        }
+    }
+    for (loopback, cluster) in [(1, 0), (0, 1), (1, 2)] {
+        let by_name = |name| match name {
+            Name::Loopback => asks(loopback),
+            Name::Cluster => asks(cluster),
+        };
+        assert!(!are_alike(by_name).await.unwrap());
+    }
 }
