@@ -69,10 +69,11 @@ impl Greeter {
             let speaking = self.unless_in_the_way(is_over_limit, speaking).await??;
             return Ok(Some((speaking, Client::without_tls())));
         };
+        // It joins the queue here, or the backlog would lie unseen among the other threads' tasks.
+        // A connection over the limit has no time to wait, and may be another member's.
+        let mut ticket = (!is_over_limit).then(|| self.dials.arrive(origin, dial));
         let port = self.clone();
         run_handshake(async move {
-            // A connection over the limit has no time to wait, and may be another member's.
-            let mut ticket = (!is_over_limit).then(|| port.dials.arrive(origin, dial));
             if let Some(ticket) = &mut ticket
                 && !gets_turn(ticket, &socket).await
             {
