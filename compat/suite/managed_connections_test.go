@@ -425,6 +425,11 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 			reader.fromMemory(latest)
 			// A new definition settles for a second.
 			time.Sleep(5 * time.Second)
+			// A watch cache that began only at the listed revision would meet first_change_expires_resume.
+			require.Eventually(t, func() bool {
+				_, events := fetch(t, client, "GET", cluster.URL()+path+"?watch=1&resourceVersion=0&timeoutSeconds=1", "")
+				return strings.Contains(events, `"ADDED"`)
+			}, harness.Patience, 20*time.Millisecond)
 			paint(t, path, "blue")
 			_, list := fetch(t, client, "GET", cluster.URL()+path, "")
 			_, revision := partsOfList(t, list)

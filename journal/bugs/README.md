@@ -470,6 +470,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [An old witness raises an alarm that the operator has settled](stale_witness_raises_settled_alarm.md) (**open**)
 - [A reload by `haproxy -sf` aborts the old balancer](reload_crashes_balancer.md) (**open**)
 - [After an upgrade, a tenant whose retired prefix had been deleted was refused](moved_tenant_is_refused_after_upgrade.md)
 - [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)

@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** A renewal that needs a list keeps its place for 0.6 s, and may then be overtaken. Each answer names its lease.
 
 **Test.** `only_its_granter_renews_a_lease_while_etcd_lists_no_keys`.
+
+**What is left.** Another tester still ended the granter's lease when its client also renewed 1,000 leases from elsewhere during a write of 8 s, or 30 during one of 12 s. By reading, the first fills the client's share of seats, and in the second a waiting renewal's timeout ends the stream.
