@@ -14,6 +14,7 @@ A running cache spares a mere election: if its connection to the new member is o
 **Cost.** Without metrics, an election that no cache sat through makes clients relist once. So does the restart of a cache's only member, for the revisions that the cache missed. 0.7.0 notes no terms there, so the upgrade from it counts as such an election.
 
 **What lost.** A flag for the addresses of the metrics, with a cache that stays unready until it has read them. That would have stopped every such installation at its upgrade, and OpenShift guards those ports with another CA. The term needs no set-up.
-The term had [been rejected before](cache_with_one_address_misses_rollback.md), because 9 of the simulation's 120 seeds in front of etcd call those relists needless. Its etcd has no metrics, so it had only ever tested the blind case. It now allows them, for the revisions up to the moment when the note has the new term.
+The term had [been rejected before](cache_with_one_address_misses_rollback.md), because 9 of the simulation's 120 seeds in front of etcd call those relists needless. Its etcd has no metrics, so it had only ever tested the blind case. It now allows them, for the revisions up to the moment when the note has the new term, and only at a cache that did not sit through the election.
+At first it allowed them at every cache, which a model tester found too lax. If a cache ignores that two members ran at once, seeds 8128 and 8143 now fail, but none of the 60 default ones in front of etcd.
 
 **Test.** `TestAnElectionThatACacheSitsThroughExpiresNothingWhereEtcdsMetricsAreAtAnotherPort`, `TestARollbackIsNoticedWhereEtcdServesItsMetricsAtAnotherPort`, `an_election_that_a_cache_sits_through_costs_nothing_even_without_metrics`, and `bugs/scripts/split_ports_hide_rollback.py`.

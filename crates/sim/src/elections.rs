@@ -1,8 +1,11 @@
 //! Says which revisions a cache may call too old because etcd has held an election.
 //!
-//! The simulated etcd has no metrics, like that of k3s, so a cache cannot always tell an election from a
-//! restart of all members. It may then doubt the revisions up to the one that it finds, until the note has the new term.
+//! The simulated etcd has no metrics, like that of k3s. A cache has sat through an election if its connection to
+//! the member that it reads is older than an earlier reading. If it has not, and the note lacks the new term, it
+//! doubts the revisions up to the one that it finds. It also takes over the doubts that others have noted.
+//! A cache that has sat through every election has no excuse.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -10,33 +13,83 @@ use tidemark_mirror::restores::{NOTE_KEY, Note};
 use tidemark_proto::etcdserverpb::RangeResponse;
 
 use crate::check::Revision;
+use crate::network::Host;
 
 #[derive(Clone, Default)]
 pub struct Elections(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// The term in the note that etcd has sent last.
-    noted_term: Option<u64>,
+    /// Counts etcd's answers to `Status`, and so puts them in order.
+    statuses: u64,
+    /// The most that any cache may have doubted.
+    doubted_below: Revision,
+    caches: BTreeMap<Host, Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    /// The number of the status in its last reading that left nothing in doubt.
+    last_reading: u64,
     doubted_below: Revision,
 }
 
+/// One connection to a member of etcd. A reading is a read of the note on it, and then a status.
+#[derive(Clone)]
+pub struct Link {
+    elections: Elections,
+    client: Host,
+    seen: Arc<Mutex<Seen>>,
+}
+
+#[derive(Default)]
+struct Seen {
+    first_status: Option<u64>,
+    /// The term in the note, while a reading is under way.
+    noted_term: Option<u64>,
+}
+
 impl Elections {
+    pub fn link_from(&self, client: Host) -> Link {
+        Link {
+            elections: self.clone(),
+            client,
+            seen: Arc::default(),
+        }
+    }
+
+    /// A cache behind others reads nothing from etcd, and may have the doubts of any.
+    pub fn may_put_in_doubt(&self, cache: Host, revision: Revision) -> bool {
+        let state = self.0.lock();
+        let own = state.caches.get(&cache).map(|it| it.doubted_below);
+        revision < own.unwrap_or(state.doubted_below)
+    }
+}
+
+impl Link {
     pub fn saw_range(&self, answer: &RangeResponse) {
         if let Some(stored) = answer.kvs.iter().find(|it| it.key == NOTE_KEY) {
             let note = serde_json::from_slice::<Note>(&stored.value);
-            self.0.lock().noted_term = note.ok().map(|it| it.term);
+            self.seen.lock().noted_term = note.ok().map(|it| it.term);
         }
     }
 
     pub fn saw_status(&self, term: u64, revision: Revision) {
-        let mut state = self.0.lock();
-        if state.noted_term.is_some_and(|it| it != term) {
+        let (state, seen) = (&mut *self.elections.0.lock(), &mut *self.seen.lock());
+        state.statuses += 1;
+        let first_status = *seen.first_status.get_or_insert(state.statuses);
+        let Some(noted_term) = seen.noted_term.take() else {
+            return;
+        };
+        let cache = state.caches.entry(self.client).or_default();
+        let has_sat_through = first_status <= cache.last_reading;
+        if has_sat_through || noted_term == term {
+            cache.last_reading = state.statuses;
+        } else {
             state.doubted_below = state.doubted_below.max(revision);
         }
-    }
-
-    pub fn may_put_in_doubt(&self, revision: Revision) -> bool {
-        revision < self.0.lock().doubted_below
+        if !has_sat_through {
+            cache.doubted_below = state.doubted_below;
+        }
     }
 }

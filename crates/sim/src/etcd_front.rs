@@ -14,7 +14,7 @@ use tower::ServiceExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::check::Revision;
-use crate::elections::Elections;
+use crate::elections::Link;
 use crate::ledger::{FRAME_HEADER_BYTES, framed};
 use crate::network::{Host, url};
 use crate::servers::ETCD_PORT;
@@ -47,7 +47,6 @@ struct Front {
     log: EtcdLog,
     host: Host,
     members: Range<Host>,
-    elections: Elections,
 }
 
 impl EtcdLog {
@@ -57,18 +56,11 @@ impl EtcdLog {
     };
 
     /// The `routes` of the member on `host`, as etcd's. `members` are those on its command line.
-    pub fn in_front_of(
-        self,
-        routes: Router,
-        host: Host,
-        members: Range<Host>,
-        elections: Elections,
-    ) -> Router {
+    pub fn in_front_of(self, routes: Router, host: Host, members: Range<Host>) -> Router {
         let front = Front {
             log: self,
             host,
             members,
-            elections,
         };
         Router::new().fallback(async move |mut request: Request<Body>| {
             let path = request.uri().path().to_owned();
@@ -87,8 +79,9 @@ impl EtcdLog {
             for name in Vec::from_iter(names.cloned()) {
                 headers.remove(name);
             }
+            let link: Link = (request.extensions_mut().remove()).expect("the server adds it");
             let response = routes.oneshot(request).await?;
-            Ok(response.map(|body| edit_messages(body, move |it| front.edit(&path, it))))
+            Ok(response.map(|body| edit_messages(body, move |it| front.edit(&link, &path, it))))
         })
     }
 }
@@ -111,12 +104,14 @@ impl Front {
         }
     }
 
-    fn edit(&self, path: &str, message: &[u8]) -> Vec<u8> {
+    fn edit(&self, link: &Link, path: &str, message: &[u8]) -> Vec<u8> {
         if path == "/etcdserverpb.KV/Range" {
-            self.elections.saw_range(&decode(message));
+            link.saw_range(&decode(message));
         }
         match path {
-            "/etcdserverpb.Maintenance/Status" => self.status(decode(message)).encode_to_vec(),
+            "/etcdserverpb.Maintenance/Status" => {
+                self.status(link, decode(message)).encode_to_vec()
+            }
             "/etcdserverpb.Cluster/MemberList" => self.members(decode(message)).encode_to_vec(),
             _ => self.with_own_header(message),
         }
@@ -142,9 +137,9 @@ impl Front {
         edited
     }
 
-    fn status(&self, own: StatusResponse) -> StatusResponse {
+    fn status(&self, link: &Link, own: StatusResponse) -> StatusResponse {
         let header = own.header.unwrap_or_default();
-        self.elections.saw_status(own.raft_term, header.revision);
+        link.saw_status(own.raft_term, header.revision);
         // A member that has yet to be filled is below the log's first revision.
         let index = (header.revision - self.log.first_revision + FIRST_ENTRIES).max(0) as u64;
         StatusResponse {

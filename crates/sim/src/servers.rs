@@ -130,12 +130,7 @@ impl Boot {
         tokio::spawn(show_signs(routes.clone(), self.signs.clone()));
         let mut routes = ledger::entering_advances(routes, self.seed);
         if scenario.emphasis.is_on_etcd() {
-            routes = self.etcd_log.in_front_of(
-                routes,
-                self.host,
-                members,
-                self.network.elections.clone(),
-            );
+            routes = self.etcd_log.in_front_of(routes, self.host, members);
         }
         let stopped = CancellationToken::new();
         let member = async {
@@ -247,7 +242,14 @@ impl Boot {
                 _ => Peer::detached(Caller::anonymous()),
             };
             let (connection, shutdown) = (peer.connection.clone(), shutdown.clone());
-            let conversation = serve_stream(stream, service.clone(), peer);
+            let link = self.network.elections.link_from(stream.client());
+            let service = service
+                .clone()
+                .map_request(move |mut request: Request<Body>| {
+                    request.extensions_mut().insert(link.clone());
+                    request
+                });
+            let conversation = serve_stream(stream, service, peer);
             let registered = self.steering.register(&connection);
             connections.spawn(async move {
                 let _registered = registered;

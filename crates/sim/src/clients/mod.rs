@@ -186,9 +186,11 @@ impl Actor {
 
     /// Whether a server may lack the past of a revision that a client has got.
     fn may_be_forgotten(&self) -> bool {
+        let server = self.log.server;
         self.scenario.forgetting.is_some()
             || self.log.has_forked()
-            || self.network.elections.may_put_in_doubt(self.named)
+            || self.scenario.caches.contains(&server)
+                && self.network.elections.may_put_in_doubt(server, self.named)
     }
 
     /// Notes a setback, and waits as long as a prompt client does.

@@ -25,6 +25,11 @@ impl Stream {
         Self { network, id, side }
     }
 
+    /// The host that has dialled.
+    pub fn client(&self) -> super::Host {
+        self.network.state.lock().connection(self.id).hosts[0]
+    }
+
     pub(super) async fn established(&self) -> io::Result<()> {
         std::future::poll_fn(|cx| {
             let mut state = self.network.state.lock();
