@@ -16,7 +16,11 @@ async fn asks_for(store: &Node, command: &str) {
 #[tokio::test]
 async fn a_store_is_founded_once_and_not_again_when_its_volumes_are_missing() {
     for size in [1, 3] {
-        let cluster = Cluster::builder().stores(size).caches(0).build();
+        let cluster = Cluster::builder()
+            .stores(size)
+            .caches(0)
+            .skipping_at_restart()
+            .build();
         let store = &cluster.stores[0];
         let found = ["found", "--endpoints", &store.url];
         let from_disk = [&found[..], &["--from-disk"]].concat();
