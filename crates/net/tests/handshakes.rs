@@ -11,7 +11,7 @@ use axum::Router;
 use rustix::time::{ClockId, clock_gettime};
 use rustls::crypto::aws_lc_rs::{self, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
-use rustls::{ClientConfig, HandshakeKind, NamedGroup, RootCertStore};
+use rustls::{ClientConfig, ClientConnection, HandshakeKind, NamedGroup, RootCertStore};
 use tidemark_net::pki::{Authority, Subject};
 use tidemark_net::{PemFile, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -111,4 +111,38 @@ async fn a_flood_of_hellos_costs_the_serving_thread_little() {
     let serving = tokio::spawn(async move { own_time() }).await.unwrap();
     let dialling = own_time() - before;
     assert!(serving < dialling / 2, "{serving:?} beside {dialling:?}");
+}
+
+/// Otherwise the port could not tell that it is behind.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn hellos_that_come_faster_than_they_are_answered_count_as_waiting() {
+    let server = start(&[&p521::P521], "h2");
+    let dialling = async {
+        for _ in 0..50 {
+            // Sent together, since making a hello takes about as long as answering it.
+            let mut hellos = Vec::new();
+            for _ in 0..20 {
+                let (config, name) = (server.1.config().clone(), "127.0.0.1".try_into().unwrap());
+                let (mut client, mut hello) =
+                    (ClientConnection::new(config, name).unwrap(), vec![]);
+                client.write_tls(&mut hello).unwrap();
+                hellos.push((TcpStream::connect(server.0).await.unwrap(), hello));
+            }
+            for (socket, hello) in &mut hellos {
+                socket.write_all(hello).await.unwrap();
+            }
+            for (socket, _) in &mut hellos {
+                socket.read_u8().await.unwrap();
+            }
+        }
+    };
+    let watching = async {
+        while tidemark_net::monitoring::waiting_dials() == 0 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = watching => {}
+        () = dialling => panic!("no dial was ever counted as waiting"),
+    }
 }
