@@ -1,6 +1,7 @@
 # Dials under overload
 
-**Result.** An overloaded cache makes each node's needed handshakes together, and closes the other dials. [The figures](#measurements) come from a busy machine.
+**Result.** An overloaded cache makes each node's needed handshakes together, and closes the other dials. On one core, 1,000 real nodes made 2.9 to 3.7 handshakes each, where 0.7.0 made 5.7.
+**That misses the goal of 2.5, and these runs show no gain in time:** the machine was too busy for [the figures](#measurements) to tell.
 
 It supersedes the order and the limits of [spare dials](spare-dials.md). That entry's counting, and its file for HAProxy, still stand.
 
@@ -26,7 +27,7 @@ The *backlog* is the parked dials times the measured time of a handshake, which 
 | No client with that length of hello has thrown a handshake away, or a handshake of the address is under way | Never |
 | Dials of the address were closed in the last 10 s | Only if one program explains them all, or the count has proved wrong |
 
-- **Order.** An address that has had a handshake goes before those that have had none. So do a lone dial, such as a leader's, and the next try after a closing. The others keep one turn in eight.
+- **Order.** An address that has had a handshake goes before those that have had none. So do a lone dial from an address of its own, and the next try after a closing. The others keep one turn in eight.
 - **Search.** A program's ports form a run. The first two handshakes go to the two ends at once, and each connection's requests strike out as many neighbours. So a node takes two handshakes, also among eight at one address.
   Where the runs are mixed, each request that is missing is worth one more try, or two if a search is then likely to succeed.
 - **Evidence.** A third handshake used to show that the address throws spare ones away. What another address has shown of the same hello now does, once two programs have been found.
@@ -36,3 +37,53 @@ The *backlog* is the parked dials times the measured time of a handshake, which 
 The limit of 2 s on parking no longer applies to a cache that is behind. The wait of 5 s for dials in the balancer, and the guess at three usual handshakes, are gone.
 
 ## Measurements
+
+Single runs on five cores of a virtual machine whose load was 40 to 290, with other programs on the same cores. They were not alternated, so **no row shows what its change gains by itself.**
+Our builds were optimized, without link-time optimization, and those before 4b1b7315 logged every eighth address's dials. The three caches shared one core, with RSA keys:
+
+```sh
+BALANCERS=5 scripts/compare balanced real-nodes --scale 0.125 --pin caches=0 --pin balancers=1 --pin stores=2 --pin clients=3-4
+```
+
+| Build | Nodes | Load | Resume, s | Handshakes a node | Relist, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 1,000 | 65 | 19.3 | 5.7 | 31.7 |
+| 9b532e8e: depth first, and closing by the backlog | 1,000 | 68 | 29.4 | 5.4 | 39.6 |
+| 0.7.0 | 600 | 97 | 28.4 | 13.1 | 24.9 |
+| b16f132d: patience by the mean time of a reply | 600 | 62; 159 | 25.1; 41.0 | 8.0; 17.1 | 27.2; 48.9 |
+| The same, with handshakes at niceness 0 | 600 | 77 | 14.9 | 7.7 | 29.5 |
+| 9a5499e5: ten slow addresses are a storm, and the first two handshakes go at once | 1,000 | 65 | 14.2 | 2.9 | 33.5 |
+| The same, at niceness 0 | 1,000 | 147 | 22.2 | 3.7 | 33.7 |
+| 4b1b7315: dials join the queue before they change threads | 1,000 | 88 | 28.2 | 3.4 | 33.5 |
+| 0.7.0, with eight nodes at each address | 1,000 | 43 | 40.9 | 10.2 | 56.8 |
+| 9a5499e5, likewise | 1,000 | 146 | 22.3 | 3.8 | 45.8 |
+| 9a5499e5, with no header from the balancer | 1,000 | 200 | Not done after 96 | | |
+
+The run of 4b1b7315 lost 7,137 watches within 0.7 s, which is about one cache's share. The cause was not traced. That build also had a new shedder. The other finished runs lost none.
+
+With 1,000 client-go nodes and P-256 keys, the clients' two cores were the slow side. They took up to 6 s to go on with a handshake.
+
+| Build | Load | Resume, s | Handshakes a node | Unanswered requests | Failed renewals; writes | Informers that relisted, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 51 | 13.1 | 12.2 | 203 | 75; 6 | 0 |
+| 9b532e8e | 200 | 12.0 | 4.3 | 1,102 | 43; 5 | 0.29 |
+| 9a5499e5 | 294 | 28.0 | 6.7 | 3,732 | 145; 40 | 0.5 |
+| 0.7.0, with eight nodes at each address | 182 | 30.7 | 8.3 | 5,009 | 146; 95 | 0.5 |
+
+In the run of 9a5499e5, the informers that relisted were on seven connections that their clients had closed before the caches started again.
+
+A model tester ran a cache for 6% of the time, under 120 Go nodes and a balancer that names its clients but numbers nothing. There 4b1b7315 by itself took the watches' p90 from 38 to 51 s down to 6 to 14.
+
+## Wrong guesses
+
+- **That a starved balancer passed the dials on slowly.** The log showed a calm port that answered each dial at once, while replies took seconds. [The backlog lay in our own runtime](bugs/unnumbered_dials_are_never_closed.md).
+  Two designs treated that symptom. Patience by the mean time of a reply (b16f132d) came too late, since the slow replies had yet to come. Taking ten slow addresses for a storm (ef5f32e1)
+  worked, but [held dials at an idle cache](bugs/slow_neighbours_hold_dials.md), and 82fec1b9 removed it.
+- **That a crowd could be answered in order until a handshake proved spare.** By then hundreds had gone to a few nodes. 7229b7a4 spreads them whenever the cache is behind, and was not measured by itself.
+- **That a search could give up after three times its expected tries among the dials still parked.** In the unit tests' model, that lost 28 of 500 second programs. It now counts all that came.
+
+## What is left
+
+- In the tester's overload, a leader with one dial took 1 to 2 s from an address of its own. At a storming node's address it took 7 s, and 12 to 15 s among eight nodes or with no header. **That can cost it its lease.**
+- Whether no more writes fail than in 0.7.0 has not been shown.
+- Handshakes get a third as much of a busy core as the threads that serve. With few spare ones left, that may now be the limit.
