@@ -52,7 +52,7 @@ Each build has the changes above it. The first two changes were not measured apa
 | | 2 | **0** | 43; 33 |
 
 The 14,982 came near the end of 30 s in which no edge had a proof. In the run that never finished, none had one for 80 s.
-The 796 came in the one second by which an edge got its proof back later than its peers. 2ea50336 waits 5 s for that, and has only a test in the model.
+We stopped a run with seed 3, whose first sync alone took 134 s. The 796 came in the one second by which an edge got its proof back later than its peers. 2ea50336 waits 5 s for that, and has only a test in the model.
 
 | 800 real nodes, with every process on three cores | Seed | Lost watches | Resume; relist, s |
 | --- | --- | --- | --- |

@@ -472,6 +472,18 @@ fn a_crowd_does_not_excuse_a_cache_that_was_late_before_it() {
 }
 
 #[test]
+fn a_few_new_clients_excuse_no_delay() {
+    for mut fleet in fleets(&HEEDING, 3, 0.4) {
+        (fleet.caches.iter_mut()).for_each(|it| it.connections = 100);
+        // Until they no longer expect the other clients back.
+        fleet.run(300);
+        fleet.caches[0].connections += 20;
+        fleet.set(0..1, Health::Lagging);
+        assert!(fleet.run(4).moved > 0);
+    }
+}
+
+#[test]
 fn a_cache_that_still_serves_moves_nobody_to_peers_whose_dials_wait() {
     for mut fleet in fleets(&HEEDING, 3, 0.4) {
         (fleet.caches[1..].iter_mut()).for_each(|it| it.waiting_dials = 1000);

@@ -33,6 +33,8 @@ const SICK_FACTOR: u32 = 4;
 const OUTPACED: f64 = 0.45;
 /// Until the balancer has learned of that, and the crowd has left the port's queue.
 const CROWD_PASSES: Duration = Duration::from_secs(2);
+/// Fewer new or waiting clients than this explain no delay.
+const SMALLEST_CROWD: f64 = 32.0;
 /// A cache lacks clients if it has less than this part of its share.
 const NEARLY_ALL: f64 = 0.9;
 /// A weight has been tried once about this part of its clients have come.
@@ -220,8 +222,10 @@ impl Shedder {
         // The first clients of a cache on trial are no crowd.
         // Nor does a crowd explain a delay that was there before it, except at the start.
         let was_late = self.weight.is_suspect() && now - self.started >= Self::START;
-        let is_filling = self.weight.get() == 1.0 && !was_late && self.capacity.is_filling(load);
         let waiting_watches = load.waiting_watches + queue::storm_of(load.waiting_dials);
+        let is_crowd = self.capacity.is_filling(load)
+            && self.capacity.newcomers(load) + waiting_watches as f64 >= SMALLEST_CROWD;
+        let is_filling = self.weight.get() == 1.0 && !was_late && is_crowd;
         self.storm.step(now, is_filling, load, &peers);
         let is_in_storm = self.storm.is_raging(now);
         if heard.are_all_busy(now) {

@@ -218,6 +218,11 @@ impl Capacity {
         self.last_late.is_some_and(|at| now - at <= MEMORY)
     }
 
+    /// About how many connections it has gained in the last half second.
+    pub fn newcomers(&self, load: &Load) -> f64 {
+        load.connections as f64 - self.connections
+    }
+
     /// While a crowd of clients arrives, every peer's last report looks low.
     pub fn is_filling(&self, load: &Load) -> bool {
         load.connections as f64 > 1.05 * self.connections + 5.0
