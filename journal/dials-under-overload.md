@@ -1,7 +1,7 @@
 # Dials under overload
 
 **Result.** An overloaded cache makes each node's needed handshakes together, and closes the other dials. On one core, 1,000 real nodes made 2.9 to 3.7 handshakes each, where 0.7.0 made 5.7.
-**That misses the goal of 2.5, and these runs show no gain in time:** the machine was too busy for [the figures](#measurements) to tell.
+**That misses the goal of 2.5, and the last build was slower than 0.7.0 in both of its runs.** [The figures](#measurements) are single runs on a very busy machine.
 
 It supersedes the order and the limits of [spare dials](spare-dials.md). That entry's counting, and its file for HAProxy, still stand.
 
@@ -68,6 +68,7 @@ With 1,000 client-go nodes and P-256 keys, the clients' two cores were the slow 
 | 0.7.0 | 51 | 13.1 | 12.2 | 203 | 75; 6 | 0 |
 | 9b532e8e | 200 | 12.0 | 4.3 | 1,102 | 43; 5 | 0.29 |
 | 9a5499e5 | 294 | 28.0 | 6.7 | 3,732 | 145; 40 | 0.5 |
+| 4b1b7315, with a new shedder and a new file for HAProxy | 49 | 22.3 | 5.5 | 1,371 | 9; 11 | **3.9**, not traced |
 | 0.7.0, with eight nodes at each address | 182 | 30.7 | 8.3 | 5,009 | 146; 95 | 0.5 |
 
 In the run of 9a5499e5, the informers that relisted were on seven connections that their clients had closed before the caches started again.
