@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The client has one stream, and answers left in order. The other lease's renewal waited for its list, and held back all later answers. The client heard nothing for a whole TTL, and stopped renewing.
 
-**Fix.** A renewal that needs a list keeps its place for 0.6 s, and may then be overtaken. Each answer names its lease.
+**Fix.** A renewal that needs a list keeps its place for 0.6 s, and may then be overtaken. Each answer names its lease. A second tester showed that its timeout after 10 s still ended the stream, so one that has been overtaken now fails only once the client has closed the stream.
 
 **Test.** `only_its_granter_renews_a_lease_while_etcd_lists_no_keys`.
 
-**What is left.** Another tester still ended the granter's lease when its client also renewed 1,000 leases from elsewhere during a write of 8 s, or 30 during one of 12 s. By reading, the first fills the client's share of seats, and in the second a waiting renewal's timeout ends the stream.
+**What is left.** That tester also ended the granter's lease when its client renewed 1,000 leases from elsewhere during a write of 8 s. By reading, their repeats fill the client's share of seats, and the stream is read no further.

@@ -18,7 +18,7 @@ use tidemark_kv::Error;
 use tidemark_net::Queue;
 use tidemark_proto::etcdserverpb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
@@ -107,19 +107,31 @@ async fn renew_all<B: Backend>(
         };
         let task = start(call.clone(), renewals.clone(), request).await;
         let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
-        let outcome = outcome.map_ok(|it| (it, place));
+        let began = Instant::now();
+        let outcome = outcome.map(move |it| Ok::<_, Status>((it, began, place)));
         let in_turn = keep_place(outcome, call.renewal_needs_keys());
         Ok(Some((in_turn.map(Ok), requests)))
     });
     let in_order = started.try_buffered(RENEWALS);
     let mut outcomes = in_order.try_buffer_unordered(RENEWALS).boxed();
-    let mut was_denied = false;
-    while let Some((outcome, _place)) = writer.unless_abandoned(outcomes.try_next()).await?? {
+    let (mut ending, mut newest_answered) = (Ok(()), None);
+    // An error would end the stream, which a client shares among all its leases.
+    while let Some((outcome, began, _place)) =
+        writer.unless_abandoned(outcomes.try_next()).await??
+    {
         let answer = match outcome {
-            Outcome::Answered(answer) => answer,
-            // An error would end the stream, which a client shares among all its leases.
-            Outcome::Denied(id) => {
-                was_denied = true;
+            Ok(Outcome::Answered(answer)) => {
+                newest_answered = newest_answered.max(Some(began));
+                answer
+            }
+            // It was overtaken, so the stream still serves other leases. Its client will ask again.
+            Err(failure) if newest_answered > Some(began) => {
+                ending = Err(failure);
+                continue;
+            }
+            Err(failure) => return Err(failure),
+            Ok(Outcome::Denied(id)) => {
+                ending = access::require(false).map_err(Status::from);
                 let mut header = None;
                 call.front.complete_header(&mut header);
                 LeaseKeepAliveResponse { header, id, ttl: 0 }
@@ -129,7 +141,7 @@ async fn renew_all<B: Backend>(
         writer.flush().await?;
     }
     // The client has sent its last renewal, so it loses nothing by hearing the reason now.
-    Ok(access::require(!was_denied)?)
+    ending
 }
 
 /// Holds later answers back until `outcome` is ready, and then returns it. One that may be waiting for

@@ -215,10 +215,18 @@ async fn only_its_granter_renews_a_lease_while_etcd_lists_no_keys() {
     let own = other.grant(600).await;
     let renewals = [id, own].map(|id| LeaseKeepAliveRequest { id });
     let mut leases = other.lease();
-    let answers = leases.lease_keep_alive(futures::stream::iter(renewals));
+    // The last is sent only once the first has run out of time.
+    let last = futures::stream::once(async move {
+        tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+        LeaseKeepAliveRequest { id: own }
+    });
+    let requests = futures::StreamExt::chain(futures::stream::iter(renewals), last);
+    let answers = leases.lease_keep_alive(requests);
     let mut answers = answers.await.unwrap().into_inner();
-    let first = patiently("an answer", answers.message()).await;
-    assert_eq!(first.unwrap().map(|it| (it.id, it.ttl)), Some((own, 600)));
+    for _ in 0..2 {
+        let answer = patiently("an answer", answers.message()).await;
+        assert_eq!(answer.unwrap().map(|it| (it.id, it.ttl)), Some((own, 600)));
+    }
 }
 
 #[tokio::test]
