@@ -40,7 +40,8 @@ def check(rig):
     members.stop(PORT)
     members.wipe(PORT)
     volume.rename(directory)
-    members.flags = ()
+    # It stands for a cluster, which does not skip ahead when it starts.
+    members.flags = ("--trust-lone-disk",)
     members.start(PORT)
     members.ready()
     put_and_list(rig, "first")

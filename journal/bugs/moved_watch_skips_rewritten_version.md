@@ -1,6 +1,10 @@
 # With only the API, a watcher misses a version if the cache's watch moves inside a transaction
 
-Status: fixed.
+Status: open.
+
+**It came back once.** With the fix below, the script showed the fault in one run on a machine whose load was near 150, after three tries that rightly got 410. The cause is not traced. By reading,
+kube-apiserver took so long over the second object that there was no count (step 4), and the list at that revision then came from a watch cache that was still inside it. Giving 410 whenever
+there is no count would close that, but would also expire watchers after a move on an idle etcd.
 
 **Found by** a model tester of 0.7.0.
 
