@@ -29,7 +29,8 @@ def old_history(rig: Rig, *flags: object) -> Iterator[None]:
     yield
     store.terminate()
     store.wait()
-    rig.store(*flags)
+    # A lone store would otherwise compact them as it starts.
+    rig.store(*flags, "--trust-lone-disk")
 
 
 @contextmanager
