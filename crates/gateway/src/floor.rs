@@ -26,7 +26,7 @@ pub struct FloorNote {
     /// The floor.
     pub since: i64,
     /// Whether some kube-apiserver keeps the resource in another etcd. The next cache that finds it in
-    /// this one raises the floor, and the resource [waits for the operator](crate::returned).
+    /// this one raises the floor, and the resource waits for the operator.
     pub is_elsewhere: bool,
     /// Where 0.7.0 last saw that etcd. It is read to take over a return that 0.7.0 has found, and never written.
     #[serde(skip_serializing)]
