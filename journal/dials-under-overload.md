@@ -1,7 +1,7 @@
 # Dials under overload
 
 **Result.** An overloaded cache makes each node's needed handshakes together, and closes the other dials. On one core, 1,000 real nodes made 2.9 to 3.7 handshakes each, where 0.7.0 made 5.7.
-**That misses the goal of 2.5, and the last build was slower than 0.7.0 in both of its runs.** [The figures](#measurements) are single runs on a very busy machine.
+At full size on quiet cores, the pinned row resumes in half of 0.7.0's time, with 2.7 handshakes a node. **That misses the goals of 0.12 and 2.5.** [The smaller runs](#measurements) are single ones on a very busy machine, and there the last build was slower than 0.7.0.
 
 It supersedes the order and the limits of [spare dials](spare-dials.md). That entry's counting, and its file for HAProxy, still stand.
 
@@ -74,6 +74,28 @@ With 1,000 client-go nodes and P-256 keys, the clients' two cores were the slow 
 In the run of 9a5499e5, the informers that relisted were on seven connections that their clients had closed before the caches started again.
 
 A model tester ran a cache for 6% of the time, under 120 Go nodes and a balancer that names its clients but numbers nothing. There 4b1b7315 by itself took the watches' p90 from 38 to 51 s down to 6 to 14.
+
+## At full size
+
+`scripts/release-figures CHECKOUT SEED real-pinned stock restarts`, on 32 cores that ran nothing else. The builds took turns, with seeds 1 to 3, each behind its own file for HAProxy.
+853fb947 has the first rules for dials, [the shedder's](shedding-in-storms.md) and [the balancer's](silent-caches.md), so no run shows one of them by itself. The host delayed the first run of 1d128150.
+
+| Figure | 1d128150 | 853fb947 |
+| --- | --- | --- |
+| `real-pinned`: the resume's p99, s | 25.2, 31.7, 24.2 | 13.3, 10.3, 12.7 |
+| Its caches' core-seconds | 99, 126, 94 | 52, 40, 50 |
+| Its handshakes for a node | 7.4, 9.3, 7.8 | 2.7, 2.4, 2.7 |
+| Its write p99, ms | 11.8, 10.2, 8.7 | 17.1, 10.6, 14.3 |
+| The relist's p99, s | 29.2, 30.1, 28.6 | 28.1, 22.4, 25.6 |
+| Lost watches | 0, 0, 8 | 0, 0, 0 |
+| `stock`: p99, s | 13.6, 7.9, 6.6 | 7.4, 8.5, 6.7 |
+| Its handshakes for a node | 8.4, 8.9, 8.0 | 5.9, 6.8, 4.8 |
+| Its unanswered requests | 6,038, 631, 230 | 1,029, 850, 378 |
+| `restarts`: the agents' resume, s | 0.26, 0.26, 0.30 | 0.27, 0.26, 0.31 |
+| Their relist, s | 0.72, 0.75, 0.71 | 0.83, 0.73, 0.72 |
+| The write p99 in that relist, ms | 28, 26, 26 | 151, 27, 23 |
+
+With client-go there is no gain in time. The one write p99 of 151 ms is not traced.
 
 ## Wrong guesses
 
