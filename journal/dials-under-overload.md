@@ -1,7 +1,7 @@
 # Dials under overload
 
 **Result.** An overloaded cache makes each node's needed handshakes together, and closes the other dials. On one core, 1,000 real nodes made 2.9 to 3.7 handshakes each, where 0.7.0 made 5.7.
-At full size on quiet cores, the pinned row resumes in half of 0.7.0's time, with 2.7 handshakes a node. **That misses the goals of 0.12 and 2.5.** [The smaller runs](#measurements) are single ones on a very busy machine, and there the last build was slower than 0.7.0.
+At full size on quiet cores, the pinned row resumes in about 0.4 of 0.7.0's time, with 2.3 handshakes a node. **That misses the goal of 0.12.** [The smaller runs](#measurements) are single ones on a very busy machine, and there the last build was slower than 0.7.0.
 
 It supersedes the order and the limits of [spare dials](spare-dials.md). That entry's counting, and its file for HAProxy, still stand.
 
@@ -94,6 +94,9 @@ A model tester ran a cache for 6% of the time, under 120 Go nodes and a balancer
 | `restarts`: the agents' resume, s | 0.26, 0.26, 0.30 | 0.27, 0.26, 0.31 |
 | Their relist, s | 0.72, 0.75, 0.71 | 0.83, 0.73, 0.72 |
 | The write p99 in that relist, ms | 28, 26, 26 | 151, 27, 23 |
+
+In a second sitting, 840df0c1 resumed the pinned row in 10.0, 10.8 and 9.7 s, with 2.2 to 2.3 handshakes a node and no lost watch. 853fb947 took 12.2, 13.2 and 10.7 s, with 2.5 to 2.6.
+So the later fixes cost nothing there, and meet the goal for handshakes.
 
 With client-go there is no gain in time. The one write p99 of 151 ms is not traced.
 

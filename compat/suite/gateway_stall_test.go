@@ -163,7 +163,7 @@ func TestGatewayWithAStalledKindGivesItsClientsAwayUnlessAllAreStalled(t *testin
 
 	isThin[1].Store(false)
 	awaitStatus(caches[1], "stalled_kind", "<nil>")
-	awaitStatus(caches[0], "sickness", "takes 0%")
+	awaitStatus(caches[0], "sickness", "asks for 0%")
 	require.Eventually(t, func() bool { return ended[0].Load() == watchers }, harness.Patience, 100*time.Millisecond)
 	assert.Equal(t, http.StatusServiceUnavailable, statusOf(clientOver(t, z.ControlPlane, "h2"), caches[0].HTTP+"/readyz"))
 	assert.Zero(t, ended[1].Load())
