@@ -83,7 +83,15 @@ func TestGatewayVerifiesAServiceAccountsTokenItselfOnlyWhileKubeAPIServerAccepts
 	}
 	expectRefused := func(client *http.Client) {
 		awaitStatus(t, client, z.URL()+read, http.StatusUnauthorized)
-		assert.Equal(t, http.StatusUnauthorized, statusOf(client, z.cache+read))
+		// A refusal becomes 429 until the cache has seen a restarted kube-apiserver ready. The first other answer counts.
+		var code int
+		harness.Eventually(t, func() error {
+			if code = statusOf(client, z.cache+read); code == http.StatusTooManyRequests {
+				return fmt.Errorf("the cache has no verdict on the token")
+			}
+			return nil
+		})
+		assert.Equal(t, http.StatusUnauthorized, code)
 	}
 
 	var revoked []*http.Client
