@@ -56,16 +56,19 @@ fn answers(mut renderer: Renderer, stored: Stored) -> Result<[Vec<u8>; 3], Statu
     let [mut get, mut list, mut watch] = <[Vec<u8>; 3]>::default();
     renderer.object(&mut get, stored, 0)?;
 
+    // A copy of what was decoded has no conversion yet, so the page converts as a large list does.
+    let decoded = &stored.decoded.clone();
+    let item = Stored { decoded, ..stored };
     let meta = ListMeta {
         revision: Revision(9),
         next: Some(Continue::after(HistoryId(1), Revision(9), stored.key)),
         remaining: Some(3),
         shard_selector: Some("shards".into()),
-        item_bytes: 2 * renderer.prepare(stored)?,
+        item_bytes: 2 * renderer.prepare_lazily(item)?,
     };
     renderer.list_head(&mut list, &meta);
-    renderer.list_item(&mut list, stored, true, 0)?;
-    renderer.list_item(&mut list, stored, false, 0)?;
+    renderer.list_item(&mut list, item, true, 0)?;
+    renderer.list_item(&mut list, item, false, 0)?;
     list.extend(renderer.list_tail());
 
     renderer.event(&mut watch, EventType::Modified, stored, 0)?;

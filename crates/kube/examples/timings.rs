@@ -81,6 +81,19 @@ fn main() -> Result<(), Box<dyn Error>> {
                     _ = black_box(renderer.prepare(stored(&values[nth], &decoded[nth].clone())));
                 });
             }
+            if (encoding, wanted) == (Encoding::Protobuf, Encoding::Json) {
+                time("prove that it converts", count, |nth| {
+                    let decoded = decoded[nth].clone();
+                    _ = black_box(renderer.prepare_lazily(stored(&values[nth], &decoded)));
+                });
+                time("that, and write it in a large list", count, |nth| {
+                    let decoded = decoded[nth].clone();
+                    let object = stored(&values[nth], &decoded);
+                    out.clear();
+                    _ = black_box(renderer.prepare_lazily(object));
+                    _ = black_box(renderer.list_item(&mut out, object, true, 0));
+                });
+            }
             time(&format!("an event in {wanted}"), count, |nth| {
                 out.clear();
                 _ = black_box(renderer.event(

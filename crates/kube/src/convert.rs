@@ -3,7 +3,8 @@
 //! A twin is a value like any stored one: with a layout, and with no revision of its own. Packing and
 //! keeping it costs more than making it, and most are read only once or at one moment. So at first it
 //! stays unpacked, until newer ones push it out. One that had to be made for several answers is
-//! packed, and lives as long as that version of the object.
+//! packed, and lives as long as that version of the object. A large answer in JSON would only push out
+//! its own twins. So it proves that its objects convert, and converts each as it is written.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak};
@@ -14,7 +15,6 @@ use tidemark_history::{Revision, Value, ValueRef};
 use crate::collection::Collection;
 use crate::decoded::{Layout, Object};
 use crate::format::{Encoding, Shape};
-use crate::json;
 use crate::protobuf::envelope::Type;
 use crate::protobuf::{self, Mismatch};
 use crate::render::{Stored, write_json};
@@ -40,6 +40,8 @@ struct Slot {
 struct Recent {
     twin: Option<Arc<Twin>>,
     answers: u8,
+    /// The conversion is known to succeed.
+    is_proven: bool,
 }
 
 /// The slots with unpacked twins, oldest first. Each has its position in its pair, and the twin's length.
@@ -61,9 +63,9 @@ struct Target {
 }
 
 #[derive(Debug)]
-pub(crate) struct Twin {
-    pub value: Value,
-    pub layout: Layout,
+struct Twin {
+    value: Value,
+    layout: Layout,
 }
 
 impl Converter {
@@ -109,6 +111,26 @@ impl Target {
 }
 
 impl Object {
+    /// Tries to prove that this object, which is `stored`, converts to JSON for a new answer.
+    pub(crate) fn prove_convertible(
+        &self,
+        collection: &Collection,
+        stored: Stored,
+        is_whole: bool,
+    ) -> bool {
+        let Layout::Protobuf(layout) = &self.layout else {
+            return false;
+        };
+        let slot = &self.conversions.0.get_or_init(Arc::default)[usize::from(is_whole)];
+        let mut recent = slot.recent.lock();
+        if !recent.is_proven {
+            let message = collection.message_of(is_whole);
+            recent.is_proven = layout.is_convertible(message, &stored.value.read(), is_whole);
+        }
+        recent.answers = recent.answers.saturating_add(recent.is_proven.into());
+        recent.is_proven
+    }
+
     /// Shows the twin in `encoding` of this object, which is `stored`, or says why it has none. If it
     /// has to be made, `is_new_answer` says whether that counts towards keeping it.
     pub(crate) fn with_twin<T>(
@@ -118,7 +140,7 @@ impl Object {
         encoding: Encoding,
         is_whole: bool,
         is_new_answer: bool,
-        show: impl FnOnce(&Twin) -> T,
+        show: impl FnOnce(&Layout, Stored) -> T,
     ) -> Result<T, &str> {
         let target = &collection.converter.0[encoding as usize];
         let (slots, position) = (
@@ -132,17 +154,25 @@ impl Object {
         {
             if let Some(twin) = recent.twin.clone() {
                 drop(recent);
-                return Ok(show(&twin));
+                return Ok(twin.show(stored, show));
             }
-            recent.answers += u8::from(is_new_answer);
-            let outcome = match convert(collection, &self.layout, stored, is_whole) {
-                Ok(twin) if recent.answers < ANSWERS_TO_KEEP => {
-                    let twin = recent.twin.insert(Arc::new(twin)).clone();
+            recent.answers = recent.answers.saturating_add(is_new_answer.into());
+            let is_kept = recent.answers >= ANSWERS_TO_KEEP;
+            let converted = convert(collection, &self.layout, stored, is_whole, recent.is_proven);
+            let outcome = match converted {
+                Ok((bytes, layout)) if recent.is_proven && !is_new_answer && !is_kept => {
+                    drop(recent);
+                    let value = ValueRef::Slice(&bytes);
+                    return Ok(show(&layout, Stored { value, ..stored }));
+                }
+                Ok(converted) if !is_kept => {
+                    let twin = recent.twin.insert(Arc::new(converted.into())).clone();
                     drop(recent);
                     target.note_recent(slots, position, twin.value.len());
-                    return Ok(show(&twin));
+                    return Ok(twin.show(stored, show));
                 }
-                Ok(twin) => {
+                Ok(converted) => {
+                    let twin = Twin::from(converted);
                     twin.value.pack();
                     Ok(Box::new(twin))
                 }
@@ -152,7 +182,8 @@ impl Object {
         }
         let settled = slot.settled.get().expect("it has been set");
         // Noted at every meeting, since the object may have been converted under an earlier catalog.
-        settled.as_deref().map(show).map_err(|why| {
+        let shown = settled.as_deref().map(|twin| twin.show(stored, show));
+        shown.map_err(|why| {
             *target.last_failure.lock() = Arc::downgrade(why);
             why.as_str()
         })
@@ -160,13 +191,14 @@ impl Object {
 }
 
 /// Converts the object as a client would be sent it, which has its name and one place for a
-/// revision, and decodes the outcome like a stored value.
+/// revision.
 fn convert(
     collection: &Collection,
     layout: &Layout,
     stored: Stored,
     is_whole: bool,
-) -> Result<Twin, Mismatch> {
+    is_proven: bool,
+) -> Result<(Vec<u8>, Layout), Mismatch> {
     let message = collection.message_of(is_whole);
     let shape = if is_whole {
         Shape::Object
@@ -178,35 +210,35 @@ fn convert(
         ..stored
     };
     let mut source = Vec::with_capacity(stored.value.len() + 256);
-    let (value, twin) = match layout {
+    match layout {
         Layout::Json(layout) => {
             write_json(&mut source, collection, layout, stored, shape, false);
             let object = protobuf::from_json(message, &source)?;
             source.clear();
             Type::new("", "").wrap(&mut source, &object);
             let twin = protobuf::decode_layout(message, &source)?;
-            (source, Layout::Protobuf(twin))
+            Ok((source, Layout::Protobuf(twin)))
         }
         Layout::Protobuf(layout) => {
             layout.write(&mut source, collection, stored, is_whole);
-            let json = protobuf::to_json(collection, message, &source)?;
-            let twin = json::decode(collection, None, &json)?;
-            (twin.replacement().map_or(json, <[u8]>::to_vec), twin.layout)
+            let (json, twin) = protobuf::to_json(collection, message, &source, is_proven)?;
+            Ok((json, Layout::Json(twin)))
         }
-    };
-    Ok(Twin {
-        value: Value::from(&value[..]),
-        layout: twin,
-    })
+    }
+}
+
+impl From<(Vec<u8>, Layout)> for Twin {
+    fn from((bytes, layout): (Vec<u8>, Layout)) -> Self {
+        let value = Value::from(&bytes[..]);
+        Self { value, layout }
+    }
 }
 
 impl Twin {
-    /// `stored`, with this value in place of its own.
-    pub fn standing_for<'a>(&'a self, stored: Stored<'a>) -> Stored<'a> {
-        Stored {
-            value: ValueRef::Value(&self.value),
-            ..stored
-        }
+    /// Shows `stored` with this value in place of its own.
+    fn show<T>(&self, stored: Stored, show: impl FnOnce(&Layout, Stored) -> T) -> T {
+        let value = ValueRef::Value(&self.value);
+        show(&self.layout, Stored { value, ..stored })
     }
 }
 
@@ -260,5 +292,34 @@ fn a_twin_is_dropped_for_newer_ones_until_several_answers_have_needed_it() {
                 answer < ANSWERS_TO_KEEP
             );
         }
+    }
+}
+
+#[test]
+fn a_large_answer_leaves_no_twin_until_several_have_needed_it() {
+    let catalog = crate::Catalog::new("/registry/", "").unwrap();
+    let (key, value) = (
+        b"/registry/pods/a/b",
+        b"k8s\0\x0a\x00\x12\x05\x12\x03\x52\x01n",
+    );
+    let pods = catalog.collection_of(key).unwrap();
+    let stored = Stored {
+        key,
+        value: ValueRef::Slice(value),
+        decoded: &crate::decode(pods, value),
+        revision: Revision(7),
+    };
+    let (shape, encoding) = (Shape::Object, Encoding::Json);
+    let renderer = crate::Renderer::new(pods.clone(), crate::Format { shape, encoding });
+    for answer in 1..=ANSWERS_TO_KEEP {
+        let mut out = Vec::new();
+        renderer.prepare_lazily(stored).unwrap();
+        renderer.list_item(&mut out, stored, true, 0).unwrap();
+        let expected = r#"{"metadata":{"name":"b","namespace":"a","resourceVersion":"7"},"spec":{"containers":null,"nodeName":"n"}}"#;
+        assert_eq!(String::from_utf8(out).unwrap(), expected);
+        assert_eq!(
+            renderer.must_convert(stored.decoded),
+            answer < ANSWERS_TO_KEEP
+        );
     }
 }

@@ -2,6 +2,7 @@
 
 use tidemark_history::Revision;
 
+use super::Lines;
 use super::paths::Required;
 use crate::collection::Collection;
 use crate::decoded::Span;
@@ -23,6 +24,21 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    /// That of an object which we wrote ourselves, with its name and namespace and without its type.
+    pub(crate) fn of_converted(
+        [body, metadata, resource_version]: [Span; 3],
+        lines: Lines,
+    ) -> Self {
+        Self {
+            body,
+            metadata: Some(metadata),
+            resource_version: Some(resource_version),
+            multiline: lines == Lines::Several,
+            is_partial: false,
+            present: 1 << Required::Name as u8 | 1 << Required::Namespace as u8,
+        }
+    }
+
     /// Appends it to an outline.
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
         let spans = [Some(self.body), self.metadata, self.resource_version]

@@ -108,12 +108,24 @@ fn is_plain(text: &[u8]) -> bool {
     words.fold(flaws(last), |all, &word| all | flaws(word)) & (ONES * 0x80) == 0
 }
 
+/// How many lines a text has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Lines {
+    #[default]
+    One,
+    Several,
+}
+
 /// Fails unless `text` is exactly one JSON value.
-pub(crate) fn require_one_value(text: &[u8]) -> Result<(), Defect> {
+pub(crate) fn require_one_value(text: &[u8]) -> Result<Lines, Defect> {
     require_utf8(text)?;
     let mut scanner = Scanner::new(text);
     scanner.skip()?;
-    scanner.finish()
+    scanner.finish()?;
+    Ok(match scanner.multiline {
+        true => Lines::Several,
+        false => Lines::One,
+    })
 }
 
 fn require_utf8(text: &[u8]) -> Result<(), Defect> {

@@ -1,6 +1,7 @@
 //! Writes a stored object out as a few copies around the revision.
 
-use super::wire;
+use super::convertible::is_convertible;
+use super::{MessageId, wire};
 use crate::collection::Collection;
 use crate::decoded::Span;
 use crate::render::Stored;
@@ -58,6 +59,18 @@ impl Layout {
         })
     }
 
+    /// Whether what [`write`](Self::write) appends is sure to convert to JSON.
+    pub(crate) fn is_convertible(&self, message: MessageId, value: &[u8], is_whole: bool) -> bool {
+        is_convertible(message, self.outer(is_whole).of(value))
+    }
+
+    fn outer(&self, is_whole: bool) -> Span {
+        match is_whole {
+            true => self.object,
+            false => self.metadata_field,
+        }
+    }
+
     /// How many bytes [`write`](Self::write) appends. It does not read the value, which may be packed.
     pub(crate) fn length(&self, collection: &Collection, stored: Stored, is_whole: bool) -> usize {
         let rest = self.object.len() - self.metadata_field.len();
@@ -74,11 +87,7 @@ impl Layout {
         is_whole: bool,
     ) {
         let value = &*stored.value.read();
-        let outer = if is_whole {
-            self.object
-        } else {
-            self.metadata_field
-        };
+        let outer = self.outer(is_whole);
         out.extend_from_slice(outer.before(self.metadata_field).of(value));
         wire::open_field(out, METADATA, self.metadata_length(collection, stored));
         out.extend_from_slice(self.metadata.before(self.resource_version).of(value));

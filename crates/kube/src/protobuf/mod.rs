@@ -6,6 +6,7 @@
 
 mod check;
 mod conform;
+mod convertible;
 pub(crate) mod envelope;
 mod extract;
 pub(crate) mod former_nulls;

@@ -1,33 +1,48 @@
 //! Converts an object from protobuf to the JSON that Go writes for it.
 
+use std::ops::Range;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use time::OffsetDateTime;
 
 use super::Mismatch;
+use super::layout::{METADATA, RESOURCE_VERSION};
 use super::schema::{Count, Field, Form, Message, MessageId, NUMBERS, Type};
 use super::wire::{self, Payload, Reader};
 use crate::collection::Collection;
-use crate::json;
+use crate::decoded::Span;
+use crate::json::{self, Lines};
 
 type Outcome<T = ()> = Result<T, Mismatch>;
 
-/// The JSON of `object`, without `kind` and `apiVersion`. It must have passed the check of its
+/// The times that JSON can hold, which are the years 0 to 9999.
+pub(super) const SECONDS: Range<i64> = -62_167_219_200..253_402_300_800;
+pub(super) const NANOS: Range<i32> = 0..1_000_000_000;
+
+/// The JSON of `object`, without `kind` and `apiVersion`, and its layout. It must have passed the check of its
 /// message, which bounds how deep it nests. It leaves out the fields that Kubernetes has removed, as
 /// a newer kube-apiserver does. Behind a gateway, the kube-apiserver that showed the object still has
 /// all its fields, so there one that holds anything fails it.
+///
+/// The object has a name and a revision. If it `is_proven` to [convert](super::convertible), the JSON
+/// that it holds is not checked again.
 pub(crate) fn to_json(
     collection: &Collection,
     message: MessageId,
     object: &[u8],
-) -> Outcome<Vec<u8>> {
+    is_proven: bool,
+) -> Outcome<(Vec<u8>, json::Layout)> {
     let mut writer = Writer {
-        drops_retired: !collection.is_behind_gateway,
-        former_nulls: collection.former_nulls,
-        ..Writer::new(object)
+        is_proven,
+        ..Writer::for_collection(collection, object)
     };
     writer.object(message.get(), object)?;
-    Ok(writer.out)
+    let body = Span::from(0..writer.out.len());
+    let spans = writer.metadata.zip(writer.resource_version);
+    let (metadata, resource_version) = spans.ok_or_else(|| Mismatch::new("it has no metadata"))?;
+    let layout = json::Layout::of_converted([body, metadata, resource_version], writer.lines);
+    Ok((writer.out, layout))
 }
 
 pub(crate) struct Converted {
@@ -71,6 +86,11 @@ struct Writer<'a> {
     drops_anything: bool,
     /// `None` if nobody asks, which spares readers the check.
     has_repaired_text: Option<bool>,
+    is_proven: bool,
+    lines: Lines,
+    /// Where in `out` the values of the object's own `metadata` and `resourceVersion` lie.
+    metadata: Option<Span>,
+    resource_version: Option<Span>,
 }
 
 #[derive(Clone, Copy)]
@@ -107,6 +127,18 @@ impl<'a> Writer<'a> {
             former_nulls: &[],
             drops_anything: false,
             has_repaired_text: None,
+            is_proven: false,
+            lines: Lines::One,
+            metadata: None,
+            resource_version: None,
+        }
+    }
+
+    fn for_collection(collection: &Collection, object: &[u8]) -> Self {
+        Self {
+            drops_retired: !collection.is_behind_gateway,
+            former_nulls: collection.former_nulls,
+            ..Self::new(object)
         }
     }
 
@@ -212,14 +244,28 @@ impl<'a> Writer<'a> {
         self.out.push(b'"');
         self.out.extend_from_slice(field.name.as_bytes());
         self.out.extend_from_slice(b"\":");
+        let start = self.out.len();
         match (found, field.count) {
             (Some(found), Count::List) => self.elements(field, found, *b"[]")?,
             (Some(found), Count::Map) => self.elements(field, found, *b"{}")?,
             (Some(_), _) => self.value(field.kind, payload)?,
             (None, _) => self.out.extend_from_slice(b"null"),
         }
+        if self.metadata.is_none() {
+            self.note_span(field, Span::from(start..self.out.len()));
+        }
         self.out.push(b',');
         Ok(())
+    }
+
+    /// The metadata is an object's first member, and holds no other field with either of these names
+    /// and numbers.
+    fn note_span(&mut self, field: &Field, span: Span) {
+        match (field.number, field.name) {
+            (METADATA, "metadata") => self.metadata = Some(span),
+            (RESOURCE_VERSION, "resourceVersion") => self.resource_version = Some(span),
+            _ => {}
+        }
     }
 
     fn elements(&mut self, field: &Field, mut found: Found<'a>, [open, close]: [u8; 2]) -> Outcome {
@@ -297,7 +343,9 @@ impl<'a> Writer<'a> {
             Form::RawJson => match self.parts(message, bytes)?.map(Payload::bytes) {
                 [Ok([])] => self.out.extend_from_slice(b"null"),
                 [raw] => {
-                    json::require_one_value(raw?)?;
+                    if !self.is_proven && json::require_one_value(raw?)? == Lines::Several {
+                        self.lines = Lines::Several;
+                    }
                     self.out.extend_from_slice(raw?);
                 }
             },
@@ -346,7 +394,7 @@ fn unknown(message: &Message, number: usize) -> Mismatch {
 fn write_time(out: &mut Vec<u8>, seconds: i64, nanos: Option<i32>) -> Outcome {
     let time = OffsetDateTime::from_unix_timestamp(seconds)
         .ok()
-        .filter(|time| time.year() >= 0 && (0..1_000_000_000).contains(&nanos.unwrap_or(0)))
+        .filter(|_| SECONDS.contains(&seconds) && NANOS.contains(&nanos.unwrap_or(0)))
         .ok_or_else(|| Mismatch::new("the time is out of range"))?;
     let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.to_hms());
     let mut text = *b"\"0000-00-00T00:00:00.000000";

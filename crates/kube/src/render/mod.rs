@@ -15,8 +15,7 @@ use tidemark_history::{Revision, ValueRef};
 
 pub(crate) use self::json::write_shape as write_json;
 use crate::collection::Collection;
-use crate::convert::Twin;
-use crate::decoded::{Decoded, Layout};
+use crate::decoded::{Decoded, Layout, Object};
 use crate::format::{Encoding, Format, Shape};
 use crate::status::Status;
 use crate::token::Continue;
@@ -152,6 +151,19 @@ impl Renderer {
         )
     }
 
+    /// The same for an object of a large answer, whose conversion to JSON is left for when it is written.
+    pub fn prepare_lazily(&self, stored: Stored) -> Result<usize, Status> {
+        // A table is written on one core, which should find the conversions done.
+        let may_wait = self.format.encoding == Encoding::Json && !self.format.is_table();
+        if let Decoded::Object(object) = stored.decoded
+            && may_wait
+            && object.prove_convertible(&self.collection, served(object, stored), self.is_whole())
+        {
+            return Ok(0);
+        }
+        self.prepare(stored)
+    }
+
     /// The answer to a get.
     pub fn object(&mut self, out: &mut Vec<u8>, stored: Stored, now: i64) -> Result<(), Status> {
         self.with_source(stored, false, |layout, stored| match layout {
@@ -261,13 +273,11 @@ impl Renderer {
         let Decoded::Object(object) = stored.decoded else {
             return Err(Status::unreadable(stored.key, stored.decoded));
         };
-        let value = object.replacement().map_or(stored.value, ValueRef::Slice);
-        let stored = Stored { value, ..stored };
+        let stored = served(object, stored);
         if object.layout.encoding() == self.format.encoding {
             return Ok(write(&object.layout, stored));
         }
         let (encoding, is_whole) = (self.format.encoding, self.is_whole());
-        let write = |twin: &Twin| write(&twin.layout, twin.standing_for(stored));
         object
             .with_twin(
                 &self.collection,
@@ -298,6 +308,12 @@ impl Renderer {
             is_whole: self.is_whole(),
         }
     }
+}
+
+/// `stored`, with the value that `object`'s layout refers to.
+fn served<'a>(object: &'a Object, stored: Stored<'a>) -> Stored<'a> {
+    let value = object.replacement().map_or(stored.value, ValueRef::Slice);
+    Stored { value, ..stored }
 }
 
 /// The `apiVersion` and `kind` that an object has in `shape`.

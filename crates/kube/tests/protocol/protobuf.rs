@@ -111,6 +111,35 @@ fn a_field_that_the_table_lacks_is_passed_on_in_protobuf_and_never_dropped_from_
 }
 
 #[test]
+fn a_large_list_finds_each_object_that_does_not_convert_before_it_writes_any() {
+    let nested = |numbers: &[u8], innermost: &[u8]| {
+        let wrap = |inner: Vec<u8>, number: &u8| {
+            let tag = u16::from(*number) << 3 | 2;
+            let head = [tag as u8 | 0x80, (tag >> 7) as u8, inner.len() as u8];
+            [&head, &inner[..]].concat()
+        };
+        wrapped(&numbers.iter().rev().fold(innermost.to_vec(), wrap))
+    };
+    let (managed_fields, probed_port) = ([1, 17, 7, 1], [2, 2, 11, 1, 3, 1]);
+    // The model compares the outcome with that of a large list.
+    let as_json = |value: &[u8]| served(pods(), value, Shape::Object, Encoding::Json);
+    for (value, cause) in [
+        (
+            nested(&[1, 8], b"\x08\x80\x80\x80\x80\x80\x80\x01"),
+            "out of range",
+        ),
+        (nested(&probed_port, b"\x08\x02"), "neither a number nor"),
+        (nested(&managed_fields, b"{"), "at metadata.managedFields"),
+        (wrapped(b"\x12\x00\x12\x00"), "spec is given twice"),
+    ] {
+        let status = as_json(&value).unwrap_err();
+        assert!(status.message.contains(cause), "{status}");
+    }
+    let on_one_line = as_json(&nested(&managed_fields, b"{\n}\n")).unwrap();
+    assert!(!on_one_line.trim_ascii_end().contains(&b'\n'));
+}
+
+#[test]
 fn json_that_does_not_fit_its_kind_is_never_cut_down_to_protobuf() {
     for (spec, cause) in [
         (json!({"mine": 1}), "at spec, the member mine is not one of"),

@@ -23,7 +23,19 @@ pub fn served(
         revision: Revision(7),
     };
     let mut renderer = Renderer::new(pods.clone(), Format { shape, encoding });
-    let length = renderer.prepare(stored)?;
+    let item_of_large_list = {
+        // A copy of what was decoded shares no conversion with it.
+        let (decoded, mut item) = (&stored.decoded.clone(), Vec::new());
+        let stored = Stored { decoded, ..stored };
+        renderer.prepare_lazily(stored).map(|_| {
+            let written = renderer.list_item(&mut item, stored, true, 0);
+            written.expect("it was prepared");
+            item
+        })
+    };
+    let length = renderer.prepare(stored).inspect_err(|status| {
+        assert_eq!(item_of_large_list.as_ref(), Err(status));
+    })?;
     let (mut item, mut answer) = (Vec::new(), Vec::new());
     renderer
         .list_item(&mut item, stored, true, 0)
@@ -32,6 +44,7 @@ pub fn served(
         encoding == Encoding::Json || item.len() == length,
         "a list's length would be wrong"
     );
+    assert_eq!(item_of_large_list, Ok(item));
     renderer
         .object(&mut answer, stored, 0)
         .expect("it was prepared");
