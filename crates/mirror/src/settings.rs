@@ -39,6 +39,9 @@ pub struct Settings {
     /// Where it keeps its witness if it follows etcd itself. `None` if it has no disk.
     #[arg(skip)]
     pub witness: Option<WitnessLocation>,
+    /// When caches in front of etcd take their data from each other, and give it. With `never`, this one starts from etcd and kube-apiserver alone
+    #[arg(long, default_value = "auto", value_name = "WHEN")]
+    pub peers: Peers,
     /// How long changes are kept for watchers that resume or fall behind
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
     pub window_age: Duration,
@@ -59,6 +62,19 @@ pub struct Settings {
     /// The most reads that may wait for proof of freshness at once
     #[arg(long, default_value_t = 200_000, value_name = "COUNT", value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     pub max_waiting_reads: usize,
+}
+
+/// When a cache shares data with the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Peers {
+    /// Once the store holds 32 MiB
+    Auto,
+    /// However little it holds
+    // It lets a small trial show what a large store gets. It is off because each start then writes a key
+    // in etcd, to spare a copy of some milliseconds. Turn it on for tests. See journal/read-once.md.
+    Always,
+    /// It neither takes nor gives any
+    Never,
 }
 
 impl Settings {

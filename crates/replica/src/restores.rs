@@ -53,6 +53,14 @@ impl Doubts {
         self.floor > 0 || self.unwitnessed != Spans::default()
     }
 
+    /// All that either doubts.
+    pub fn joined(self, other: Self) -> Self {
+        Self {
+            floor: self.floor.max(other.floor),
+            unwitnessed: self.unwitnessed.union(other.unwitnessed),
+        }
+    }
+
     /// Whether a client's state at `revision` may be that of a lost history.
     pub fn may_be_lost(&self, revision: i64) -> bool {
         // The last of a span may be the head, and a new list must lead to a revision that is served.

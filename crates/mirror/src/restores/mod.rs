@@ -84,6 +84,10 @@ struct State {
     earlier_witnesses: Vec<Witness>,
     /// Whether the latest probe was answered by etcd itself, and the cache has a directory.
     keeps_witness: bool,
+    /// Those of the caches whose data it has taken. They end with the era, or with an acceptance.
+    inherited: Doubts,
+    /// What was taken before this era is gone.
+    inheriting_era: Era,
 }
 
 /// etcd's processes are read again when any of this changes.
@@ -146,6 +150,15 @@ impl Restores {
         *self.doubts.read()
     }
 
+    /// Adds the doubts that came with another cache's data in `era`. They are not written to the note.
+    pub fn inherit(&self, era: Era, doubts: Doubts) {
+        self.change(|state| {
+            if era >= state.inheriting_era {
+                state.inherited = state.inherited.joined(doubts);
+            }
+        });
+    }
+
     pub fn has_seen_restore(&self) -> bool {
         self.state.lock().judge.has_seen_restore()
     }
@@ -189,7 +202,13 @@ impl Restores {
         if keeps_witness {
             self.keeper.start().await;
         }
-        self.state.lock().keeps_witness = keeps_witness;
+        {
+            let mut state = self.state.lock();
+            state.keeps_witness = keeps_witness;
+            if answer.is_replaced || answer.identity != probe.identity {
+                (state.inherited, state.inheriting_era) = (Doubts::default(), probe.era.next());
+            }
+        }
         if !answer.store.is_etcd() {
             return self.change(|state| {
                 (state.round, state.unchecked) = (state.round + 1, None);
@@ -378,7 +397,7 @@ impl Restores {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
-        *self.doubts.write() = state.judge.doubts();
+        *self.doubts.write() = state.judge.doubts().joined(state.inherited);
         let verdict = match state.unchecked {
             Some(_) => Verdict::Unchecked,
             None => state.judge.verdict(),
@@ -475,7 +494,12 @@ impl State {
         }
         self.judged.push_back(server);
         let was = self.judge.verdict();
+        let acceptances = |judge: &Judge| judge.memory().map(|it| it.acceptances);
+        let accepted_before = acceptances(&self.judge);
         let note = self.judge.judge(reading);
+        if acceptances(&self.judge) > accepted_before {
+            self.inherited = Doubts::default();
+        }
         if self.judge.verdict() != was {
             self.must_start_over = self.judge.verdict() == Verdict::Reused;
             self.next_write = None;

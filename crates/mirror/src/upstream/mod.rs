@@ -18,6 +18,7 @@ mod replaced;
 mod retry;
 mod source;
 mod targets;
+mod transfer;
 mod unsuitable;
 mod versions;
 mod watch;
@@ -32,6 +33,7 @@ pub use past_sizes::PastSizes;
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
+pub use transfer::Transfer;
 pub use versions::{ranges_at, versions_at};
 pub use watch::{Update, Watch, WatchOptions};
 

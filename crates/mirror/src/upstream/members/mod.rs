@@ -37,6 +37,7 @@ pub use self::member::{Answer, Member};
 pub use self::origin::EtcdGuard;
 use self::probing::Believed;
 use self::recent::RecentEvents;
+pub use self::trust::Continuity;
 use self::trust::{Candidate, Vouched};
 use super::Patience;
 use crate::barrier::Probed;
@@ -80,6 +81,8 @@ pub struct Members {
     being_compared: Mutex<Weak<Candidate>>,
     /// See [`Members::doubts`].
     doubts: AtomicU64,
+    /// See [`Continuity`].
+    losses: AtomicU64,
     /// How long the last few probes took that were believed.
     round_trips: Mutex<[Duration; 4]>,
     pub sources: Mutex<Sources>,
@@ -120,6 +123,7 @@ impl Members {
             comparing: tokio::sync::Mutex::default(),
             being_compared: Mutex::default(),
             doubts: 0.into(),
+            losses: 0.into(),
             round_trips: Mutex::default(),
             recent: Mutex::default(),
             sources: Mutex::new(Sources::new(urls.len())),

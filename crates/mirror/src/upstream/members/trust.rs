@@ -41,6 +41,14 @@ pub struct Vouched {
     through: u64,
 }
 
+/// It stays the same for as long as some trusted server has vouched for the mirror's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Continuity {
+    pub era: Era,
+    /// How many comparisons have begun while none did.
+    losses: u64,
+}
+
 /// A server that has answered `probe` under the mirror's identity, and has yet to be compared.
 pub struct Candidate {
     probe: Probe,
@@ -99,6 +107,18 @@ impl Members {
     /// dropping what it had copied.
     pub fn doubts(&self) -> u64 {
         self.doubts.load(SeqCst)
+    }
+
+    pub fn continuity(&self) -> Continuity {
+        Continuity {
+            era: self.vouched.borrow().era,
+            losses: self.losses.load(SeqCst),
+        }
+    }
+
+    /// Waits for the end of any comparison that is under way.
+    pub async fn await_comparison(&self) {
+        drop(self.comparing.lock().await);
     }
 
     /// Finds out whether an answer comes from the mirror's history, or is a vote for another.
@@ -380,6 +400,7 @@ impl Members {
             let mut recent = self.recent.lock();
             ensure!(recent.era == probe.era, "this cache is starting over");
             recent.fences += u64::from(trusted != Trusted::Vouch);
+            (self.losses).fetch_add(u64::from(trusted != Trusted::Vouch), SeqCst);
             recent.clone()
         };
         let is_whole = recent.copied_at.is_some();
@@ -463,6 +484,15 @@ impl Upstream {
     /// Whether `member` is etcd itself, and no server of Tidemark's.
     pub(in crate::upstream) fn is_etcd(&self, member: &Member) -> bool {
         self.proof.store_kind().is_etcd() && !member.is_cache.load(Relaxed)
+    }
+
+    /// Waits until a probe that begins after this call has been believed, whatever the mirror holds.
+    pub async fn await_new_probe(&self) {
+        // Such a probe vouches for a connection that is made now.
+        let serial = self.members.connections.fetch_add(1, SeqCst) + 1;
+        let mut vouched = self.members.vouched.subscribe();
+        self.proof.request_probe();
+        _ = vouched.wait_for(|it| it.through >= serial).await;
     }
 
     /// A new connection to `member` that leads to the history of `era`. If the history has been
