@@ -9,6 +9,7 @@ mod attributes;
 mod audit;
 mod body;
 mod caller;
+pub mod checks;
 mod fallback;
 mod floor;
 mod flow_control;

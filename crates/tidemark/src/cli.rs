@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
+use tidemark_gateway::checks;
 
 use crate::logging::Logging;
 use crate::{
@@ -64,6 +65,13 @@ pub enum Command {
         after_help = "Examples:\n  tidemark status\n  tidemark status --endpoints http://127.0.0.1:7400 --cache-urls http://127.0.0.1:7420"
     )]
     Status(status::Options),
+    /// Compare what caches serve from memory with what kube-apiserver serves, in lists and watches
+    #[command(after_help = "\
+Examples:
+  tidemark verify --kubeconfig /etc/kubernetes/admin.conf --cache-urls https://10.0.0.1:7443
+  tidemark verify --kubeconfig /etc/kubernetes/admin.conf --cache-urls https://10.0.0.1:7443 \\
+      --repeat --metrics-listen 0.0.0.0:7444")]
+    Verify(checks::verify::Options),
     /// Show who reads and writes what, across all caches
     #[command(after_help = "\
 Columns:

@@ -29,6 +29,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::CommandFactory;
 use tidemark_consensus::Fatal;
+use tidemark_gateway::checks;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -119,6 +120,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Resolve(options) => resolve::run(options).await,
         Command::Member(command) => operate::member(command).await,
         Command::Status(options) => status::run(options).await,
+        Command::Verify(options) => checks::verify::run(options, on_signal()?).await,
         Command::Top(options) => top::run(options).await,
         Command::Limit(options) => limit::run(options),
         Command::Put(options) => client::put(options).await,

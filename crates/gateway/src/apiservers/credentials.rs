@@ -116,7 +116,7 @@ impl Credentials {
     }
 }
 
-fn client_config(
+pub fn client_config(
     authorities: &Arc<Authorities>,
     identity: Option<&[PemFile; 2]>,
 ) -> anyhow::Result<ClientConfig> {

@@ -38,11 +38,12 @@ use tokio::time::{sleep, timeout};
 
 pub use self::as_caller::{AsCaller, Sent};
 pub use self::client_authorities::ClientAuthorities;
-pub use self::credentials::Lane;
 use self::credentials::{Credentials, Files};
+pub use self::credentials::{Lane, client_config};
 pub use self::dedicated::Dedicated;
 pub use self::front_proxy::{FORBIDDEN_PATH, USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
+pub use self::kubeconfig::Kubeconfig;
 pub use self::named_authorities::{NamedAuthorities, Subjects};
 pub use self::pinned::Pinned;
 pub use self::process::Lineup;

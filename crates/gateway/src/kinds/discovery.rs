@@ -15,7 +15,7 @@ use crate::apiservers::{ApiServers, JSON, Query};
 pub const SERVICES_PREFIX: &str = "apiregistration.k8s.io/apiservices/";
 pub const SERVICES_PATH: &str = "/apis/apiregistration.k8s.io/v1/apiservices";
 /// Before 1.30 there is only the second.
-const AGGREGATED: &str = "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList,\
+pub const AGGREGATED: &str = "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList,\
     application/json;g=apidiscovery.k8s.io;v=v2beta1;as=APIGroupDiscoveryList";
 
 /// The name of the APIService that decides who serves a version of a group.
@@ -46,19 +46,25 @@ pub async fn listable_kinds(servers: &ApiServers) -> anyhow::Result<Vec<Kind>> {
     let mut kinds = Vec::new();
     for path in ["/api", "/apis"] {
         let document: Value = servers.ask(Query::get(path, AGGREGATED)).await?.json()?;
-        for group in elements(&document["items"]) {
-            for version in elements(&group["versions"]) {
-                let is_listable =
-                    |resource: &&Value| elements(&resource["verbs"]).any(|verb| verb == "list");
-                let resources = elements(&version["resources"]).filter(is_listable);
-                kinds.extend(resources.map(|resource| Kind {
-                    group: string(&group["metadata"]["name"]),
-                    version: string(&version["version"]),
-                    plural: string(&resource["resource"]),
-                    ..Kind::default()
-                }));
-            }
-        }
+        kinds.extend(kinds_with_verb(&document, "list"));
     }
     Ok(kinds)
+}
+
+/// The kinds of an [`AGGREGATED`] discovery document that have this verb.
+pub fn kinds_with_verb(document: &Value, verb: &str) -> Vec<Kind> {
+    let has_verb = |resource: &&Value| elements(&resource["verbs"]).any(|it| it == verb);
+    let mut kinds = Vec::new();
+    for group in elements(&document["items"]) {
+        for version in elements(&group["versions"]) {
+            let resources = elements(&version["resources"]).filter(has_verb);
+            kinds.extend(resources.map(|resource| Kind {
+                group: string(&group["metadata"]["name"]),
+                version: string(&version["version"]),
+                plural: string(&resource["resource"]),
+                ..Kind::default()
+            }));
+        }
+    }
+    kinds
 }

@@ -7,7 +7,7 @@
 mod archive;
 mod defaults;
 mod definitions;
-mod discovery;
+pub(crate) mod discovery;
 mod first_floor;
 mod json;
 mod late_servers;

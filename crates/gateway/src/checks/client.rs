@@ -1,0 +1,177 @@
+//! Reads from kube-apiserver or from a cache, as a kubeconfig's user.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use axum::body::Body;
+use bytes::Bytes;
+use http::header::{ACCEPT, AUTHORIZATION, RETRY_AFTER, USER_AGENT};
+use http::{Request, Response, StatusCode, Uri};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use rustls::pki_types::ServerName;
+use serde_json::Value;
+use tidemark_net::{PemFile, Security, parse_url};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::apiservers::handshake::start_http2;
+use crate::apiservers::{Kubeconfig, client_config};
+use crate::protobuf::{text, unwrap_envelope};
+
+/// kube-apiserver ends a request that is no watch after a minute.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
+/// A server that says "too many requests" this often in a row has other work to do.
+const MAX_TRIES: usize = 10;
+
+/// Where kube-apiserver is, and as whom to read.
+#[derive(clap::Args)]
+pub struct Access {
+    /// Kubeconfig of an administrator, with a client certificate or a token
+    #[arg(long, value_name = "FILE")]
+    kubeconfig: PathBuf,
+    /// kube-apiserver itself, if the kubeconfig leads to the caches
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    apiserver: Option<String>,
+}
+
+/// One server. Each request reads the files again and dials anew, so a run outlasts credentials and servers.
+pub struct Client {
+    pub url: String,
+    kubeconfig: PathBuf,
+    server_name: Option<String>,
+    /// `None` stands for the kubeconfig's.
+    authority: Option<PathBuf>,
+}
+
+/// An answer that is not a success.
+#[derive(Debug)]
+pub struct Refused {
+    pub status: StatusCode,
+    message: String,
+}
+
+impl Access {
+    pub fn apiserver(&self) -> anyhow::Result<Client> {
+        let kubeconfig = Kubeconfig::read(&self.kubeconfig)?;
+        let url = self.apiserver.clone().unwrap_or(kubeconfig.server);
+        Ok(Client {
+            server_name: kubeconfig.server_name,
+            ..self.cache(&url, None)?
+        })
+    }
+
+    pub fn cache(&self, url: &str, authority: Option<PathBuf>) -> anyhow::Result<Client> {
+        let url = parse_url(url)?;
+        ensure!(url.starts_with("https://"), "{url} must begin with https");
+        Ok(Client {
+            url,
+            kubeconfig: self.kubeconfig.clone(),
+            server_name: None,
+            authority,
+        })
+    }
+}
+
+impl Client {
+    /// A successful answer, as soon as it begins. The error of any other is a [`Refused`].
+    pub async fn open(&self, path: &str, accept: &str) -> anyhow::Result<Response<Incoming>> {
+        let opening = async {
+            let mut response = self.send(path, accept).await?;
+            for _ in 1..MAX_TRIES {
+                if response.status() != StatusCode::TOO_MANY_REQUESTS {
+                    break;
+                }
+                let hint = response.headers().get(RETRY_AFTER);
+                let seconds = hint.and_then(|it| it.to_str().ok()?.parse().ok());
+                sleep(Duration::from_secs(seconds.unwrap_or(1))).await;
+                response = self.send(path, accept).await?;
+            }
+            match response.status() {
+                status if status.is_success() => Ok(response),
+                status => {
+                    let message = message_in(&response.collect().await?.to_bytes());
+                    bail!(Refused { status, message })
+                }
+            }
+        };
+        self.in_time(opening).await
+    }
+
+    /// The whole body of a successful answer.
+    pub async fn get(&self, path: &str, accept: &str) -> anyhow::Result<Bytes> {
+        let body = self.open(path, accept).await?.into_body();
+        self.in_time(async { Ok(body.collect().await?.to_bytes()) })
+            .await
+    }
+
+    pub async fn get_json(&self, path: &str, accept: &str) -> anyhow::Result<Value> {
+        serde_json::from_slice(&self.get(path, accept).await?)
+            .with_context(|| format!("{}{path} is not JSON", self.url))
+    }
+
+    /// Bounds a step of a request, and names this server in its error.
+    pub async fn in_time<T>(
+        &self,
+        step: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let outcome = timeout(REQUEST_TIMEOUT, step).await.context("no answer");
+        (outcome.and_then(|it| it)).with_context(|| format!("cannot read from {}", self.url))
+    }
+
+    async fn send(&self, path: &str, accept: &str) -> anyhow::Result<Response<Incoming>> {
+        let kubeconfig = Kubeconfig::read(&self.kubeconfig)?;
+        let authorities = match &self.authority {
+            Some(file) => PemFile::read(file)?.authorities()?,
+            None => kubeconfig.authority.authorities()?,
+        };
+        let mut tls = client_config(&Arc::new(authorities), kubeconfig.certificate.as_ref())?;
+        tls.alpn_protocols = vec![b"h2".into()];
+        let uri: Uri = format!("{}{path}", self.url).parse()?;
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let name = ServerName::try_from(self.server_name.as_deref().unwrap_or(host).to_owned())?;
+
+        let socket = Security::default().connect_tcp(&self.url).await?;
+        let stream = TlsConnector::from(Arc::new(tls)).connect(name, socket);
+        let stream = stream.await.context("the TLS handshake failed")?;
+        let has_http2 = stream.get_ref().1.alpn_protocol().is_some();
+        ensure!(has_http2, "it does not serve HTTP/2");
+        let agent = concat!("tidemark-check/", env!("CARGO_PKG_VERSION"));
+        let mut request = (Request::get(uri).header(ACCEPT, accept)).header(USER_AGENT, agent);
+        if let Some(token) = kubeconfig.token {
+            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let mut sender = start_http2(stream, drop).await?;
+        Ok(sender.send_request(request.body(Body::empty())?).await?)
+    }
+}
+
+/// Whether a cache has made this answer itself.
+pub fn is_from_memory<B>(response: &Response<B>) -> bool {
+    response.headers().contains_key("tidemark-revision")
+}
+
+/// The status of the answer that caused `error`, if one did.
+pub fn status_of(error: &anyhow::Error) -> Option<StatusCode> {
+    error.downcast_ref().map(|it: &Refused| it.status)
+}
+
+/// The message of a `Status` in either encoding, or else the start of the text.
+fn message_in(body: &[u8]) -> String {
+    const MESSAGE: u32 = 3;
+    let in_json = || {
+        let status: Value = serde_json::from_slice(body).ok()?;
+        status["message"].as_str().map(str::to_owned)
+    };
+    let in_protobuf = unwrap_envelope(body).map(|status| text(status, &[MESSAGE]));
+    (in_protobuf.or_else(in_json))
+        .unwrap_or_else(|| format!("{:.200}", String::from_utf8_lossy(body).trim()))
+}
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}: {}", self.status, self.message)
+    }
+}

@@ -1,0 +1,4 @@
+//! The commands by which an operator gains trust before any client uses a cache. They only read.
+
+mod client;
+pub mod verify;
