@@ -14,7 +14,7 @@ Its consistent lists had the old first object for good, and a watcher got only t
 **Fix.** Only the revision right after a watch's start can be affected.
 
 - The long watch has that revision counted too. The second watch starts one revision earlier, and if that is refused, a list at the revision decides.
-- A replay starts one revision early (`reflector/replay.rs`). If that is refused it starts at the revision itself, where a new watch cache may have begun, and gives up if the very next revision has a change.
+- A replay starts one revision early (`reflector/replay.rs`). If that is refused it starts at the revision itself, where a new watch cache may have begun, and gives up if the very next revision has a change, unless [fewer than 100 are remembered](first_change_expires_resume.md).
 
 **Cost.** One more dial for a move, if the next revision changed the kind. A resume at a new cache reaches back one change less, if it starts right before that change.
 

@@ -3,6 +3,7 @@
 //! A watch cache takes in and forgets the changes of one revision one at a time. So a watch can lack the start
 //! of the oldest revision that is remembered, and the rest of the one in which it opens.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,9 +21,13 @@ use crate::apiservers::{Dedicated, Query, SPREAD};
 use crate::kinds::wire::Wire;
 use crate::showing::{Replayed, WatchCache};
 
+/// A watch cache that has forgotten any change still holds at least this many.
+const FEWEST_REMEMBERED: usize = 100;
+
 /// How a process has answered.
 enum Opening {
-    Accepted(Box<Wire<Incoming>>, Option<Replayed>),
+    /// With what has been read of the watch. That is nothing only if it has ended.
+    Accepted(Box<Wire<Incoming>>, VecDeque<Replayed>),
     /// With the oldest revision after which it has all changes, or zero if it names none.
     Refused(i64),
 }
@@ -62,6 +67,27 @@ impl OpenedIn {
     }
 }
 
+/// Reads on in a watch of all that its process remembers, which begins with a change at `oldest`. If a
+/// bookmark comes after only a few changes, the process has forgotten none, and so has all of that revision.
+async fn unless_it_has_forgotten(
+    mut wire: Box<Wire<Incoming>>,
+    mut read: VecDeque<Replayed>,
+    oldest: i64,
+) -> Opening {
+    while read.len() < FEWEST_REMEMBERED {
+        match wire.replayed().await {
+            Some(change @ Replayed::Change(_)) => read.push_back(change),
+            Some(bookmark @ Replayed::Through(_)) => {
+                read.push_back(bookmark);
+                return Opening::Accepted(wire, read);
+            }
+            Some(Replayed::TooOld) => break,
+            None => return Opening::Accepted(wire, VecDeque::new()),
+        }
+    }
+    Opening::Refused(oldest)
+}
+
 impl KindUpstream {
     /// A watch that has the start of the revision after `after`. It may begin with earlier changes.
     async fn open_replay(&self, connection: &mut Dedicated<'_>, after: i64) -> Option<Opening> {
@@ -76,16 +102,14 @@ impl KindUpstream {
                     wire.replayed().await;
                     Opening::Refused(wire.oldest_accepted)
                 }
-                first => Opening::Accepted(Box::new(wire), first),
+                first => Opening::Accepted(Box::new(wire), first.into_iter().collect()),
             })
         };
         Some(match open(after - 1).await? {
             // The watch cache may have begun at that very revision, or may have forgotten up to it and beyond.
             Opening::Refused(oldest) if oldest <= after => match open(after).await? {
-                Opening::Accepted(_, Some(Replayed::Change(first)))
-                    if first.version.revision == after + 1 =>
-                {
-                    Opening::Refused(after + 1)
+                Opening::Accepted(wire, read) if matches!(read.front(), Some(Replayed::Change(it)) if it.version.revision == after + 1) => {
+                    unless_it_has_forgotten(wire, read, after + 1).await
                 }
                 opening => opening,
             },
@@ -131,15 +155,16 @@ impl WatchCache for KindUpstream {
                 let mut opened_in = OpenedIn { revisions: before..reached.unwrap_or(i64::MAX), after, shown: None };
                 let began = Instant::now();
                 let deadline = began + SHORT_WATCH_LIMIT;
-                let (mut wire, mut next) = match timeout_at(deadline, upstream.open_replay(&mut connection, after)).await {
-                    Ok(Some(Opening::Accepted(wire, first))) => (wire, first),
+                let (mut wire, mut read) = match timeout_at(deadline, upstream.open_replay(&mut connection, after)).await {
+                    Ok(Some(Opening::Accepted(wire, read))) => (wire, read),
                     Ok(Some(Opening::Refused(oldest))) => {
                         refusals.push(oldest);
                         continue;
                     }
                     _ => continue,
                 };
-                // Only a kind without a watch cache shows nothing until its watch times out.
+                let mut next = read.pop_front();
+                // Only a watch that gets no bookmarks shows nothing until it times out.
                 if next.is_none() && began.elapsed().as_secs() < SHORT_WATCH_SECONDS {
                     continue;
                 }
@@ -150,7 +175,10 @@ impl WatchCache for KindUpstream {
                         upstream.lacks_bookmarks.store(false, Relaxed);
                     }
                     yield replayed;
-                    next = timeout_at(deadline, wire.replayed()).await.ok().flatten();
+                    next = match read.pop_front() {
+                        None => timeout_at(deadline, wire.replayed()).await.ok().flatten(),
+                        next => next,
+                    };
                 }
                 let has_timed_out = wire.has_ended_cleanly && began.elapsed().as_secs() >= SHORT_WATCH_SECONDS;
                 upstream.lacks_bookmarks.store(has_timed_out && !has_bookmark, Relaxed);
