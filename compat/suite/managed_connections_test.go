@@ -208,8 +208,7 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 
 		run("a reopened watch meets an old schema", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path := bolts
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			proxy.leadTo(late)
 			proxy.breakLongWatches()
 			awaitOddRequest(t, proxy)
@@ -242,8 +241,7 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 			run("the next process has other "+name, func(t *testing.T, reader managedReader, proxy *processProxy) {
 				const path = "/api/v1/namespaces/default/configmaps"
 				write(t, "POST", path, `{"metadata":{"name":"lost-in-`+name+`"},"data":{"a":"old-value-of-`+name+`"}}`)
-				_, revision := reader.fromMemory(path)
-				next := reader.watch(path+"?labelSelector=none&", revision)
+				next, _ := reader.listAndWatch(path, "labelSelector=none&")
 				proxy.leadTo(process)
 				proxy.breakLongWatches()
 				awaitOddRequest(t, proxy)
@@ -255,8 +253,7 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 
 		run("no change passes that of its CRD", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, addColour := define(t, "nail")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?timeoutSeconds=3&", revision)
+			next, _ := reader.listAndWatch(path, "timeoutSeconds=3&")
 			failSurveys := func(w http.ResponseWriter, request *http.Request) bool {
 				if request.URL.RequestURI() == definitions {
 					w.WriteHeader(http.StatusTooManyRequests)
@@ -310,8 +307,7 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 		run("a large change arrives slowly", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, _ := define(t, "beam")
 			proxy.leadTo(oddProcess{isSlow: true})
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			write(t, "PATCH", path+"/a", `{"weight":"`+strings.Repeat("x", 10_000)+`"}`)
 			putInUse(reader, path)
 			assert.Contains(t, next(), "MODIFIED")
@@ -330,8 +326,7 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 		})
 
 		run("new connections are refused", func(t *testing.T, reader managedReader, proxy *processProxy) {
-			_, revision := reader.fromMemory("/api/v1/pods")
-			next := reader.watch("/api/v1/pods?", revision)
+			next, _ := reader.listAndWatch("/api/v1/pods", "")
 			proxy.leadTo(oddProcess{refusesConnections: true})
 			proxy.breakLongWatches()
 			assert.Contains(t, next(), `"code":410`)
@@ -425,11 +420,7 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 			reader.fromMemory(latest)
 			// A new definition settles for a second.
 			time.Sleep(5 * time.Second)
-			// A watch cache that began only at the listed revision would meet first_change_expires_resume.
-			require.Eventually(t, func() bool {
-				_, events := fetch(t, client, "GET", cluster.URL()+path+"?watch=1&resourceVersion=0&timeoutSeconds=1", "")
-				return strings.Contains(events, `"ADDED"`)
-			}, harness.Patience, 20*time.Millisecond)
+			awaitWatchCache(t, client, cluster.URL()+path)
 			paint(t, path, "blue")
 			_, list := fetch(t, client, "GET", cluster.URL()+path, "")
 			_, revision := partsOfList(t, list)

@@ -131,6 +131,8 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			for _, name := range names {
 				create(name)
 			}
+			// After this write of another kind, the first list needs no second look.
+			write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"generateName":"later"}}`)
 			return path, create
 		}
 		cluster.Kubectl("create serviceaccount limited")
@@ -162,8 +164,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			proxy.answer(isLongWatch, func(w http.ResponseWriter, request *http.Request) {
 				forwarder.ServeHTTP(&oneDeletion{ResponseWriter: w}, request)
 			})
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
 			require.EqualValues(t, 3, sure(etcd.Delete(t.Context(), "/registry/example.com/nuts/", clientv3.WithPrefix())).Deleted)
 			require.Contains(t, next(), "DELETED")
@@ -197,8 +198,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("a watch moves inside a revision", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "spring", "gone-1", "gone-2")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			hasOpened := openInsideRevision(t, proxy, "spring", create)
 			proxy.breakLongWatches()
 			require.Eventually(t, hasOpened, harness.Patience, time.Millisecond)
@@ -215,8 +215,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			name := fmt.Sprint("a moved watch leaves out a change that is overwritten, and a second watch works: ", hasSecondWatch)
 			run(name, func(t *testing.T, reader managedReader, proxy *processProxy) {
 				path, create := define(t, kind, "gone-1", "gone-2")
-				_, revision := reader.fromMemory(path)
-				next := reader.watch(path+"?", revision)
+				next, _ := reader.listAndWatch(path, "")
 				etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
 				uid := cluster.Kubectl("get --raw " + path + "/gone-2")
 				uid = regexp.MustCompile(`"uid":"[^"]+"`).FindString(uid)
@@ -319,8 +318,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("the changes during a move reach watchers", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "dent", "a")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			var isTaken atomic.Bool
 			proxy.answer(func(request *http.Request) bool {
 				return isLongWatch(request) && !isTaken.Swap(true)
@@ -338,8 +336,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("watchers do not wait for a frozen list", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "bolt", "a")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			var hasFrozen atomic.Bool
 			process := proxy.leadTo(oddProcess{}).Load()
 			proxy.answer(func(request *http.Request) bool {
@@ -353,10 +350,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("a change of another history neither hides it nor reaches watchers", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, _ := define(t, "tack", "lost-one")
-			// After this write of another kind, the first list needs no second look.
-			define(t, "stud")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			proxy.leadTo(oddProcess{refusesConnections: true})
 			proxy.breakLongWatches()
 			write(t, "DELETE", path+"/lost-one", "")
@@ -377,8 +371,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 		run("a compacted list expires no watcher while the watch stays", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "screw", "a")
 			breakLister := proxy.noteLister()
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			var wasRefused atomic.Bool
 			proxy.answer(isExactList, func(w http.ResponseWriter, request *http.Request) {
 				w.WriteHeader(http.StatusGone)
@@ -400,8 +393,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("nothing is taken from a new watch whose start is compacted", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "spike", "a")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, revision := reader.listAndWatch(path, "")
 			proxy.leadTo(oddProcess{refusesConnections: true})
 			proxy.breakLongWatches()
 			create("b")
@@ -419,8 +411,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("a failed probe after a CRD's change expires no later list", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, create := define(t, "clasp", "a")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, revision := reader.listAndWatch(path, "")
 			// A survey probes before it fetches the changed CRD, so the probes fail only after that one.
 			var isSurveyed atomic.Bool
 			proxy.answer(func(request *http.Request) bool {
@@ -503,8 +494,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("the last deletions outlast a late reading of their CRD", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, _ := define(t, "rivet", "a")
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			var hasFoundItGone atomic.Bool
 			var laterReadings atomic.Int64
 			proxy.answer(func(request *http.Request) bool {
@@ -552,8 +542,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 		run("only the process that listed is replaced", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			path, _ := define(t, "hook", "old-form")
 			breakLister := proxy.noteLister()
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?", revision)
+			next, _ := reader.listAndWatch(path, "")
 			proxy.leadTo(oddProcess{from: "old-form", to: "new-form"})
 			breakLister()
 			assert.Contains(t, next(), `"code":410`)
@@ -563,8 +552,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 
 		run("a changed service does not wait for the fetch of the one before", func(t *testing.T, reader managedReader, proxy *processProxy) {
 			const path = "/api/v1/namespaces/default/services"
-			_, revision := reader.fromMemory(path)
-			next := reader.watch(path+"?labelSelector=fetched&", revision)
+			next, _ := reader.listAndWatch(path, "labelSelector=fetched&")
 			fetchingSecond := make(chan struct{})
 			noteSecond := sync.OnceFunc(func() { close(fetchingSecond) })
 			proxy.answer(func(request *http.Request) bool {
@@ -660,11 +648,7 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			_, revision := partsOfList(t, list)
 			write(t, "POST", path, `{"metadata":{"name":"missed"}}`)
 			write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"name":"later"}}`)
-			event := `"code":429`
-			for strings.Contains(event, `"code":429`) {
-				event = reader.watch(path+"?", revision)()
-			}
-			assert.Contains(t, event, `"missed"`)
+			assert.Contains(t, reader.watch(path+"?", revision)(), `"missed"`)
 		})
 
 		secondPage := func(t *testing.T, first managedReader, kind string) string {

@@ -51,10 +51,40 @@ func (r managedReader) fromMemory(path string) (items, revision string) {
 	return items, revision
 }
 
-// watch returns the function that gives each next event.
+// watch returns the function that gives each next event. It asks again after a 429, as an informer does.
 func (r managedReader) watch(path, revision string) func() string {
-	request := sure(http.NewRequestWithContext(harness.Context(r.t), "GET", r.url+path+"watch=true&resourceVersion="+revision, nil))
-	lines := bufio.NewReader(sure(r.client.Do(request)).Body)
+	return eventsOf(r.openWatch(path, revision))
+}
+
+// listAndWatch returns once a list and a watch from its revision have both come from memory. A slow review gets
+// a watch forwarded, and no fault at the cache would reach that one.
+func (r managedReader) listAndWatch(path, query string) (next func() string, revision string) {
+	harness.Eventually(r.t, func() error {
+		_, revision = r.fromMemory(path)
+		response := r.openWatch(path+"?"+query, revision)
+		if next = eventsOf(response); response.Header.Get(fromMemoryHeader) == "" {
+			response.Body.Close()
+			return fmt.Errorf("the watch of %s does not come from memory: %s", path, response.Status)
+		}
+		return nil
+	})
+	return next, revision
+}
+
+func (r managedReader) openWatch(path, revision string) (response *http.Response) {
+	harness.Eventually(r.t, func() error {
+		request := sure(http.NewRequestWithContext(harness.Context(r.t), "GET", r.url+path+"watch=true&resourceVersion="+revision, nil))
+		if response = sure(r.client.Do(request)); response.StatusCode == http.StatusTooManyRequests {
+			defer response.Body.Close()
+			return fmt.Errorf("%s: %s", path, sure(io.ReadAll(response.Body)))
+		}
+		return nil
+	})
+	return response
+}
+
+func eventsOf(response *http.Response) func() string {
+	lines := bufio.NewReader(response.Body)
 	return func() string {
 		line, _ := lines.ReadString('\n')
 		return line
