@@ -72,7 +72,7 @@ Here a short watch only names empty ranges, and is dropped after 32 events.
 Ten bugs of 0.6.0 came from letting one connection vouch for another. No process has a name in this mode, so three rules replace that trust. The figures below are from before them.
 
 1. **Objects come from a connection that has itself been checked:** its release, its store's revision, and a changed CRD's schema.
-2. **Objects are trusted while the process that listed them and the one that watches them both run.** The watch is read during a list. A list has its own connection, which stays open afterwards. When either connection is lost, or all those for proofs are, the kind is listed exactly at the position. No newer state is served until that list has equalled the cache's in names, revisions and bytes. A new watch is compared where it began, and its changes and bookmarks are held back until then. Watchers get 410 if the list differs, or if etcd has compacted that revision.
+2. **Objects are trusted while the process that listed them and the one that watches them both run.** The watch is read during a list. A list has its own connection, which stays open afterwards. When either connection is lost, or all those for proofs are, the kind is listed exactly at the position. No newer state is served until that list has equalled the cache's in names, revisions and bytes. A new watch is compared where it began, and its changes and bookmarks are held back until [a whole list](bugs/stalled_revision_skips_rewritten_version.md) has done that. Watchers get 410 if the list differs, or if etcd has compacted that revision.
 3. **A custom kind's revision is published only after its CRD and APIService have been read** at or past it.
 
 | Option | Verdict |

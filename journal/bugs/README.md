@@ -361,7 +361,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore that undoes a move, running caches list no objects](restore_before_move_lists_nothing.md)
 - [A write that mends one item's null can store a new null in another](stored_null_moves_to_other_item.md)
 - [With only the API, a cache whose watch opens inside a transaction loses the rest of it for good](watch_inside_revision_loses_its_rest.md)
-- [With only the API, a watcher misses a version if the cache's watch moves inside a transaction](moved_watch_skips_rewritten_version.md) (**open**)
+- [With only the API, a watcher misses a version if the cache's watch moves inside a transaction](moved_watch_skips_rewritten_version.md)
+- [With only the API, a watcher missed a version if kube-apiserver stalled inside the last transaction of an idle etcd](stalled_revision_skips_rewritten_version.md)
 - [With only the API, a consistent list can show part of a transaction if two watches stop at the same change](short_watch_passes_part_of_revision.md)
 - [With only the API, an exact list is taken for whole while kube-apiserver's watch cache is stuck inside its revision](list_from_stuck_watch_cache.md)
 - [With only the API, a change is lost if kube-apiserver has forgotten half of its transaction](watch_cache_forgets_half_a_revision.md)
@@ -768,7 +769,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
-- [With only the API, a resume from just before a kind's first change gets 410](first_change_expires_resume.md) (**open**)
+- [With only the API, a resume from just before a kind's first change got 410](first_change_expires_resume.md)
 - [Where etcd's metrics are at another port, the upgrade from 0.7.0 expires a resume](upgrade_with_split_ports_expires_resume.md) (**open**)
 - [Beside a cache of 0.7.0, a restore without the bump makes resources wait for a second acceptance](old_cache_makes_resource_wait_after_restore.md)
 - [A watch that left during a backlog ended at a large revision](leaving_watch_ends_at_large_revision.md)

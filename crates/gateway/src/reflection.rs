@@ -40,7 +40,7 @@ pub enum News {
     Listed(List),
     /// A [`Replayed::Through`] may repeat an earlier revision. More changes of the latest may follow.
     Watched(Replayed),
-    /// Another watch has taken over. What it brings is held back.
+    /// A watch has begun, or may lack a change. What it brings from now on is held back.
     Moved,
     /// What the earliest such watch has brought may be published.
     Compared,

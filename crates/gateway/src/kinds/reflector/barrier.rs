@@ -50,6 +50,8 @@ pub struct Barrier {
     doubts: Doubt,
     /// As many of those as a list has cleared.
     cleared: Doubt,
+    /// The revision of the latest list, if that may lack a part of it. It vouches for no later revision.
+    unsure: Option<i64>,
     /// The position at which the objects last came into doubt.
     trusted_until: Option<i64>,
     /// The latest [`crate::apiservers::Link::epoch`] that has been used.
@@ -92,6 +94,7 @@ impl Barrier {
             opened_by: None,
             doubts: Doubt(1),
             cleared: Doubt(0),
+            unsure: None,
             trusted_until: None,
             epoch: 0,
         }
@@ -229,8 +232,23 @@ impl Barrier {
 
     /// A list of all of `revision` has equalled the cache's objects.
     pub fn clear(&mut self, doubt: Doubt, revision: i64) {
-        self.cleared = doubt;
+        (self.cleared, self.unsure) = (doubt, None);
         self.deliver(Mark::whole(revision));
+    }
+
+    /// The same for a list that may lack a part of `revision`, which is the store's latest. It is due
+    /// again as soon as the position has passed that.
+    pub fn clear_for_now(&mut self, doubt: Doubt, revision: i64) {
+        (self.cleared, self.unsure) = (doubt, Some(revision));
+        self.deliver(Mark::whole(revision));
+    }
+
+    /// Takes back [`Self::clear_for_now`]. This is no new doubt, so a list of the same revision clears it.
+    pub fn list_again(&mut self) {
+        if let Some(revision) = self.unsure.take() {
+            self.trusted_until = Some(revision);
+            self.cleared.0 -= 1;
+        }
     }
 
     pub fn arrive(&mut self) -> Ticket {
@@ -310,6 +328,9 @@ impl Barrier {
         while let Some(index) = (self.quiet_ranges.iter()).position(|it| it.0 <= self.position) {
             let (_, through) = self.quiet_ranges.remove(index).expect("it was found");
             self.position = self.position.max(through);
+        }
+        if self.unsure.is_some_and(|it| it < self.position()) {
+            self.list_again();
         }
         let reached = self.answers.iter().filter(|it| it.1 <= self.last_whole());
         self.reached = reached.fold(self.reached, |highest, it| highest.max(it.0));

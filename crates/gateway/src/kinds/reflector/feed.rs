@@ -79,16 +79,11 @@ impl KindUpstream {
         let mut opened = Ok(Some(first));
         let (mut misses, mut last_well, mut stall) = (0, Instant::now(), FIRST_STALL);
         let position = || self.prover.with_barrier(|it| it.position());
-        let mut has_watched = false;
         loop {
             let (began, before) = (Instant::now(), position());
             let is_miss = match opened {
                 Ok(Some(watch)) => {
-                    if std::mem::replace(&mut has_watched, true) {
-                        self.open_seam(|_| {}).await;
-                    } else {
-                        self.prover.open_watch();
-                    }
+                    self.open_seam(|_| {}).await;
                     let end = self.relay(watch, stall).await;
                     self.prover.with_barrier(Barrier::lose_watch);
                     if end == End::MayLackChanges {
@@ -209,7 +204,7 @@ impl KindUpstream {
             self.room.send_modify(|it| *it -= news.room_taken());
             // In this order, so that no position is announced ahead of a change below it.
             _ = self.news.send(News::Watched(news)).await;
-            // A list at this very revision shows what is missing, before later changes can overwrite it.
+            // Later changes could overwrite what is missing, so they wait for a whole list of this revision.
             if needs_list {
                 self.open_seam(|it| {
                     it.raise_doubt();

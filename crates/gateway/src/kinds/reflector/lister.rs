@@ -55,9 +55,9 @@ enum Outcome {
 }
 
 impl KindUpstream {
-    /// Gives the cache the objects at `start`, and compares them again whenever they are in doubt.
-    pub async fn keep_listing(&self, start: i64) -> Unlisted {
-        let (prover, mut first) = (&self.prover, Some(start));
+    /// Gives the cache the objects where the first watch began, and compares them again whenever they are in doubt.
+    pub async fn keep_listing(&self) -> Unlisted {
+        let (prover, mut is_first) = (&self.prover, true);
         let position = || prover.with_barrier(|it| it.position());
         let (mut misses, mut next_list) = (0, Instant::now());
         let mut failing_since = None::<Instant>;
@@ -74,7 +74,7 @@ impl KindUpstream {
                 failure => {
                     // Starting over would not help watchers who still get their changes.
                     let is_miss = matches!(failure, Ok(_) | Err(Failure::Found(_)));
-                    misses += usize::from(is_miss || first.is_some());
+                    misses += usize::from(is_miss || is_first);
                     if self.seams.oldest().is_some() {
                         failing_since.get_or_insert_with(Instant::now);
                     }
@@ -87,57 +87,53 @@ impl KindUpstream {
                 continue;
             }
             misses = 0;
-            let seam = self.seams.oldest().filter(|_| first.is_none());
+            let seam = self.seams.oldest();
             let Seam { revision, doubt } = seam.unwrap_or(Seam {
-                revision: first.unwrap_or_else(position),
+                revision: position(),
                 doubt,
             });
             let silence = failing_since.is_none().then_some(SILENCE);
-            let purpose = first.map_or(Purpose::Compare { silence }, |_| Purpose::Begin);
-            let outcome = self
-                .list(&mut connection, revision, purpose, STANDSTILL)
-                .await;
+            let purpose = match is_first {
+                true => Purpose::Begin,
+                false => Purpose::Compare { silence },
+            };
+            let outcome = self.list(&mut connection, revision, purpose).await;
             next_list = Instant::now() + LIST_GAP;
             failing_since = outcome
                 .is_err()
                 .then(|| failing_since.unwrap_or_else(Instant::now));
-            if matches!(outcome, Ok(Outcome::Equal { .. }))
-                && seam.is_some_and(|it| self.seams.close(it))
-            {
-                _ = self.news.send(News::Compared).await;
-            }
             match outcome {
-                Ok(Outcome::Equal { is_surely_whole }) => {
-                    first = None;
+                // The watch may never bring the rest of that revision, so its seam stays open. Watchers
+                // wait for nothing meanwhile, since the store has no later change.
+                Ok(Outcome::Equal {
+                    is_surely_whole: false,
+                }) if seam.is_some() => {
+                    (is_first, next_list) = (false, Instant::now());
+                    prover.with_barrier(|it| it.clear_for_now(doubt, revision));
+                    self.announce().await;
+                    tokio::select! {
+                        _ = self.passes(&mut connection, revision, Read::ExactList, Duration::MAX) => {}
+                        _ = prover.next_doubt() => {}
+                    }
+                    prover.with_barrier(Barrier::list_again);
+                }
+                Ok(Outcome::Equal { .. }) => {
+                    is_first = false;
+                    if seam.is_some_and(|it| self.seams.close(it)) {
+                        _ = self.news.send(News::Compared).await;
+                    }
                     if self.seams.oldest().is_some() {
                         continue;
                     }
                     prover.with_barrier(|it| it.clear(doubt, revision));
                     self.announce().await;
-                    let differs_later = async {
-                        if !is_surely_whole {
-                            let purpose = Purpose::Compare { silence: None };
-                            match self
-                                .list(&mut connection, position(), purpose, Duration::MAX)
-                                .await
-                            {
-                                Ok(Outcome::Equal { .. }) => {}
-                                outcome => return matches!(outcome, Ok(Outcome::Differs)),
-                            }
-                        }
-                        self.outlive(connection).await;
-                        false
-                    };
                     tokio::select! {
-                        differs = differs_later => match differs {
-                            true => return Unlisted::Differs,
-                            false => prover.with_barrier(Barrier::raise_doubt),
-                        },
+                        () = self.outlive(connection) => prover.with_barrier(Barrier::raise_doubt),
                         _ = prover.next_doubt() => {}
                     }
                 }
                 Ok(Outcome::Differs) => return Unlisted::Differs,
-                _ if first.is_some() => break,
+                _ if is_first => break,
                 Ok(Outcome::Compacted) if seam.is_some() => return Unlisted::Compacted,
                 // The watch has stayed, so any later revision will do. A proof brings the position up to date.
                 Ok(Outcome::Compacted) => _ = prover.pass().await,
@@ -147,13 +143,12 @@ impl KindUpstream {
         Unlisted::Failed
     }
 
-    /// Lists at `revision`. It waits at most `patience` for the process to pass that.
+    /// Lists at `revision`. It waits a moment for the process to pass that.
     async fn list(
         &self,
         connection: &mut Dedicated<'_>,
         revision: i64,
         purpose: Purpose,
-        patience: Duration,
     ) -> Result<Outcome, Failure> {
         let kind = &self.archive.kind;
         let (equals_held, silence) = match purpose {
@@ -164,7 +159,7 @@ impl KindUpstream {
             }
         };
         let passed = self
-            .passes(connection, revision, Read::ExactList, patience)
+            .passes(connection, revision, Read::ExactList, STANDSTILL)
             .await?;
         let Some(list) = list_on(connection, kind, revision, silence).await? else {
             return Ok(Outcome::Compacted);

@@ -295,7 +295,7 @@ impl Reflector {
         let supplying = async {
             let why = tokio::select! {
                 why = upstream.feed(watch) => why,
-                unlisted = upstream.keep_listing(revision) => match unlisted {
+                unlisted = upstream.keep_listing() => match unlisted {
                     Unlisted::Differs => return ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
                     Unlisted::Compacted => return ("its watch has moved at a revision that is compacted, so a restore of etcd cannot be ruled out", true),
                     Unlisted::Failed => "no kube-apiserver of the same release lists it",

@@ -1,5 +1,5 @@
-//! The revisions at which one long watch has taken over from another, or of which it may lack a part, until
-//! a list has been compared there.
+//! The revisions at which a long watch has begun, or of which it may lack a part, until a list that surely
+//! has all of that revision has been taken or compared there.
 //!
 //! The new watch may have another history, so the cache holds back its news until then. Its changes could
 //! overwrite all that differed, and a watcher could resume from their revisions at any other cache.

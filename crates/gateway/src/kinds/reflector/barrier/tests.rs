@@ -153,6 +153,18 @@ fn a_list_clears_only_the_doubts_from_before_it_began() {
 }
 
 #[test]
+fn a_list_that_may_lack_a_part_of_its_revision_vouches_for_no_later_one() {
+    let mut barrier = Barrier::new(10);
+    let doubt = barrier.open_watch();
+    barrier.clear_for_now(doubt, 10);
+    assert_eq!((barrier.listable(), barrier.doubt()), (Some(10), None));
+    barrier.note_quiet(Mark::whole(10), Mark::whole(11));
+    assert_eq!((barrier.listable(), barrier.doubt()), (None, Some(doubt)));
+    barrier.clear(doubt, 10);
+    assert_eq!(barrier.listable(), Some(11));
+}
+
+#[test]
 fn a_read_that_has_waited_only_for_a_list_moves_no_watch() {
     let mut barrier = listed_at(10);
     barrier.raise_doubt();
