@@ -138,6 +138,7 @@ impl Cache {
         tasks.spawn(self.clone().keep_house());
         tasks.spawn(self.http.advancer.clone().run());
         tasks.spawn(self.http.scheduler.clone().run());
+        tasks.spawn(crate::free_cores::follow(self.http.scheduler.clone()));
         following.await
     }
 

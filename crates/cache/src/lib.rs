@@ -9,6 +9,7 @@ mod advance;
 mod cache;
 mod etcd_side;
 mod expiries;
+mod free_cores;
 mod gateway;
 mod handoff;
 mod http;

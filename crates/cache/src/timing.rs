@@ -47,13 +47,6 @@ pub const DEFAULT_WATCH_LIFETIME: Duration = Duration::from_secs(60 * 60);
 pub const DEADLINE_GRACE: Duration = Duration::from_secs(2);
 /// A watch that has sent nothing is kept open at least this long.
 pub const MIN_SILENT_LIFETIME: Duration = Duration::from_millis(1200);
-/// Watchers that share a topic write once in a period of this much for each of them, and what arrives
-/// meanwhile goes out together. Below [`TIMER_RESOLUTION`] they are no crowd, and write at once.
-const PERIOD_PER_WATCHER: Duration = Duration::from_micros(32);
-/// The period stops growing here, so that nearly every change reaches its crowd within 75 ms.
-const LONG_PERIOD: Duration = Duration::from_millis(64);
-/// Except that no topic makes more than 250,000 writes a second.
-const MIN_PERIOD_PER_WATCHER: Duration = Duration::from_micros(4);
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// How long a WebSocket's client has to read the last events and answer the closing message.
 pub const WEBSOCKET_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,15 +87,6 @@ pub const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 pub const STOP_NOTICE: Duration = Duration::from_secs(1);
 /// However many connections a stopping cache has, it has told all of them to close after this long.
 pub const LONGEST_HANDOVER: Duration = Duration::from_secs(10);
-
-/// How often each of the `audience` of one topic writes at most, if they are a crowd.
-pub fn period_of_crowd(audience: usize) -> Option<Duration> {
-    let period = LONG_PERIOD.min(PERIOD_PER_WATCHER * audience as u32);
-    let millis = period
-        .max(MIN_PERIOD_PER_WATCHER * audience as u32)
-        .as_millis();
-    (millis > 0).then(|| Duration::from_millis(millis as u64))
-}
 
 const fn millis(time: Duration) -> u128 {
     time.as_millis()

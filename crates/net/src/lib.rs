@@ -80,7 +80,7 @@ pub use not_serving::{
 };
 pub use pem_file::PemFile;
 pub use proxy_protocol::{Network, proxy_header_length};
-pub use scheduler::{Class, Joining, Scheduler, Urgent};
+pub use scheduler::{Class, Crowd, Joining, Scheduler, Urgent};
 pub use security::{DeniedArgs, Security, SecurityArgs};
 pub use server::{Responding, Service, serve, serve_stream};
 pub use socket::Io;

@@ -96,7 +96,8 @@ fn give_way() {
     }
 }
 
-fn is_single_threaded() -> bool {
+/// Whether this is a simulation, or another runtime that keeps all work to itself.
+pub fn is_single_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_load::Shedder;
 use tidemark_net::monitoring::processor_time;
-use tokio::runtime::{Handle, RuntimeFlavor, RuntimeMetrics};
+use tidemark_net::threads::is_single_threaded;
+use tokio::runtime::{Handle, RuntimeMetrics};
 use tokio::time::{Instant, sleep_until};
 
 use crate::timing::SHEDDER_STEP;
@@ -58,15 +59,11 @@ pub struct Utilization {
     busy: [Duration; 2],
 }
 
-fn is_simulated() -> bool {
-    Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
-}
-
 impl Utilization {
     /// Call it on the threads that serve clients.
     pub fn new() -> Self {
         Self {
-            threads: (!is_simulated()).then(|| Handle::current().metrics()),
+            threads: (!is_single_threaded()).then(|| Handle::current().metrics()),
             cores: std::thread::available_parallelism().map_or(1, |it| it.get() as u32),
             measured: Instant::now(),
             busy: Default::default(),
@@ -111,7 +108,7 @@ impl Speed {
             is_troubled: AtomicBool::new(false),
         });
         let taken = naps.clone();
-        if !is_simulated() {
+        if !is_single_threaded() {
             _ = std::thread::Builder::new().spawn(move || taken.take());
         }
         Self(naps)

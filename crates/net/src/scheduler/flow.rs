@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::busy::Allowance;
 use super::turns::{Spent, Turn};
-use super::{BUNCHES, Class, Scheduler};
+use super::{BUNCHES, Class, Crowd, Scheduler};
 use crate::Connection;
 
 /// A connection whose crowds have been quiet for this long does not wait for its beat.
@@ -38,9 +38,9 @@ pub(crate) struct Flow {
     has_core_since: Option<Instant>,
     /// Set by the first turn that has to be given back.
     scheduler: Option<Arc<Scheduler>>,
-    /// When its crowds last wrote, or are going to.
-    beat: Option<Instant>,
-    awaits_beat: bool,
+    /// When its crowds were last due to write, and when they are next if they have something to.
+    last_beat: Option<Instant>,
+    next_beat: Option<Instant>,
     is_gone: bool,
 }
 
@@ -66,7 +66,7 @@ enum Stage {
 struct CrowdWaker {
     connection: Connection,
     scheduler: Arc<Scheduler>,
-    period: Duration,
+    crowd: Crowd,
 }
 
 impl Flow {
@@ -198,21 +198,16 @@ impl Connection {
 
     /// The waker for a watcher in a crowd. It brings the connection a turn at its next beat, so an
     /// event starts no thousands of tasks at once, and what comes meanwhile leaves in one write.
-    pub fn crowd_waker(
-        &self,
-        scheduler: &Arc<Scheduler>,
-        period: Duration,
-        flow: &FlowId,
-    ) -> Waker {
+    pub fn crowd_waker(&self, scheduler: &Arc<Scheduler>, crowd: Crowd, flow: &FlowId) -> Waker {
         let earlier = (self.shared.mailbox.lock().flow.crowd_kind).replace(flow.kind);
         if earlier.is_none() {
-            scheduler.gathering.note_join(scheduler.origin.elapsed());
+            scheduler.budget.note_join(scheduler.origin.elapsed());
         }
         let (connection, scheduler) = (self.clone(), scheduler.clone());
         Arc::new(CrowdWaker {
             connection,
             scheduler,
-            period,
+            crowd,
         })
         .into()
     }
@@ -229,10 +224,13 @@ impl Connection {
         }
     }
 
-    /// Its crowds' moment has come.
-    pub(super) fn beat(&self, scheduler: &Arc<Scheduler>) {
+    /// A `moment` that its crowds have asked for has come. One that an earlier moment has replaced is ignored.
+    pub(super) fn beat(&self, scheduler: &Arc<Scheduler>, moment: Instant) {
         let mut mailbox = self.shared.mailbox.lock();
-        mailbox.flow.awaits_beat = false;
+        if mailbox.flow.next_beat.take_if(|it| *it == moment).is_none() {
+            return;
+        }
+        mailbox.flow.last_beat = Some(moment);
         if let Some(turn) = mailbox.flow.want(Class::Crowd, &ANY_FLOW) {
             drop(mailbox);
             self.ask(scheduler, turn);
@@ -303,27 +301,27 @@ impl Wake for CrowdWaker {
         let Self {
             connection,
             scheduler,
-            period,
+            crowd,
         } = &**self;
         let (now, mut mailbox) = (Instant::now(), connection.shared.mailbox.lock());
         let flow = &mut mailbox.flow;
-        let moment = match flow.beat {
-            Some(last) if now < last + QUIET => scheduler.beat(
-                connection.phase() & BUNCHES,
-                scheduler
-                    .period_of_crowd(scheduler.gathering.period(*period, now - scheduler.origin)),
-                now,
-            ),
+        let period = scheduler.period(*crowd, now);
+        let moment = match flow.last_beat {
+            Some(last) if now < last + period + QUIET => {
+                // Each change of the period shifts all beats. The pause keeps their mean distance right.
+                let earliest = now.max(last + period / 2);
+                scheduler.beat(connection.phase() & BUNCHES, period, earliest)
+            }
             _ => now,
         };
-        if flow.awaits_beat && flow.beat <= Some(moment) {
+        if flow.next_beat.is_some_and(|next| next <= moment) {
             return;
         }
-        (flow.beat, flow.awaits_beat) = (Some(moment), true);
+        flow.next_beat = Some(moment);
         drop(mailbox);
         match moment > now {
             true => scheduler.ask_at(moment, connection.clone()),
-            false => connection.beat(scheduler),
+            false => connection.beat(scheduler, moment),
         }
     }
 }

@@ -2,17 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::Scheduler;
 use crate::Connection;
 
+/// Crowds write less often from when so many wait until none does. The small writes of those who have
+/// their copies would otherwise take half of a small machine from those who wait (journal/ultra.md).
 const LONG_QUEUE: usize = 256;
-/// The least period of a crowd while the queue is long. The small writes of those who have their
-/// copies would otherwise take half of a small machine from those who wait (journal/ultra.md).
-const PERIOD_BESIDE_LONG_QUEUE: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct JoiningQueue {
@@ -45,12 +43,11 @@ impl Scheduler {
         let open = (waiting.values().rev()).filter(|it| it.state() == crate::State::Open);
         open.take(count).cloned().collect()
     }
+}
 
-    pub(super) fn period_of_crowd(&self, usual: Duration) -> Duration {
-        match self.joining.is_long.load(Relaxed) {
-            true => usual.max(PERIOD_BESIDE_LONG_QUEUE),
-            false => usual,
-        }
+impl JoiningQueue {
+    pub fn is_long(&self) -> bool {
+        self.is_long.load(Relaxed)
     }
 }
 
@@ -63,19 +60,19 @@ impl Drop for Joining<'_> {
 }
 
 #[tokio::test]
-async fn crowds_write_less_often_from_when_the_queue_is_long_until_it_is_empty() {
-    let (scheduler, usual) = (Scheduler::new(1), Duration::from_millis(64));
+async fn a_queue_that_has_become_long_counts_as_long_until_it_is_empty() {
+    let scheduler = Scheduler::new(1);
     let connections = Vec::from_iter((0..LONG_QUEUE).map(|_| Connection::new(None)));
     let mut waiting = Vec::new();
     for connection in &connections {
-        assert_eq!(scheduler.period_of_crowd(usual), usual);
+        assert!(!scheduler.joining.is_long());
         waiting.push(scheduler.joining(connection));
     }
     connections[LONG_QUEUE - 1].close_gracefully();
     let last = scheduler.last_joining(1);
     assert_eq!(last[0].id(), connections[LONG_QUEUE - 2].id());
     waiting.truncate(1);
-    assert_eq!(scheduler.period_of_crowd(usual), PERIOD_BESIDE_LONG_QUEUE);
+    assert!(scheduler.joining.is_long());
     waiting.clear();
-    assert_eq!(scheduler.period_of_crowd(usual), usual);
+    assert!(!scheduler.joining.is_long());
 }

@@ -5,12 +5,12 @@
 //! is the small work of a [`busy`] connection.
 //! [`link`] finds the link's speed, since TCP alone would let thousands of connections queue on it and
 //! delay the server's own probes. Those four decide, and this module gives them a clock and wakes the
-//! connections, whose side is in [`flow`].
+//! connections, whose side is in [`flow`]. How often a crowd asks for turns depends on its [`budget`].
 
+mod budget;
 mod busy;
 mod class;
 mod flow;
-mod gathering;
 mod joining;
 mod link;
 #[cfg(test)]
@@ -28,10 +28,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::budget::Budget;
+pub use self::budget::Crowd;
 use self::busy::Congestion;
 pub use self::class::Class;
 pub(crate) use self::flow::Flow;
-use self::gathering::Gathering;
 pub use self::joining::Joining;
 use self::joining::JoiningQueue;
 use self::link::{Link, Witness};
@@ -53,7 +54,7 @@ pub struct Scheduler {
     cores: usize,
     memory: [Queue; Class::ALL.len()],
     congestion: Congestion,
-    gathering: Gathering,
+    budget: Budget,
     joining: JoiningQueue,
     /// How many [`Urgent`]s there are.
     urgent: AtomicUsize,
@@ -96,7 +97,7 @@ impl Scheduler {
             cores: threads.saturating_sub(1).max(2),
             memory: Class::ALL.map(Class::memory),
             congestion: Congestion::default(),
-            gathering: Gathering::default(),
+            budget: Budget::default(),
             joining: JoiningQueue::default(),
             urgent: AtomicUsize::new(0),
             state: Mutex::new(State {
@@ -140,6 +141,16 @@ impl Scheduler {
         let wait = state.turns.held_back_bytes() as f64 / state.link.rate();
         drop(state);
         Duration::from_secs_f64(wait) + crate::link_delay::of_acknowledgements()
+    }
+
+    /// Says how many of `all` the cores that it may use are free.
+    pub fn set_free_cores(&self, free: f64, all: f64) {
+        self.budget.set_free_cores(free, all);
+    }
+
+    /// The mean time between two writes to a watcher of `crowd`, at present.
+    fn period(&self, crowd: Crowd, now: Instant) -> Duration {
+        (self.budget).period(crowd, self.joining.is_long(), now - self.origin)
     }
 
     /// The first moment after `after` of a beat with this `period`. All streams of a connection have
@@ -240,8 +251,8 @@ impl Scheduler {
         let mut samples = Vec::new();
         loop {
             let now = Instant::now();
-            while let Some(due) = self.take_beat(now) {
-                due.iter().for_each(|connection| connection.beat(&self));
+            while let Some((moment, due)) = self.take_beat(now) {
+                due.iter().for_each(|it| it.beat(&self, moment));
             }
             let next_step = self.follow_link(now, &mut samples).then(|| now + STEP);
             let next_beat = self.beats.lock().keys().next().copied();
@@ -252,9 +263,14 @@ impl Scheduler {
         }
     }
 
-    fn take_beat(&self, now: Instant) -> Option<Vec<Connection>> {
+    fn take_beat(&self, now: Instant) -> Option<(Instant, Vec<Connection>)> {
         let mut beats = self.beats.lock();
-        Some(beats.first_entry().filter(|it| *it.key() <= now)?.remove())
+        Some(
+            beats
+                .first_entry()
+                .filter(|it| *it.key() <= now)?
+                .remove_entry(),
+        )
     }
 
     /// Takes one step, and says whether another is needed.

@@ -394,37 +394,56 @@ async fn turns_of_connections_that_stall_or_leave_go_to_the_others() {
     assert!(outcomes.into_iter().all(|it| it.unwrap().is_ok()));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period() {
-    const PERIOD: Duration = Duration::from_millis(50);
-    let scheduler = Scheduler::new(1);
-    tokio::spawn(scheduler.clone().run());
-    let (turns, mut wakers) = (Arc::<Mutex<Vec<Instant>>>::default(), Vec::new());
-    for _ in 0..1000 {
-        let (connection, turns) = (local_connection(), turns.clone());
-        wakers
-            .extend([(); 2].map(|()| connection.crowd_waker(&scheduler, PERIOD, &FlowId::SERVER)));
-        tokio::spawn(connection.clone().run(poll_fn(move |_| {
-            turns
-                .lock()
-                .extend(connection.has_crowd_turn().then(Instant::now));
-            Poll::Pending
-        })));
+/// A thousand connections with two watchers each.
+struct Fleet {
+    scheduler: Arc<Scheduler>,
+    wakers: Vec<std::task::Waker>,
+    turns: Arc<Mutex<Vec<Instant>>>,
+}
+
+impl Fleet {
+    /// Returns once its joins no longer count as a storm.
+    async fn new(crowds: [usize; 2]) -> Self {
+        let scheduler = Scheduler::new(1);
+        tokio::spawn(scheduler.clone().run());
+        let (turns, mut wakers) = (Arc::<Mutex<Vec<Instant>>>::default(), Vec::new());
+        for _ in 0..1000 {
+            let (connection, turns) = (local_connection(), turns.clone());
+            let crowds = crowds.map(|watchers| Crowd::of(watchers).unwrap());
+            wakers.extend(crowds.map(|it| connection.crowd_waker(&scheduler, it, &FlowId::SERVER)));
+            tokio::spawn(connection.clone().run(poll_fn(move |_| {
+                (turns.lock()).extend(connection.has_crowd_turn().then(Instant::now));
+                Poll::Pending
+            })));
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Self {
+            scheduler,
+            wakers,
+            turns,
+        }
     }
-    let event = async || {
+
+    /// Wakes all watchers, and counts the turns within `time` by how long they took to come.
+    async fn event(&self, time: Duration) -> BTreeMap<Duration, usize> {
         let began = Instant::now();
-        wakers.iter().for_each(std::task::Waker::wake_by_ref);
-        tokio::time::sleep(4 * PERIOD).await;
-        let mut after_each = BTreeMap::<_, usize>::new();
-        for turn in turns.lock().drain(..) {
+        self.wakers.iter().for_each(std::task::Waker::wake_by_ref);
+        tokio::time::sleep(time).await;
+        let mut after_each = BTreeMap::new();
+        for turn in self.turns.lock().drain(..) {
             *after_each.entry(turn - began).or_default() += 1;
         }
         after_each
-    };
-    assert_eq!(event().await.get(&Duration::ZERO), Some(&1000));
-    let while_gathering = event().await.pop_last().unwrap().0;
-    assert!((2 * PERIOD..=3 * PERIOD).contains(&while_gathering));
-    let busy = event().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period() {
+    const PERIOD: Duration = Duration::from_millis(32);
+    let fleet = Fleet::new([1024; 2]).await;
+    let quiet = fleet.event(4 * PERIOD).await;
+    assert_eq!(quiet.get(&Duration::ZERO), Some(&1000));
+    let busy = fleet.event(4 * PERIOD).await;
     assert_eq!(
         busy.values().sum::<usize>(),
         1000,
@@ -437,6 +456,21 @@ async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period()
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_busy_crowd_keeps_to_its_budget_and_stays_spread_while_that_changes() {
+    let (fleet, mut turns) = (Fleet::new([2048, 1024]).await, Vec::new());
+    for step in 0..400 {
+        // The smaller crowd's period varies between 186 and 227 ms.
+        let free = 1.9 + f64::from(step / 20 % 3) * 0.1;
+        fleet.scheduler.set_free_cores(free, 4.0);
+        let of_step = fleet.event(Duration::from_millis(10)).await;
+        turns.extend(of_step.into_values().filter(|_| step >= 100));
+    }
+    let each = turns.iter().sum::<usize>() / 1000;
+    assert!((12..=16).contains(&each), "{each} writes in 3 s");
+    assert!(turns.iter().all(|count| *count < 400), "{turns:?}");
+}
+
 /// Opens 300 watchers of one crowd on one connection from another machine. Each has `events` events
 /// of 4 KB to send. Returns how long it took until every one had sent its first.
 async fn time_until_all_watchers_are_served(events: usize) -> Duration {
@@ -445,7 +479,7 @@ async fn time_until_all_watchers_are_served(events: usize) -> Duration {
     let watch = move |request: http::Request<axum::body::Body>| {
         let peer: &crate::Peer = request.extensions().get().unwrap();
         let (connection, mut left) = (peer.connection.clone(), events);
-        let waker = connection.crowd_waker(&scheduler, Duration::from_millis(50), &FlowId::SERVER);
+        let waker = connection.crowd_waker(&scheduler, Crowd::of(1600).unwrap(), &FlowId::SERVER);
         let events = futures::stream::poll_fn(move |_| {
             if connection.has_crowd_turn() && left > 0 {
                 left -= 1;

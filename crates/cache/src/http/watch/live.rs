@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use tidemark_history::Revision;
 use tidemark_kube::Status;
-use tidemark_net::{Class, State};
+use tidemark_net::{Class, Crowd, State};
 use tokio::time::Instant;
 
 use super::follower::{Failure, Follower};
@@ -25,7 +25,6 @@ use crate::http::encoding::Piece;
 use crate::http::objects::CHUNK_BYTES;
 use crate::timing::{
     BOOKMARK_INTERVAL, DEFAULT_WATCH_LIFETIME, SHORT_BOOKMARK_INTERVAL, TIMER_RESOLUTION,
-    period_of_crowd,
 };
 
 /// What each of a crowd's reads counts against its connection's allowance. A node uses a quarter of that.
@@ -40,8 +39,8 @@ pub struct Watcher {
     unsent: VecDeque<Unsent>,
     /// When it got the view that it started from.
     began: Instant,
-    /// The period in which it writes, and the waker that keeps to it, while it is one of a crowd.
-    crowd: Option<(Duration, Waker)>,
+    /// The crowd that it is one of, and the waker that keeps to that crowd's period.
+    crowd: Option<(Crowd, Waker)>,
     /// The state of its connection that it has acted on.
     has_heard: State,
     /// Completes when a gateway no longer lets memory answer it.
@@ -197,23 +196,23 @@ impl Watcher {
 
     /// Joins or leaves a crowd, as the number of its topic's watchers changes.
     fn follow_audience(&mut self) {
-        let period = period_of_crowd(self.follower.audience());
-        if period == self.crowd.as_ref().map(|(period, _)| *period) {
+        let crowd = Crowd::of(self.follower.audience());
+        if crowd == self.crowd.as_ref().map(|(crowd, _)| *crowd) {
             return;
         }
         let Call { api, transfer, .. } = self.call();
-        transfer.set_class(if period.is_some() {
+        transfer.set_class(if crowd.is_some() {
             Class::Crowd
         } else {
             Class::Small
         });
-        let waker = |period| {
+        let waker = |crowd| {
             transfer
                 .connection
-                .crowd_waker(&api.scheduler, period, &transfer.meter.flow)
+                .crowd_waker(&api.scheduler, crowd, &transfer.meter.flow)
         };
-        self.crowd = period.map(|period| (period, waker(period)));
-        self.follower.output.set_crowd(period.is_some());
+        self.crowd = crowd.map(|crowd| (crowd, waker(crowd)));
+        self.follower.output.set_crowd(crowd.is_some());
     }
 
     fn poll_wait(&mut self, now: Instant, until: Instant, cx: &mut Context<'_>) -> Poll<Input> {
